@@ -1,0 +1,5 @@
+/** Load generator. */
+@NullMarked
+package dev.pawl.bench;
+
+import org.jspecify.annotations.NullMarked;

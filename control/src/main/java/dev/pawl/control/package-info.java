@@ -1,0 +1,5 @@
+/** Catalog, placement and controller. */
+@NullMarked
+package dev.pawl.control;
+
+import org.jspecify.annotations.NullMarked;

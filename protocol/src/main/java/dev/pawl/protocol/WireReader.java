@@ -1,0 +1,106 @@
+package dev.pawl.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Reads what {@link WireWriter} wrote. Every length is checked before allocation, and bad input
+ * throws {@link MalformedDataException}.
+ */
+public final class WireReader {
+  private byte[] array;
+  private int position;
+  private int limit;
+
+  public WireReader(byte[] array) {
+    this(array, 0, array.length);
+  }
+
+  public WireReader(byte[] array, int position, int limit) {
+    this.array = array;
+    this.position = position;
+    this.limit = limit;
+  }
+
+  /** Points this reader at the bytes in [{@code position}, {@code limit}) of {@code array}. */
+  public WireReader wrap(byte[] array, int position, int limit) {
+    this.array = array;
+    this.position = position;
+    this.limit = limit;
+    return this;
+  }
+
+  /** Reads an unsigned byte. */
+  public int readByte() {
+    return array[skip(1)] & 0xff;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    return Bytes.getInt(array, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return Bytes.getLong(array, skip(Long.BYTES));
+  }
+
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = array[skip(1)];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("varint before offset " + position + " exceeds 10 bytes");
+  }
+
+  /** Reads a varint that must be in [0, {@link Integer#MAX_VALUE}]. */
+  public int readCount() {
+    long value = readVarint();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("count " + value + " is out of range");
+    }
+    return (int) value;
+  }
+
+  public byte[] readSized() {
+    int offset = skip(readCount());
+    return Arrays.copyOfRange(array, offset, position);
+  }
+
+  public String readString() {
+    int length = readCount();
+    return new String(array, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Advances by {@code length} bytes, and returns their offset in {@link #getArray}. */
+  public int skip(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new MalformedDataException(
+          "expected " + length + " bytes at offset " + position + ", found " + getRemaining());
+    }
+    position += length;
+    return position - length;
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.StoreReader;
+
+/** What a {@link StateMachine} sees of its group. No method calls back before it returns. */
+public interface Replica {
+  /** The node id that stands for an unknown leader. Node ids start at 1. */
+  int NO_NODE = 0;
+
+  /** Returns the node that is believed to lead, or {@link #NO_NODE}. */
+  int getLeaderId();
+
+  /**
+   * Returns whether the leader should start new work: its window of uncommitted entries has room,
+   * the volume has space, and it is not handing over. {@link #propose} succeeds regardless.
+   */
+  boolean hasCapacity();
+
+  /** Returns whether a majority's clocks are close to this leader's, so that it may stamp time. */
+  boolean isClockTrusted();
+
+  /** Appends a command that the leading state machine has already applied; returns its index. */
+  long propose(byte[] payload);
+
+  /** Returns the index of the last entry that the state machine's state reflects. */
+  long getAppliedIndex();
+
+  /** Holds {@code action} at the commit gate until all entries proposed so far are committed. */
+  void afterCommit(GatedAction action);
+
+  /** Like {@link #afterCommit}, and until a majority confirms this leader after this call. */
+  void afterConfirmedCommit(GatedAction action);
+
+  /** Asks for a flush soon, even if no entry was applied since the last one. */
+  void requestFlush();
+
+  StoreReader getStore();
+
+  /** See {@link GroupLog#readHistory}. */
+  void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone);
+}

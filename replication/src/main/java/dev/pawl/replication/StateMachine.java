@@ -1,0 +1,52 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.WriteBatch;
+
+/**
+ * The state that a group replicates. All calls come from the group's event loop.
+ *
+ * <p>A leader changes its state first and then proposes the entry that describes the change, so its
+ * state is speculative. There is no undo: if such an entry is overwritten, or a snapshot is
+ * installed, the state machine is closed, and a new one is created from the store and the log.
+ */
+public interface StateMachine {
+  /** Returns whether the initial reads of the store are complete. Nothing is applied before. */
+  boolean isLoaded();
+
+  /**
+   * Applies the next committed command that this object did not propose itself.
+   *
+   * @return false if it waits for a store read; the same entry is passed again on a later turn, and
+   *     {@link #collectChanges} is not called in between
+   */
+  boolean apply(long index, byte[] payload);
+
+  /** This replica leads, its term's first entry is committed, and every entry is applied. */
+  void onLeadershipGained();
+
+  /**
+   * Proposes every change that is not in an entry yet. Called while leading, before {@link
+   * #collectChanges}, and before leadership is given up.
+   */
+  void proposePending();
+
+  /** This replica may no longer propose. Whatever waited at the commit gate has been failed. */
+  void onLeadershipLost();
+
+  /**
+   * Adds all changes since the last call to {@code batch}, as of the last applied or proposed
+   * entry. The batch is written once that entry is committed. One flush is in progress at a time.
+   */
+  void collectChanges(WriteBatch batch);
+
+  /** Reads of the store now see the last collected batch. */
+  void onChangesStored();
+
+  /** Ends this object's life. No callback of its {@link Replica} runs afterwards. */
+  void close();
+
+  /** Creates the state machine of a group from the group's store. */
+  interface Factory {
+    StateMachine create(int groupId, Replica replica);
+  }
+}

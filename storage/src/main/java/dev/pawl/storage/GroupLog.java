@@ -1,0 +1,57 @@
+package dev.pawl.storage;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One group's part of the shared WAL. Writes are visible at once, and durable in call order after
+ * {@link Storage#sync}.
+ *
+ * <p>The log holds the entries in ({@link #getBaseIndex}, {@link #getLastIndex}]. The base rises by
+ * itself as segments are reclaimed, but never past the index given to {@link #release}.
+ */
+public interface GroupLog {
+  /** Returns the index before the first entry; 0 for a new log. */
+  long getBaseIndex();
+
+  long getLastIndex();
+
+  /** Returns the term of {@code index}, which is in [base index, last index]. */
+  long getTerm(long index);
+
+  /** Returns the last value given to {@link #saveHardState}, or an empty array. */
+  byte[] getHardState();
+
+  /** Stores replication's small durable state, which never pins a segment. */
+  void saveHardState(byte[] hardState);
+
+  /** Appends an entry whose index is at most last index + 1, replacing all entries from there. */
+  void append(LogEntry entry);
+
+  /** Drops all entries and history, and sets the base, as after a snapshot. */
+  void reset(long baseIndex, long baseTerm);
+
+  /** Declares that the state store durably covers the entries up to {@code index}. */
+  void release(long index);
+
+  /** Returns whether unreleased entries pin old segments, so that the group should flush. */
+  boolean isFlushNeeded();
+
+  /**
+   * Reads consecutive entries from {@code fromIndex}, about {@code maxBytes} of them and at least
+   * one, as the log was at this call. The list is empty if that entry is no longer held.
+   */
+  void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+  /**
+   * Visits retained entries on a background thread, from {@code fromIndex} down to the oldest with
+   * no gap, until the visitor returns false. History may reach below the base index.
+   */
+  void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone);
+
+  /** Receives history, newest entry first. */
+  interface HistoryVisitor {
+    /** Returns whether to continue with the preceding entry. */
+    boolean visit(LogEntry entry);
+  }
+}

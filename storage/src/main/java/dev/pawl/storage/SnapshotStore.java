@@ -1,0 +1,42 @@
+package dev.pawl.storage;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One group's key space, with the writes and snapshots that only replication performs. */
+public interface SnapshotStore extends StoreReader {
+  /**
+   * Applies a batch atomically, and takes ownership of it. A crash keeps a prefix of the batches.
+   *
+   * @param onVisible runs once reads see the batch, in order with the callbacks of reads
+   * @param onDurable runs once the batch survives a power loss, which may take many seconds
+   */
+  void write(WriteBatch batch, Runnable onVisible, Runnable onDurable);
+
+  /** Makes earlier writes durable soon, instead of when the store would choose to. */
+  void requestSync();
+
+  /** Opens a consistent copy of the key space as of all earlier writes. */
+  SnapshotSource openSnapshot();
+
+  /** Starts to receive a key space that stays invisible until it is committed. */
+  SnapshotSink beginInstall();
+
+  /** Reads a snapshot in key order. */
+  interface SnapshotSource {
+    /** Reads the next rows, about {@code maxBytes} of them; the list is empty at the end. */
+    void readChunk(int maxBytes, Consumer<List<KeyValue>> callback);
+
+    void close();
+  }
+
+  /** Stages a snapshot. A crash before {@link #commit} completes leaves the old key space. */
+  interface SnapshotSink {
+    void writeChunk(List<KeyValue> rows, Runnable onWritten);
+
+    /** Replaces the whole key space with the staged rows, atomically. */
+    void commit(Runnable onDurable);
+
+    void abort();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.pawl.storage;
+
+import java.util.Set;
+
+/**
+ * One event loop's access to the node's WAL and state store.
+ *
+ * <p>Only that loop calls this object and those it returns. No method blocks, and every callback
+ * runs later on that loop. An I/O error is not reported to callers: it stops the node.
+ */
+public interface Storage {
+  /** Returns the groups, of any loop, that had a log or a store when the node started. */
+  Set<Integer> getRecoveredGroupIds();
+
+  /** Opens a group's log, which is empty if the group is new. */
+  GroupLog openLog(int groupId);
+
+  /** Opens a group's key space, which is empty if the group is new. */
+  SnapshotStore openStore(int groupId);
+
+  /** Deletes a group's log and store. The group may be opened again at once, and is then empty. */
+  void deleteGroup(int groupId);
+
+  /**
+   * Hands this loop's log writes since the last call to the WAL's group commit.
+   *
+   * @param onDurable runs, in call order, once those and all earlier log writes are fsynced
+   */
+  void sync(Runnable onDurable);
+
+  /** Returns whether the volume has room for new intake. */
+  boolean hasFreeSpace();
+}
