@@ -1,0 +1,96 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a group.
+ *
+ * @param voters in the order in which they campaign
+ * @param outgoingVoters the previous voters during joint consensus, otherwise empty
+ * @param learners nodes that receive the log and do not vote
+ */
+public record Membership(
+    List<Integer> voters, List<Integer> outgoingVoters, List<Integer> learners) {
+  /** The membership of a replica that has not received one yet. */
+  public static final Membership EMPTY = new Membership(List.of(), List.of(), List.of());
+
+  public Membership {
+    voters = List.copyOf(voters);
+    outgoingVoters = List.copyOf(outgoingVoters);
+    learners = List.copyOf(learners);
+  }
+
+  public boolean isJoint() {
+    return !outgoingVoters.isEmpty();
+  }
+
+  /** Returns whether {@code nodeId} votes in either half of this membership. */
+  public boolean isVoter(int nodeId) {
+    return voters.contains(nodeId) || outgoingVoters.contains(nodeId);
+  }
+
+  public boolean isMember(int nodeId) {
+    return isVoter(nodeId) || learners.contains(nodeId);
+  }
+
+  /** Returns the voters of both halves, in order of preference. */
+  public List<Integer> getAllVoters() {
+    return isJoint()
+        ? Stream.concat(voters.stream(), outgoingVoters.stream()).distinct().toList()
+        : voters;
+  }
+
+  /** Returns the voters of both halves, then the learners. */
+  public List<Integer> getAllMembers() {
+    return Stream.concat(getAllVoters().stream(), learners.stream()).distinct().toList();
+  }
+
+  /** Returns the highest value that a majority of each half has reached. */
+  long getQuorumValue(IntToLongFunction valueOfNode) {
+    long value = getMajorityValue(voters, valueOfNode);
+    return isJoint() ? Math.min(value, getMajorityValue(outgoingVoters, valueOfNode)) : value;
+  }
+
+  /** Returns whether a majority of each half satisfies {@code predicate}. */
+  boolean hasQuorum(IntPredicate predicate) {
+    return getQuorumValue(nodeId -> predicate.test(nodeId) ? 1 : 0) == 1;
+  }
+
+  void writeTo(WireWriter writer) {
+    for (List<Integer> nodeIds : List.of(voters, outgoingVoters, learners)) {
+      writer.writeVarint(nodeIds.size());
+      nodeIds.forEach(writer::writeVarint);
+    }
+  }
+
+  static Membership readFrom(WireReader reader) {
+    return new Membership(readNodeIds(reader), readNodeIds(reader), readNodeIds(reader));
+  }
+
+  private static List<Integer> readNodeIds(WireReader reader) {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      nodeIds.add(reader.readCount());
+    }
+    return nodeIds;
+  }
+
+  private static long getMajorityValue(List<Integer> nodeIds, IntToLongFunction valueOfNode) {
+    if (nodeIds.isEmpty()) {
+      return 0;
+    }
+    long[] values = new long[nodeIds.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = valueOfNode.applyAsLong(nodeIds.get(i));
+    }
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+}
