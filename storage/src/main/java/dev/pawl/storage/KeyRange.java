@@ -15,6 +15,10 @@ public record KeyRange(byte[] start, byte[] end) {
     return new KeyRange(prefix, end);
   }
 
+  public boolean isEmpty() {
+    return Arrays.compareUnsigned(start, end) >= 0;
+  }
+
   /** Returns the part of this range that follows {@code key}. */
   public KeyRange startAfter(byte[] key) {
     return new KeyRange(Arrays.copyOf(key, key.length + 1), end);
