@@ -30,4 +30,13 @@ public final class Bytes {
   public static void putLong(byte[] array, int offset, long value) {
     LONGS.set(array, offset, value);
   }
+
+  /** Returns the last {@code length % 8} bytes of a range, as the low bytes of a word. */
+  public static long getTail(byte[] array, int offset, int length) {
+    long word = 0;
+    for (int index = length - 1; index >= (length & -Long.BYTES); index--) {
+      word = word << Byte.SIZE | (array[offset + index] & 0xff);
+    }
+    return word;
+  }
 }

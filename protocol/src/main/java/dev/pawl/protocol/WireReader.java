@@ -39,6 +39,15 @@ public final class WireReader {
     return readByte() != 0;
   }
 
+  /** Reads a one-byte index into {@code constants}. */
+  public <E> E readEnum(E[] constants) {
+    int ordinal = readByte();
+    if (ordinal >= constants.length) {
+      throw new MalformedDataException("ordinal " + ordinal + " exceeds " + (constants.length - 1));
+    }
+    return constants[ordinal];
+  }
+
   public int readInt() {
     return Bytes.getInt(array, skip(Integer.BYTES));
   }

@@ -1,0 +1,22 @@
+package dev.pawl.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable view of the committed catalog: what partitions need of it. Thread-safe. */
+public interface Definitions {
+  /** Returns a number that rises when, and only when, another answer of this interface changes. */
+  long getRevision();
+
+  Partitioner getPartitioner();
+
+  @Nullable StreamDefinition findStream(int streamId);
+
+  /** Returns the highest stream id ever assigned; a missing stream at or below it was removed. */
+  int getLastStreamId();
+
+  Quotas getQuotas(int tenantId);
+
+  /** Returns the subscriptions that cover every stream of every tenant. */
+  List<Subscription> getClusterSubscriptions();
+}

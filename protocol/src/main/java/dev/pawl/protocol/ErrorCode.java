@@ -1,0 +1,32 @@
+package dev.pawl.protocol;
+
+/** Why a request failed. Names are stable, and new codes are appended. */
+public enum ErrorCode {
+  /** This node does not lead the group. The request had no effect. */
+  NOT_LEADER,
+  /** Leadership was lost before the commit. The request may or may not take effect. */
+  OUTCOME_UNKNOWN,
+  /** The group cannot take the request now, for example with no majority. It had no effect. */
+  UNAVAILABLE,
+  /** The message's previous sequence is not the source's last applied one in this partition. */
+  OUT_OF_ORDER,
+  QUOTA_EXCEEDED,
+  /** A newer producer opened the same source. */
+  SOURCE_FENCED,
+  /** The source is unknown, and too old to tell a new message from a retry. */
+  SOURCE_EXPIRED,
+  /** The source sent different content under a sequence that it used before. */
+  SOURCE_MISMATCH,
+  /** Outputs after the cursor are no longer retained. */
+  CURSOR_EXPIRED,
+  GENERATION_MISMATCH,
+  NOT_FOUND,
+  ALREADY_EXISTS,
+  INVALID_ARGUMENT,
+  INVALID_MODULE,
+  TOO_LARGE,
+  UNAUTHENTICATED,
+  PERMISSION_DENIED,
+  NOT_INITIALIZED,
+  INTERNAL
+}

@@ -1,0 +1,102 @@
+package dev.pawl.protocol;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+
+/**
+ * The frames of a client connection. On the socket, each follows its length as a little-endian u32.
+ *
+ * <pre>
+ * | type u8 | request id u64 | group id i32 | body |
+ *
+ * SEND         messages until the end of the frame; see {@link MessageCursor}
+ * SEND_RESULT  outcomes of some of those messages; see {@link SendResults}
+ * CALL         a {@link Request}
+ * REPLY        the request's result
+ * FAILURE      a {@link Failure} that answers a CALL, or all unanswered messages of a SEND
+ * </pre>
+ *
+ * <p>The first frame is a CALL of {@link NodeRequest.Hello}, which carries the protocol version.
+ */
+public final class Frames {
+  public static final int PROTOCOL_VERSION = 1;
+
+  public static final int SEND = 1;
+  public static final int SEND_RESULT = 2;
+  public static final int CALL = 3;
+  public static final int REPLY = 4;
+  public static final int FAILURE = 5;
+
+  /** The group id of a {@link NodeRequest}. */
+  public static final int NO_GROUP = -1;
+
+  /** The group id of a {@link CatalogRequest}. */
+  public static final int CATALOG_GROUP = 0;
+
+  public static final int HEADER_BYTES = 13;
+
+  private static final int REQUEST_ID_OFFSET = 1;
+  private static final int GROUP_ID_OFFSET = 9;
+
+  private static final ClassValue<Class<?>> RESULT_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> requestType) {
+          Type family = requestType.getGenericInterfaces()[0];
+          return (Class<?>) ((ParameterizedType) family).getActualTypeArguments()[0];
+        }
+      };
+
+  private Frames() {}
+
+  public static WireWriter writeHeader(WireWriter writer, int type, long requestId, int groupId) {
+    return writer.writeByte(type).writeLong(requestId).writeInt(groupId);
+  }
+
+  public static int getType(byte[] frame) {
+    return frame[0];
+  }
+
+  public static long getRequestId(byte[] frame) {
+    return Bytes.getLong(frame, REQUEST_ID_OFFSET);
+  }
+
+  public static int getGroupId(byte[] frame) {
+    return Bytes.getInt(frame, GROUP_ID_OFFSET);
+  }
+
+  public static WireReader readBody(byte[] frame) {
+    return new WireReader(frame, HEADER_BYTES, frame.length);
+  }
+
+  public static byte[] encodeCall(long requestId, int groupId, Request<?> request) {
+    return encode(CALL, requestId, groupId, Request.class, request);
+  }
+
+  public static Request<?> decodeCall(byte[] frame) {
+    return RecordCodec.read(readBody(frame), Request.class);
+  }
+
+  public static byte[] encodeReply(long requestId, int groupId, Record result) {
+    return encode(REPLY, requestId, groupId, result.getClass(), result);
+  }
+
+  @SuppressWarnings("unchecked")
+  public static <R extends Record> R decodeReply(byte[] frame, Request<R> request) {
+    return (R) RecordCodec.read(readBody(frame), RESULT_TYPES.get(request.getClass()));
+  }
+
+  public static byte[] encodeFailure(long requestId, int groupId, Failure failure) {
+    return encode(FAILURE, requestId, groupId, Failure.class, failure);
+  }
+
+  public static Failure decodeFailure(byte[] frame) {
+    return RecordCodec.read(readBody(frame), Failure.class);
+  }
+
+  private static byte[] encode(int type, long requestId, int groupId, Class<?> as, Object body) {
+    WireWriter writer = writeHeader(new WireWriter(), type, requestId, groupId);
+    RecordCodec.write(writer, as, body);
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,16 @@
+package dev.pawl.protocol;
+
+/** Fixed limits that clients and nodes both enforce. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_PAYLOAD_BYTES = 1 << 20;
+  public static final int MAX_OUTPUT_BYTES = 1 << 20;
+  public static final int MAX_OUTPUTS_PER_CALLBACK = 256;
+  public static final int MAX_STATE_BYTES = 1 << 16;
+  public static final int MAX_TIMERS_PER_INSTANCE = 64;
+  public static final int MAX_MODULE_BYTES = 4 << 20;
+  public static final int MAX_MODULES_PER_STREAM = 16;
+  public static final int MAX_CLIENT_FRAME_BYTES = 8 << 20;
+
+  private Limits() {}
+}

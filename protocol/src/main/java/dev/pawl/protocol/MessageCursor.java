@@ -1,0 +1,117 @@
+package dev.pawl.protocol;
+
+/**
+ * Writes the messages of a SEND frame, and steps through them without allocating.
+ *
+ * <pre>
+ * | stream id u32 | source id u64 | epoch u64 | previous sequence i64 | sequence i64 |
+ * | checksum u32 | key length varint | key | payload length varint | payload |
+ * </pre>
+ *
+ * <p>The previous sequence is the last that this source sent to this partition. The checksum is the
+ * sender's choice: the partition stores it with the source's mark, and compares it on a retry.
+ */
+public final class MessageCursor {
+  private static final int SOURCE_ID_OFFSET = 4;
+  private static final int EPOCH_OFFSET = 12;
+  private static final int PREVIOUS_SEQUENCE_OFFSET = 20;
+  private static final int SEQUENCE_OFFSET = 28;
+  private static final int CHECKSUM_OFFSET = 36;
+  private static final int HEADER_BYTES = 40;
+
+  private final WireReader reader = new WireReader(Bytes.EMPTY);
+  private int start;
+  private int keyOffset;
+  private int keyLength;
+  private int payloadOffset;
+  private int payloadLength;
+
+  /** Writes a message's header. The caller then writes the key and payload with writeSized. */
+  public static WireWriter writeHeader(
+      WireWriter writer,
+      int streamId,
+      long sourceId,
+      long epoch,
+      long previousSequence,
+      long sequence,
+      int checksum) {
+    return writer
+        .writeInt(streamId)
+        .writeLong(sourceId)
+        .writeLong(epoch)
+        .writeLong(previousSequence)
+        .writeLong(sequence)
+        .writeInt(checksum);
+  }
+
+  /** Positions this cursor before the messages in [{@code start}, {@code end}) of an array. */
+  public MessageCursor wrap(byte[] array, int start, int end) {
+    reader.wrap(array, start, end);
+    return this;
+  }
+
+  /** Moves to the next message, and returns whether there is one. */
+  public boolean advance() {
+    if (!reader.hasRemaining()) {
+      return false;
+    }
+    start = reader.skip(HEADER_BYTES);
+    keyLength = reader.readCount();
+    keyOffset = reader.skip(keyLength);
+    payloadLength = reader.readCount();
+    payloadOffset = reader.skip(payloadLength);
+    return true;
+  }
+
+  public byte[] getArray() {
+    return reader.getArray();
+  }
+
+  public int getStart() {
+    return start;
+  }
+
+  public int getEnd() {
+    return reader.getPosition();
+  }
+
+  public int getStreamId() {
+    return Bytes.getInt(getArray(), start);
+  }
+
+  public long getSourceId() {
+    return Bytes.getLong(getArray(), start + SOURCE_ID_OFFSET);
+  }
+
+  public long getEpoch() {
+    return Bytes.getLong(getArray(), start + EPOCH_OFFSET);
+  }
+
+  public long getPreviousSequence() {
+    return Bytes.getLong(getArray(), start + PREVIOUS_SEQUENCE_OFFSET);
+  }
+
+  public long getSequence() {
+    return Bytes.getLong(getArray(), start + SEQUENCE_OFFSET);
+  }
+
+  public int getChecksum() {
+    return Bytes.getInt(getArray(), start + CHECKSUM_OFFSET);
+  }
+
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getPayloadOffset() {
+    return payloadOffset;
+  }
+
+  public int getPayloadLength() {
+    return payloadLength;
+  }
+}

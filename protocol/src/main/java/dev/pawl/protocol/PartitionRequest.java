@@ -1,0 +1,148 @@
+package dev.pawl.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request to the leader of one partition. Every reply passes the commit gate. */
+public sealed interface PartitionRequest<R extends Record> extends Request<R> {
+  /** The stream id that stands for every stream of every tenant. */
+  int ALL_STREAMS = 0;
+
+  /** The cursor that stands for a subscription's committed one, or else the oldest output. */
+  long STORED_CURSOR = -1;
+
+  /**
+   * Opens a named source, unless it has a higher epoch already. The mark's epoch tells which.
+   * Repeating an open changes nothing.
+   */
+  record OpenSource(int streamId, long sourceId, long epoch)
+      implements PartitionRequest<SourceMark> {}
+
+  /** A source's last applied message here, or {@link Sources#NO_SEQUENCE}. */
+  record SourceMark(long epoch, long sequence, int checksum) {}
+
+  record GetInstance(int streamId, String module, String key)
+      implements PartitionRequest<Instance> {}
+
+  record Instance(
+      String key, long generation, int moduleVersion, byte[] state, List<Timer> timers) {}
+
+  record Timer(int id, long deadlineMillis) {}
+
+  /** Lists a page of instances in key order. {@code pageToken} is empty for the first page. */
+  record ListInstances(int streamId, String module, byte[] pageToken)
+      implements PartitionRequest<InstancePage> {}
+
+  /** {@code nextPageToken} is empty after the last page. */
+  record InstancePage(List<Instance> instances, byte[] nextPageToken) {}
+
+  /**
+   * Resets, deletes or evicts an instance.
+   *
+   * @param ifGeneration unless null, the request fails with {@link ErrorCode#GENERATION_MISMATCH}
+   *     if the instance was created, reset or converted after that generation
+   */
+  record ChangeInstance(
+      int streamId, String module, String key, Change change, @Nullable Long ifGeneration)
+      implements PartitionRequest<Done> {}
+
+  /** An administrative write. A reset leaves an empty instance; a delete leaves none. */
+  enum Change {
+    RESET,
+    DELETE,
+    EVICT
+  }
+
+  /** Executes an instance's retained history again, and compares it with what was recorded. */
+  record ReplayInstance(int streamId, String module, String key)
+      implements PartitionRequest<Replay> {}
+
+  /**
+   * The result of a replay.
+   *
+   * @param isFromCreation whether history reaches the instance's creation or last reset
+   * @param steps the last of the {@code stepCount} steps, as many as fit in a reply
+   * @param isMatch whether every step, and the final state, equals the recorded one
+   */
+  record Replay(
+      boolean isFromCreation,
+      long stepCount,
+      List<ReplayStep> steps,
+      byte[] replayedState,
+      byte[] storedState,
+      boolean isMatch) {}
+
+  /** {@code callback} is {@code message}, {@code timer} or {@code upgrade}. */
+  record ReplayStep(
+      String callback,
+      int argument,
+      long timeMillis,
+      int moduleVersion,
+      byte[] input,
+      int stateSize,
+      int outputCount,
+      @Nullable String trap,
+      boolean isMatch) {}
+
+  /**
+   * Reads outputs in order.
+   *
+   * @param subscription whose cursor {@link #STORED_CURSOR} stands for, or null
+   * @param cursor the sequence of the last output seen, 0 before the first, or {@link
+   *     #STORED_CURSOR}
+   * @param waitMillis how long to wait if there is none; with 0, the read is linearizable
+   */
+  record ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis)
+      implements PartitionRequest<OutputPage> {}
+
+  /**
+   * Outputs, and the cursor for the next read.
+   *
+   * @param lastSequence the partition's newest output; all are read once the cursor reaches it
+   */
+  record OutputPage(List<Output> outputs, long nextCursor, long lastSequence) {}
+
+  /** Declares that a subscription has processed all outputs up to {@code cursor}. */
+  record CommitCursor(int streamId, String subscription, long cursor)
+      implements PartitionRequest<Done> {}
+
+  /** Lists the dead letters that follow the sequence {@code cursor}; the last page is empty. */
+  record ListDeadLetters(int streamId, long cursor) implements PartitionRequest<DeadLetters> {}
+
+  record DeadLetters(List<DeadLetter> deadLetters) {}
+
+  /**
+   * Removes a dead letter and, unless {@code isDiscarded}, runs its callback again on its module,
+   * atomically. If that traps too, there is a new dead letter.
+   */
+  record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)
+      implements PartitionRequest<Done> {}
+
+  /** Reads the recent guest log lines that this leader holds in memory. */
+  record ReadLogs(int streamId) implements PartitionRequest<LogLines> {}
+
+  record LogLines(List<LogLine> lines) {}
+
+  record LogLine(long timeMillis, String module, String key, String text) {}
+
+  /** Reports what one stream, or each of {@link #ALL_STREAMS}, holds in this partition. */
+  record GetUsage(int streamId) implements PartitionRequest<Usage> {}
+
+  record Usage(List<StreamUsage> streams) {}
+
+  /** {@code failedUpgradeCount} instances run an old version because {@code on_upgrade} trapped. */
+  record StreamUsage(
+      int streamId,
+      long instanceCount,
+      long stateBytes,
+      long timerCount,
+      long backlogBytes,
+      long deadLetterCount,
+      long failedUpgradeCount) {}
+
+  /**
+   * The prepare phase of a catalog change, for operators only: once it is answered, this and every
+   * later leader of the partition works with {@link Definitions} of at least {@code revision}.
+   */
+  record AwaitRevision(long revision) implements PartitionRequest<Done> {}
+}

@@ -1,0 +1,49 @@
+package dev.pawl.protocol;
+
+/**
+ * Maps a stream and key to a partition, by equal ranges of their SipHash-1-3 under the cluster's
+ * hash key. Partitions are numbered from 1, and each is the replication group with that id.
+ */
+public record Partitioner(long hashKey0, long hashKey1, int partitionCount) {
+  private static final int FINALIZATION_ROUNDS = 3;
+
+  public int getPartition(int streamId, byte[] key) {
+    return getPartition(streamId, key, 0, key.length);
+  }
+
+  public int getPartition(int streamId, byte[] key, int offset, int length) {
+    long hash = computeHash(hashKey0 ^ streamId, hashKey1, key, offset, length);
+    return 1 + (int) (((hash >>> 32) * partitionCount) >>> 32);
+  }
+
+  /** Computes SipHash-1-3 of a byte range. */
+  public static long computeHash(long key0, long key1, byte[] data, int offset, int length) {
+    long v0 = key0 ^ 0x736f6d6570736575L;
+    long v1 = key1 ^ 0x646f72616e646f6dL;
+    long v2 = key0 ^ 0x6c7967656e657261L;
+    long v3 = key1 ^ 0x7465646279746573L;
+    int fullWordCount = length / Long.BYTES;
+    for (int round = 0; round <= fullWordCount + FINALIZATION_ROUNDS; round++) {
+      long word = 0;
+      if (round < fullWordCount) {
+        word = Bytes.getLong(data, offset + round * Long.BYTES);
+      } else if (round == fullWordCount) {
+        word = (long) length << 56 | Bytes.getTail(data, offset, length);
+      } else if (round == fullWordCount + 1) {
+        v2 ^= 0xff;
+      }
+      v3 ^= word;
+      v0 += v1;
+      v2 += v3;
+      v1 = Long.rotateLeft(v1, 13) ^ v0;
+      v3 = Long.rotateLeft(v3, 16) ^ v2;
+      v0 = Long.rotateLeft(v0, 32) + v3;
+      v2 += v1;
+      v1 = Long.rotateLeft(v1, 17) ^ v2;
+      v3 = Long.rotateLeft(v3, 21) ^ v0;
+      v2 = Long.rotateLeft(v2, 32);
+      v0 ^= word;
+    }
+    return v0 ^ v1 ^ v2 ^ v3;
+  }
+}

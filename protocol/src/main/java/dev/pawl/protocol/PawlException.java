@@ -1,0 +1,19 @@
+package dev.pawl.protocol;
+
+/** A failed request, with a stable code and a message that says what to do. */
+public final class PawlException extends RuntimeException {
+  private final ErrorCode code;
+
+  public PawlException(ErrorCode code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  public Failure toFailure() {
+    return new Failure(code, String.valueOf(getMessage()), 0);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.pawl.protocol;
+
+import java.util.List;
+
+/**
+ * Where clients send requests. It names replicas, not leaders: a replica that does not lead answers
+ * {@link ErrorCode#NOT_LEADER} with the node that does.
+ *
+ * @param replicaIdsByGroup node ids in order of leader preference; index 0 is the catalog
+ */
+public record Routing(
+    long revision,
+    Partitioner partitioner,
+    List<NodeAddress> nodes,
+    List<List<Integer>> replicaIdsByGroup) {
+  /** A node's {@code host:port}. */
+  public record NodeAddress(int nodeId, String address) {}
+}
