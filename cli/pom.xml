@@ -8,6 +8,9 @@
   </parent>
   <artifactId>pawl-cli</artifactId>
   <description>The pawl command</description>
+  <properties>
+    <library.directory>${project.build.directory}/lib</library.directory>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
@@ -30,4 +33,32 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${library.directory}</outputDirectory>
+        </configuration>
+      </plugin>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${library.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
