@@ -1,0 +1,22 @@
+#!/bin/sh
+# Rebuilds the committed .wasm files of the benchmark guests.
+set -eu
+cd "$(dirname "$0")/src/main/c"
+root=../../../..
+output_directory=../resources/dev/pawl/bench/workload
+
+compile_guest() {
+  name=$1
+  shift
+  "$root/sdk/c/pawl-cc" -Werror -I "$root/examples" -o "$output_directory/$name.wasm" "$@"
+  chmod -x "$output_directory/$name.wasm"
+}
+
+for detector in fuel_theft driver_fatigue route_deviation; do
+  compile_guest "fleet_$detector" fleet.c "$root/examples/$detector.c" tenant_mix.c
+  # Rust's default layout: a 1 MiB stack below the data, which makes 17 pages.
+  compile_guest "fleet_${detector}_17_pages" fleet.c "$root/examples/$detector.c" tenant_mix.c \
+    -Wl,-z,stack-size=1048576
+done
+compile_guest zipf zipf.c
+compile_guest hostile hostile.c

@@ -1,0 +1,9 @@
+#!/bin/sh
+# Rebuilds the committed .wasm files of the examples.
+set -eu
+cd "$(dirname "$0")"
+for detector in fuel_theft driver_fatigue route_deviation; do
+  ../sdk/c/pawl-cc -Werror -o "$detector.wasm" detector_main.c "$detector.c"
+done
+../sdk/c/pawl-cc -Werror -o vehicle_distance.wasm vehicle_distance.c
+chmod -x ./*.wasm

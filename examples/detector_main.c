@@ -1,0 +1,21 @@
+/* The entry point that is linked with each detector: load the state, detect, save, emit. */
+#include "detector.h"
+
+void on_message(void) {
+  Report report;
+  if (pawl_input_size() < (int32_t)sizeof report) {
+    PAWL_ABORT("payload is shorter than a telemetry report of 112 bytes");
+  }
+  pawl_input_read(&report, 0, sizeof report);
+
+  uint64_t state[DETECTOR_STATE_SIZE / sizeof(uint64_t)];
+  pawl_state_resize(sizeof state);
+  pawl_state_read(state, 0, sizeof state);
+
+  Text alert;
+  alert.length = 0;
+  detect((State *)state, &report, &alert);
+
+  pawl_state_write(0, state, sizeof state);
+  if (alert.length > 0) pawl_emit(alert.bytes, alert.length);
+}

@@ -1,0 +1,70 @@
+/*
+ * The Pawl guest interface for C. Compile with sdk/c/pawl-cc.
+ *
+ * Only the state survives a callback: linear memory and globals start from the module's image
+ * every time. A trap discards all effects of the callback and records a dead letter.
+ */
+#ifndef PAWL_H
+#define PAWL_H
+
+#include <stdint.h>
+
+#define PAWL_MAX_KEY_SIZE 1024
+#define PAWL_MAX_STATE_SIZE 65536
+
+#define PAWL_IMPORT(name) __attribute__((import_module("pawl"), import_name(name)))
+
+/* Callbacks. A module defines on_message and may define the other two. */
+
+/* Called once for each message, in order per key. */
+__attribute__((export_name("on_message"))) void on_message(void);
+
+/* Called once when the deadline of timer `id` has passed. */
+__attribute__((export_name("on_timer"))) void on_timer(int32_t id);
+
+/* Called before the first callback on a state that `previous_version` of the module wrote. */
+__attribute__((export_name("on_upgrade"))) void on_upgrade(int32_t previous_version);
+
+/* The message. A read outside the payload traps. */
+
+PAWL_IMPORT("input_size") int32_t pawl_input_size(void);
+PAWL_IMPORT("input_read") void pawl_input_read(void *destination, int32_t offset, int32_t length);
+
+/* Copies at most `capacity` bytes of the UTF-8 key and returns the copied length. */
+PAWL_IMPORT("key_read") int32_t pawl_key_read(void *destination, int32_t capacity);
+
+/* The state, which starts empty. A read or write outside it traps. */
+
+PAWL_IMPORT("state_size") int32_t pawl_state_size(void);
+
+/* Sets the size, from 0 to PAWL_MAX_STATE_SIZE. Added bytes are zero. */
+PAWL_IMPORT("state_resize") void pawl_state_resize(int32_t size);
+PAWL_IMPORT("state_read") void pawl_state_read(void *destination, int32_t offset, int32_t length);
+PAWL_IMPORT("state_write") void pawl_state_write(int32_t offset, const void *source, int32_t length);
+
+/* Adds an output, which consumers receive after the callback's checkpoint commits. */
+PAWL_IMPORT("emit") void pawl_emit(const void *source, int32_t length);
+
+/* Time and randomness. Both are recorded, so a replay sees the same values. */
+
+/* Returns milliseconds since the Unix epoch. The value is constant within a callback. */
+PAWL_IMPORT("now_millis") int64_t pawl_now_millis(void);
+PAWL_IMPORT("random_u64") uint64_t pawl_random_u64(void);
+
+/* Durable timers. Setting an `id` again replaces its timer. */
+
+PAWL_IMPORT("timer_set") void pawl_timer_set(int32_t id, int64_t deadline_millis);
+PAWL_IMPORT("timer_cancel") void pawl_timer_cancel(int32_t id);
+
+/* Diagnostics. */
+
+/* Writes a line to the tenant's rate-limited log. */
+PAWL_IMPORT("log") void pawl_log(const void *source, int32_t length);
+
+/* Traps with a message. */
+PAWL_IMPORT("abort") __attribute__((noreturn)) void pawl_abort(const void *source, int32_t length);
+
+/* Traps with a string literal as the message. */
+#define PAWL_ABORT(literal) pawl_abort("" literal, sizeof(literal) - 1)
+
+#endif
