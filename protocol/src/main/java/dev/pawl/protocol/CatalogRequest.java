@@ -75,4 +75,20 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record ListSubscriptions(int streamId) implements CatalogRequest<Subscriptions> {}
 
   record Subscriptions(List<Subscription> subscriptions) {}
+
+  /** Adds a running node that has no cluster. Succeeds, with no change, if it was added before. */
+  record AddNode(NodeSpec node) implements CatalogRequest<Done> {}
+
+  /**
+   * Starts to move every replica off a node or, if not {@code isDraining}, lets it take replicas
+   * again. It returns at once; {@link ClusterStatus.Member#assignedReplicaCount} shows the
+   * progress.
+   */
+  record DrainNode(int nodeId, boolean isDraining) implements CatalogRequest<Done> {}
+
+  /**
+   * Drains a node, and then deletes it from the cluster. It returns at once; the node is removed
+   * when {@link ClusterStatus#members} no longer lists it. Its id cannot be used again.
+   */
+  record RemoveNode(int nodeId) implements CatalogRequest<Done> {}
 }

@@ -1,5 +1,7 @@
 package dev.pawl.protocol;
 
+import java.util.List;
+
 /** A request that any node answers by itself, from its copy of the catalog. */
 public sealed interface NodeRequest<R extends Record> extends Request<R> {
   /** Opens a connection. The client sends nothing else until the reply. */
@@ -19,4 +21,26 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    * {@link CatalogRequest.DescribeStream} first.
    */
   record FindStream(String tenant, String stream) implements NodeRequest<StreamDefinition> {}
+
+  /**
+   * Creates a cluster from running nodes that have none, this node among them. It is answered once
+   * the catalog exists; poll {@link GetClusterStatus} until the partitions have leaders. Fails with
+   * {@link ErrorCode#ALREADY_EXISTS} if one of the nodes belongs to a cluster, as it may on a
+   * retry.
+   */
+  record InitCluster(List<NodeSpec> nodes, int partitionCount) implements NodeRequest<Done> {
+    public static final int DEFAULT_PARTITION_COUNT = 240;
+  }
+
+  /** Describes this node, for operators only. It is answered before the node has a cluster too. */
+  record GetNodeStatus() implements NodeRequest<NodeStatus> {}
+
+  /** Polls every node, for operators only. It needs no catalog leader. */
+  record GetClusterStatus() implements NodeRequest<ClusterStatus> {}
+
+  /**
+   * The operator's override: recovering replicas on every running node stop waiting for a node that
+   * is down. Messages that only that node holds are lost. Refused if that node answers.
+   */
+  record ProceedWithout(int downNodeId) implements NodeRequest<Done> {}
 }

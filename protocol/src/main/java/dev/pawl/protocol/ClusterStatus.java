@@ -1,0 +1,65 @@
+package dev.pawl.protocol;
+
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import java.util.List;
+
+/**
+ * The state of a cluster, from a poll of its nodes.
+ *
+ * @param leaderIdsByGroup 0 for a group with no leader; index 0 is the catalog
+ * @param isEveryReplicaNormal whether every assigned replica is open and has caught up, so that a
+ *     rolling restart may continue
+ * @param movingPartitionCount partitions whose replicas are not yet the assigned ones
+ * @param problems why the cluster is not healthy, one sentence each
+ */
+public record ClusterStatus(
+    long clusterId,
+    List<Member> members,
+    List<Integer> leaderIdsByGroup,
+    boolean isEveryReplicaNormal,
+    int movingPartitionCount,
+    List<String> problems,
+    List<Blocker> blockers) {
+
+  public boolean isHealthy() {
+    return problems.isEmpty();
+  }
+
+  public int getPartitionCount() {
+    return leaderIdsByGroup.size() - 1;
+  }
+
+  /** Returns 0 if the catalog has no leader. */
+  public int getCatalogLeaderId() {
+    return leaderIdsByGroup.get(Frames.CATALOG_GROUP);
+  }
+
+  public boolean hasEveryPartitionLeader() {
+    return !leaderIdsByGroup.subList(1, leaderIdsByGroup.size()).contains(0);
+  }
+
+  /**
+   * One node. Counts are of partitions. For a node that is down, all but {@code
+   * assignedReplicaCount} are 0.
+   *
+   * @param assignedReplicaCount the replicas that the catalog requires it to keep
+   */
+  public record Member(
+      NodeSpec spec,
+      boolean isUp,
+      boolean isDraining,
+      boolean isCatalogVoter,
+      int leaderCount,
+      int replicaCount,
+      int recoveringReplicaCount,
+      int assignedReplicaCount,
+      ProcessUsage usage) {}
+
+  /**
+   * A node that is down, and the groups that cannot recover without it.
+   *
+   * @param command the operator command that proceeds without it
+   * @param risk what that command may lose
+   */
+  public record Blocker(int nodeId, List<Integer> groupIds, String command, String risk) {}
+}
