@@ -52,11 +52,13 @@ static int record_driving(State *state, uint32_t time_seconds) {
 
 /* Returns the first sharp correction that follows a still wheel, in degrees, or 0. */
 static int find_drowsy_correction(const Report *report) {
-  int still_count = 0;
+  int last_movement_index = 0;
+#pragma clang loop unroll(full)
   for (int index = 1; index < STEERING_SAMPLE_COUNT; index++) {
     int change = __builtin_abs(report->steering_degrees[index] - report->steering_degrees[index - 1]);
-    if (change >= MIN_CORRECTION_DEGREES && still_count >= MIN_STILL_SAMPLES) return change;
-    still_count = change <= 1 ? still_count + 1 : 0;
+    if (change <= 1) continue;
+    if (change >= MIN_CORRECTION_DEGREES && index - last_movement_index > MIN_STILL_SAMPLES) return change;
+    last_movement_index = index;
   }
   return 0;
 }

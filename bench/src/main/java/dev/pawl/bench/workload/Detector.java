@@ -1,0 +1,23 @@
+package dev.pawl.bench.workload;
+
+import java.util.Locale;
+
+/** The three example detectors. */
+public enum Detector {
+  FUEL_THEFT,
+  DRIVER_FATIGUE,
+  ROUTE_DEVIATION;
+
+  /** Returns the base name of the detector's files, such as {@code fuel_theft}. */
+  public String getFileName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  DetectorModel createModel() {
+    return switch (this) {
+      case FUEL_THEFT -> new FuelTheftModel();
+      case DRIVER_FATIGUE -> new DriverFatigueModel();
+      case ROUTE_DEVIATION -> new RouteDeviationModel();
+    };
+  }
+}

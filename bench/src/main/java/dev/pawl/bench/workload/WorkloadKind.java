@@ -1,0 +1,35 @@
+package dev.pawl.bench.workload;
+
+import java.util.Locale;
+
+/** The named workloads, which {@code docs/benchmarks.md} defines. */
+public enum WorkloadKind {
+  FLEET,
+  ZIPF,
+  FANOUT,
+  REWRITE,
+  BURST;
+
+  private static final int FLEET_TENANT_COUNT = 3_000;
+  private static final int MIN_MEAN_KEYS_PER_TENANT = 20;
+
+  public int getDefaultKeyCount() {
+    return this == ZIPF ? 1_000_000 : 2_000_000;
+  }
+
+  /** Creates the workload, with at least one tenant for each of {@code clientCount} clients. */
+  public Workload createWorkload(long seed, int keyCount, int clientCount) {
+    if (this == ZIPF) {
+      return new ZipfWorkload(seed, keyCount, clientCount);
+    }
+    int tenantCount =
+        Math.clamp(keyCount / MIN_MEAN_KEYS_PER_TENANT, clientCount, FLEET_TENANT_COUNT);
+    return new FleetWorkload(this, seed, keyCount, tenantCount);
+  }
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
