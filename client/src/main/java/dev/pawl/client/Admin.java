@@ -1,0 +1,352 @@
+package dev.pawl.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.CatalogRequest.RemoveModule;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.RevokeToken;
+import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstancePage;
+import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.ReadLogs;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Administration and inspection, by name. Thread-safe. Each method blocks, retries across leader
+ * changes until the client's timeout, and fails with a {@link PawlException}.
+ */
+public final class Admin {
+  /** Some instances of a module. {@code nextPageToken} is null after the last page. */
+  public record InstanceList(List<Instance> instances, @Nullable String nextPageToken) {}
+
+  private record PageToken(int partition, byte[] position) {}
+
+  private final PawlClient client;
+
+  Admin(PawlClient client) {
+    this.client = client;
+  }
+
+  /** Creates a tenant, or returns the existing one. */
+  public Tenant createTenant(String tenant) {
+    return callCatalog(new CreateTenant(tenant));
+  }
+
+  public List<Tenant> listTenants() {
+    return callCatalog(new ListTenants()).tenants();
+  }
+
+  public Tenant getTenant(String tenant) {
+    return listTenants().stream()
+        .filter(candidate -> candidate.name().equals(tenant))
+        .findFirst()
+        .orElseThrow(() -> createNotFound("tenant '" + tenant + "'"));
+  }
+
+  /** Removes a tenant with its streams, instances, outputs and tokens. */
+  public void removeTenant(String tenant) {
+    callRemoval(Frames.CATALOG_GROUP, new RemoveTenant(tenant));
+  }
+
+  public Tenant setQuotas(String tenant, Quotas quotas) {
+    return callCatalog(new SetQuotas(tenant, quotas));
+  }
+
+  /** Creates a token for one tenant or, with a null tenant, for the cluster. */
+  public IssuedToken createToken(@Nullable String tenant, Principal.Role role) {
+    return callCatalog(new CreateToken(tenant, role));
+  }
+
+  public List<Token> listTokens(@Nullable String tenant) {
+    return callCatalog(new ListTokens(tenant)).tokens();
+  }
+
+  public void revokeToken(String tokenId) {
+    callRemoval(Frames.CATALOG_GROUP, new RevokeToken(tokenId));
+  }
+
+  /** Deploys or replaces a module, and creates its stream if needed. */
+  public ModuleDefinition deployModule(
+      String tenant, String stream, String module, byte[] wasm, boolean resetState) {
+    return callCatalog(
+        new DeployModule(tenant, stream, module, wasm, resetState, RandomIds.createLong()));
+  }
+
+  /** Deploys an earlier version's binary as a new version; 0 means the one before the current. */
+  public ModuleDefinition rollBackModule(String tenant, String stream, String module, int version) {
+    return callCatalog(new RollBackModule(tenant, stream, module, version, RandomIds.createLong()));
+  }
+
+  public ModuleDefinition getModule(String tenant, String stream, String module) {
+    return describeStream(tenant, stream).modules().stream()
+        .filter(candidate -> candidate.name().equals(module))
+        .findFirst()
+        .orElseThrow(() -> createNotFound("module '" + tenant + "/" + stream + "/" + module + "'"));
+  }
+
+  public void removeModule(String tenant, String stream, String module) {
+    callRemoval(Frames.CATALOG_GROUP, new RemoveModule(tenant, stream, module));
+  }
+
+  public StreamDefinition describeStream(String tenant, String stream) {
+    return callCatalog(new DescribeStream(tenant, stream));
+  }
+
+  /** Lists the streams of a tenant or, with a null tenant, all that the token can reach. */
+  public List<StreamDefinition> listStreams(@Nullable String tenant) {
+    return callCatalog(new ListStreams(tenant)).streams();
+  }
+
+  public void removeStream(String tenant, String stream) {
+    callRemoval(Frames.CATALOG_GROUP, new RemoveStream(tenant, stream));
+  }
+
+  /** See {@link CreateSubscription}. */
+  public Subscription createSubscription(int streamId, String name, boolean replacesDefault) {
+    return callCatalog(new CreateSubscription(streamId, name, replacesDefault));
+  }
+
+  public List<Subscription> listSubscriptions(int streamId) {
+    return callCatalog(new ListSubscriptions(streamId)).subscriptions();
+  }
+
+  public void deleteSubscription(int streamId, String name) {
+    callRemoval(Frames.CATALOG_GROUP, new DeleteSubscription(streamId, name));
+  }
+
+  /** Reads an instance linearizably, or fails with {@link ErrorCode#NOT_FOUND}. */
+  public Instance getInstance(String tenant, String stream, String module, String key) {
+    int streamId = findStreamId(tenant, stream);
+    return call(getPartition(streamId, key), new GetInstance(streamId, module, key));
+  }
+
+  /**
+   * Lists a page of instances, ordered by partition and then by key.
+   *
+   * @param pageToken from the previous page, or null for the first
+   */
+  public InstanceList listInstances(
+      String tenant, String stream, String module, @Nullable String pageToken) {
+    return listInstances(findStreamId(tenant, stream), module, pageToken);
+  }
+
+  /** Passes every instance of a module to {@code action}, holding one page at a time. */
+  public void forEachInstance(
+      String tenant, String stream, String module, Consumer<Instance> action) {
+    int streamId = findStreamId(tenant, stream);
+    String pageToken = null;
+    do {
+      InstanceList page = listInstances(streamId, module, pageToken);
+      page.instances().forEach(action);
+      pageToken = page.nextPageToken();
+    } while (pageToken != null);
+  }
+
+  /**
+   * Resets, deletes or evicts an instance. A reset or delete is always conditional on a generation,
+   * so that a retry cannot wipe the messages that followed an unanswered attempt.
+   *
+   * @param ifGeneration the generation that the caller read, or null for the current one
+   */
+  public void changeInstance(
+      String tenant,
+      String stream,
+      String module,
+      String key,
+      Change change,
+      @Nullable Long ifGeneration) {
+    int streamId = findStreamId(tenant, stream);
+    int partition = getPartition(streamId, key);
+    boolean readsGeneration = ifGeneration == null && change != Change.EVICT;
+    while (true) {
+      Long generation = ifGeneration;
+      if (readsGeneration) {
+        generation = call(partition, new GetInstance(streamId, module, key)).generation();
+      }
+      try {
+        callRemoval(partition, new ChangeInstance(streamId, module, key, change, generation));
+        return;
+      } catch (PawlException e) {
+        if (!readsGeneration || e.getCode() != ErrorCode.GENERATION_MISMATCH) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Executes an instance's retained history again, and compares it with what was recorded. */
+  public Replay replayInstance(String tenant, String stream, String module, String key) {
+    int streamId = findStreamId(tenant, stream);
+    return call(getPartition(streamId, key), new ReplayInstance(streamId, module, key));
+  }
+
+  /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */
+  public void forEachDeadLetter(String tenant, String stream, Consumer<DeadLetter> action) {
+    int streamId = findStreamId(tenant, stream);
+    for (int partition = 1; partition <= getPartitioner().partitionCount(); partition++) {
+      List<DeadLetter> page = call(partition, new ListDeadLetters(streamId, 0)).deadLetters();
+      while (!page.isEmpty()) {
+        page.forEach(action);
+        long cursor = page.get(page.size() - 1).sequence();
+        page = call(partition, new ListDeadLetters(streamId, cursor)).deadLetters();
+      }
+    }
+  }
+
+  /** Runs a dead letter's callback again. {@code id} is from {@link DeadLetter#getId}. */
+  public void resubmitDeadLetter(String tenant, String stream, String id) {
+    removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ false);
+  }
+
+  public void discardDeadLetter(String tenant, String stream, String id) {
+    removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ true);
+  }
+
+  /** Reads the recent guest log lines of all partitions, oldest first. */
+  public List<LogLine> readLogs(String tenant, String stream) {
+    return PawlClient.await(client.callPartitions(new ReadLogs(findStreamId(tenant, stream))))
+        .stream()
+        .flatMap(reply -> reply.lines().stream())
+        .sorted(Comparator.comparingLong(LogLine::timeMillis))
+        .toList();
+  }
+
+  /** Returns what a stream holds, summed over all partitions. */
+  public StreamUsage getUsage(String tenant, String stream) {
+    int streamId = findStreamId(tenant, stream);
+    return getUsageByStreamId(streamId)
+        .getOrDefault(streamId, new StreamUsage(streamId, 0, 0, 0, 0, 0, 0));
+  }
+
+  /** Sums the usage of one stream, or of each of {@link PartitionRequest#ALL_STREAMS}. */
+  public Map<Integer, StreamUsage> getUsageByStreamId(int streamId) {
+    return PawlClient.await(client.callPartitions(new GetUsage(streamId))).stream()
+        .flatMap(reply -> reply.streams().stream())
+        .collect(Collectors.toMap(StreamUsage::streamId, usage -> usage, Admin::addUsage));
+  }
+
+  private static StreamUsage addUsage(StreamUsage left, StreamUsage right) {
+    return new StreamUsage(
+        left.streamId(),
+        left.instanceCount() + right.instanceCount(),
+        left.stateBytes() + right.stateBytes(),
+        left.timerCount() + right.timerCount(),
+        left.backlogBytes() + right.backlogBytes(),
+        left.deadLetterCount() + right.deadLetterCount(),
+        left.failedUpgradeCount() + right.failedUpgradeCount());
+  }
+
+  private InstanceList listInstances(int streamId, String module, @Nullable String pageToken) {
+    PageToken next =
+        pageToken == null
+            ? new PageToken(1, Bytes.EMPTY)
+            : TextCodec.decode(PageToken.class, pageToken, "page token");
+    while (true) {
+      InstancePage page =
+          call(next.partition(), new ListInstances(streamId, module, next.position()));
+      byte[] position = page.nextPageToken();
+      next = new PageToken(next.partition() + (position.length == 0 ? 1 : 0), position);
+      if (next.partition() > getPartitioner().partitionCount()) {
+        return new InstanceList(page.instances(), null);
+      } else if (!page.instances().isEmpty()) {
+        return new InstanceList(page.instances(), TextCodec.encode(PageToken.class, next));
+      }
+    }
+  }
+
+  private void removeDeadLetter(int streamId, String id, boolean isDiscarded) {
+    if (!id.matches("[1-9][0-9]{0,8}-[0-9]{1,18}")) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "dead letter id '" + id + "' must have the form PARTITION-SEQUENCE");
+    }
+    int separator = id.indexOf('-');
+    long sequence = Long.parseLong(id.substring(separator + 1));
+    callRemoval(
+        Integer.parseInt(id.substring(0, separator)),
+        new ResubmitDeadLetter(streamId, sequence, isDiscarded));
+  }
+
+  /** Calls a request that has succeeded if its target is gone after an unanswered attempt. */
+  private void callRemoval(int groupId, Request<Done> request) {
+    try {
+      call(groupId, request);
+    } catch (PawlException e) {
+      boolean isGone =
+          e.getCause() instanceof PawlException retry && retry.getCode() == ErrorCode.NOT_FOUND;
+      if (!isGone) {
+        throw e;
+      }
+    }
+  }
+
+  private <R extends Record> R callCatalog(CatalogRequest<R> request) {
+    return call(Frames.CATALOG_GROUP, request);
+  }
+
+  private <R extends Record> R call(int groupId, Request<R> request) {
+    return PawlClient.await(client.call(groupId, request));
+  }
+
+  private int findStreamId(String tenant, String stream) {
+    return client.findStream(tenant, stream).id();
+  }
+
+  private int getPartition(int streamId, String key) {
+    return getPartitioner().getPartition(streamId, key.getBytes(UTF_8));
+  }
+
+  private Partitioner getPartitioner() {
+    return client.getRouting().partitioner();
+  }
+
+  private static PawlException createNotFound(String subject) {
+    return new PawlException(ErrorCode.NOT_FOUND, subject + " does not exist");
+  }
+}

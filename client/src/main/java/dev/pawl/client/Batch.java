@@ -1,0 +1,187 @@
+package dev.pawl.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of one SEND frame, and what the producer needs to end each of its messages, in parallel
+ * arrays that are reused. The producer's lock guards it.
+ */
+final class Batch {
+  /** An attempt of the message got no definite answer. */
+  static final int MAY_BE_APPLIED = 1;
+
+  /** Every earlier message of the chain had been acknowledged when this one was batched. */
+  static final int FIRST_OF_CHAIN = 2;
+
+  private static final int ENDED = 4;
+  private static final int TARGET_BYTES = 64 << 10;
+  private static final int INITIAL_MESSAGE_CAPACITY = 4;
+
+  /** Orders a partition's batches. */
+  long serialNumber;
+
+  /** No pending message has an earlier deadline. */
+  long earliestDeadlineMillis = Long.MAX_VALUE;
+
+  private WireWriter body = new WireWriter();
+  private int size;
+  private int pendingCount;
+  private int[] ordinals = new int[INITIAL_MESSAGE_CAPACITY];
+  private int[] endOffsets = new int[INITIAL_MESSAGE_CAPACITY];
+  private byte[] flags = new byte[INITIAL_MESSAGE_CAPACITY];
+  private long[] tags = new long[INITIAL_MESSAGE_CAPACITY];
+  private long[] deadlinesMillis = new long[INITIAL_MESSAGE_CAPACITY];
+  private @Nullable Chain[] chains = new Chain[INITIAL_MESSAGE_CAPACITY];
+  private @Nullable SendCallback[] callbacks = new SendCallback[INITIAL_MESSAGE_CAPACITY];
+
+  WireWriter getBody() {
+    return body;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  boolean isFull() {
+    return body.getSize() >= TARGET_BYTES;
+  }
+
+  /** Registers the message that was just written to the body, and returns its length. */
+  int add(Chain chain, SendCallback callback, long tag, long deadlineMillis, int messageFlags) {
+    if (size == tags.length) {
+      resizeArrays(2 * size);
+    }
+    ordinals[size] = size;
+    endOffsets[size] = body.getSize();
+    flags[size] = (byte) messageFlags;
+    tags[size] = tag;
+    deadlinesMillis[size] = deadlineMillis;
+    chains[size] = chain;
+    callbacks[size] = callback;
+    earliestDeadlineMillis = Math.min(earliestDeadlineMillis, deadlineMillis);
+    pendingCount++;
+    return getLength(size++);
+  }
+
+  /** Returns the index of the first message whose ordinal in the frame is at least this one. */
+  int findIndex(int ordinal) {
+    int index = Arrays.binarySearch(ordinals, 0, size, ordinal);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  boolean isPending(int index) {
+    return !hasFlag(index, ENDED);
+  }
+
+  boolean hasFlag(int index, int flag) {
+    return (flags[index] & flag) != 0;
+  }
+
+  void setFlag(int index, int flag) {
+    flags[index] = (byte) (flags[index] | flag);
+  }
+
+  SendCallback getCallback(int index) {
+    return requireNonNull(callbacks[index]);
+  }
+
+  long getTag(int index) {
+    return tags[index];
+  }
+
+  long getDeadlineMillis(int index) {
+    return deadlinesMillis[index];
+  }
+
+  int getLength(int index) {
+    return endOffsets[index] - getStartOffset(index);
+  }
+
+  /** Removes a pending message, and returns its chain. Other indexes do not change. */
+  Chain remove(int index) {
+    setFlag(index, ENDED);
+    pendingCount--;
+    Chain chain = requireNonNull(chains[index]);
+    chain.batchedCount--;
+    return chain;
+  }
+
+  /** Removes a pending message, and returns a copy of it. */
+  DetachedMessage detach(int index) {
+    byte[] encoded = Arrays.copyOfRange(body.getArray(), getStartOffset(index), endOffsets[index]);
+    MessageCursor cursor = new MessageCursor().wrap(encoded, 0, encoded.length);
+    cursor.advance();
+    return new DetachedMessage(
+        remove(index),
+        cursor.getPreviousSequence(),
+        cursor.getSequence(),
+        encoded,
+        getCallback(index),
+        tags[index],
+        deadlinesMillis[index],
+        hasFlag(index, MAY_BE_APPLIED));
+  }
+
+  /** Frees the space of removed messages. Indexes change, but ordinals do not. */
+  void compact() {
+    WireWriter compacted = new WireWriter();
+    int target = 0;
+    for (int index = 0, start = 0; index < size; index++) {
+      int end = endOffsets[index];
+      if (isPending(index)) {
+        endOffsets[target] = compacted.writeRaw(body.getArray(), start, end - start).getSize();
+        ordinals[target] = ordinals[index];
+        flags[target] = flags[index];
+        tags[target] = tags[index];
+        deadlinesMillis[target] = deadlinesMillis[index];
+        chains[target] = chains[index];
+        callbacks[target++] = callbacks[index];
+      }
+      start = end;
+    }
+    body = compacted;
+    size = target;
+    resizeArrays(Math.max(size, INITIAL_MESSAGE_CAPACITY));
+  }
+
+  /** Makes the body a frame of exactly the pending messages. */
+  void prepareFrame() {
+    if (pendingCount < size) {
+      compact();
+    }
+    if (size > 0 && ordinals[size - 1] >= size) {
+      Arrays.setAll(ordinals, index -> index);
+    }
+  }
+
+  void clear() {
+    Arrays.fill(chains, 0, size, null);
+    Arrays.fill(callbacks, 0, size, null);
+    body.truncate(0);
+    size = 0;
+    earliestDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  private int getStartOffset(int index) {
+    return index == 0 ? 0 : endOffsets[index - 1];
+  }
+
+  private void resizeArrays(int capacity) {
+    ordinals = Arrays.copyOf(ordinals, capacity);
+    endOffsets = Arrays.copyOf(endOffsets, capacity);
+    flags = Arrays.copyOf(flags, capacity);
+    tags = Arrays.copyOf(tags, capacity);
+    deadlinesMillis = Arrays.copyOf(deadlinesMillis, capacity);
+    chains = Arrays.copyOf(chains, capacity);
+    callbacks = Arrays.copyOf(callbacks, capacity);
+  }
+}

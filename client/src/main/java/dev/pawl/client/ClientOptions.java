@@ -1,0 +1,46 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a {@link PawlClient} reaches a cluster.
+ *
+ * @param addresses {@code host:port} of one or more nodes; the client discovers the others
+ * @param caCertificate a PEM file with the certificates to trust, or null to connect without TLS
+ * @param timeout how long a request is retried
+ */
+public record ClientOptions(
+    List<String> addresses, String token, @Nullable Path caCertificate, Duration timeout) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  public ClientOptions {
+    addresses = List.copyOf(addresses);
+    if (addresses.isEmpty()) {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "addresses must name at least one node");
+    }
+    addresses.forEach(Dialer::parseAddress);
+  }
+
+  public static ClientOptions of(List<String> addresses, String token) {
+    return new ClientOptions(addresses, token, null, DEFAULT_TIMEOUT);
+  }
+
+  public ClientOptions withCaCertificate(@Nullable Path caCertificate) {
+    return new ClientOptions(addresses, token, caCertificate, timeout);
+  }
+
+  public ClientOptions withTimeout(Duration timeout) {
+    return new ClientOptions(addresses, token, caCertificate, timeout);
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "ClientOptions" + addresses;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.MessageCursor;
+
+/**
+ * A pending message with its own copy of its bytes. Only messages that fail or wait become objects.
+ *
+ * @param encoded as {@link MessageCursor} reads it
+ * @param mayBeApplied whether an attempt got no definite answer
+ */
+record DetachedMessage(
+    Chain chain,
+    long previousSequence,
+    long sequence,
+    byte[] encoded,
+    SendCallback callback,
+    long tag,
+    long deadlineMillis,
+    boolean mayBeApplied) {}

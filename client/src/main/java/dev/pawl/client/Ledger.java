@@ -1,0 +1,176 @@
+package dev.pawl.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.Failure;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how each message of a producer ends, and accounts for the buffer space of those that have
+ * not. The producer's lock guards it.
+ */
+final class Ledger {
+  /** The approximate size of a pending message's bookkeeping. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 40;
+
+  private static final int MAX_QUEUED_COMPLETIONS = 1 << 16;
+
+  private final ProducerOptions options;
+  private final Set<Chain> backloggedChains = new LinkedHashSet<>();
+  private Completions completions = new Completions();
+  private long pendingBytes;
+
+  Ledger(ProducerOptions options) {
+    this.options = options;
+  }
+
+  /**
+   * A source may hold no more than is still free. So a stalled source takes at most half of the
+   * buffer, the next one half of the rest, and some is always left for the others.
+   */
+  boolean hasCapacity(Source source) {
+    return source.pendingBytes < options.bufferBytes() - pendingBytes
+        && completions.getSize() < MAX_QUEUED_COMPLETIONS;
+  }
+
+  boolean isEmpty() {
+    return pendingBytes == 0 && !hasCompletions();
+  }
+
+  boolean hasCompletions() {
+    return completions.getSize() > 0;
+  }
+
+  Completions swapCompletions(Completions replacement) {
+    Completions collected = completions;
+    completions = replacement;
+    return collected;
+  }
+
+  void reserve(Chain chain, int length) {
+    addPendingBytes(chain, length + MESSAGE_OVERHEAD_BYTES);
+  }
+
+  void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
+    completions.add(callback, tag, status, failure);
+  }
+
+  void acknowledge(Batch batch, int index, SendStatus status, long nowMillis) {
+    Chain chain = batch.remove(index);
+    chain.markedAtMillis = nowMillis;
+    release(chain, batch.getLength(index));
+    complete(batch.getCallback(index), batch.getTag(index), status, null);
+  }
+
+  /** Handles the refusal of one message: it waits in its chain's backlog, or fails. */
+  void refuse(Batch batch, int index, Failure failure, long nowMillis) {
+    if (Retries.isIndefinite(failure.code())) {
+      batch.setFlag(index, Batch.MAY_BE_APPLIED);
+    }
+    boolean isRetriable =
+        switch (failure.code()) {
+          case OUT_OF_ORDER -> !batch.hasFlag(index, Batch.FIRST_OF_CHAIN);
+          case QUOTA_EXCEEDED -> options.retriesQuotaRefusals();
+          default -> Retries.isRetriable(failure.code());
+        };
+    DetachedMessage message = batch.detach(index);
+    Chain chain = message.chain();
+    if (!isRetriable || (chain.fault != null && message.sequence() > chain.fault.sequence())) {
+      fail(message, failure);
+      return;
+    }
+    if (chain.backlog == null) {
+      chain.backlog = new Backlog();
+      backloggedChains.add(chain);
+    }
+    chain.backlog.messages.add(message);
+    chain.backlog.onRefusal(failure, nowMillis);
+  }
+
+  /** Ends a message for good, and with it the later ones in its chain's backlog. */
+  void fail(DetachedMessage message, Failure failure) {
+    Chain chain = message.chain();
+    if (chain.fault != null && message.sequence() > chain.fault.sequence()) {
+      endUnacknowledged(message, chain.fault.describeForLaterMessage());
+      return;
+    }
+    chain.fault = new Chain.Fault(message.sequence(), message.previousSequence(), failure);
+    endUnacknowledged(message, failure);
+    if (chain.backlog != null) {
+      List<DetachedMessage> earlier = new ArrayList<>();
+      for (DetachedMessage other; (other = chain.backlog.messages.poll()) != null; ) {
+        if (other.sequence() < message.sequence()) {
+          earlier.add(other);
+        } else {
+          fail(other, failure);
+        }
+      }
+      chain.backlog.messages.addAll(earlier);
+    }
+  }
+
+  /** Fails the backlogged messages whose deadline is at or before {@code nowMillis}. */
+  void expireBacklogs(long nowMillis, Function<@Nullable Failure, Failure> describeExpiry) {
+    for (Chain chain : backloggedChains) {
+      Backlog backlog = requireNonNull(chain.backlog);
+      DetachedMessage oldest = backlog.messages.peek();
+      if (oldest != null && oldest.deadlineMillis() <= nowMillis) {
+        fail(backlog.messages.remove(), describeExpiry.apply(backlog.getLastFailure()));
+      }
+    }
+  }
+
+  /**
+   * Returns the next window of each backlog that is due, and has nothing in flight, to the batches.
+   *
+   * @return when the next backlog is due, or {@link Long#MAX_VALUE}
+   */
+  long resendBacklogs(long nowMillis, IntFunction<PartitionQueue> queuesByPartition) {
+    long nextDueMillis = Long.MAX_VALUE;
+    for (Iterator<Chain> iterator = backloggedChains.iterator(); iterator.hasNext(); ) {
+      Chain chain = iterator.next();
+      Backlog backlog = requireNonNull(chain.backlog);
+      if (chain.batchedCount > 0) {
+        continue;
+      } else if (!backlog.isEmpty() && backlog.getResendAtMillis() > nowMillis) {
+        nextDueMillis = Math.min(nextDueMillis, backlog.getResendAtMillis());
+        continue;
+      }
+      PartitionQueue queue = queuesByPartition.apply(chain.partition);
+      for (int remaining = backlog.openWindow(); remaining > 0; remaining--) {
+        queue.append(backlog.messages.remove());
+      }
+      // A backlog that was refused stays for one more window, so that its delay keeps growing.
+      if (backlog.isEmpty() && (chain.batchedCount == 0 || !backlog.isBackingOff())) {
+        chain.backlog = null;
+        iterator.remove();
+      }
+    }
+    return nextDueMillis;
+  }
+
+  private void endUnacknowledged(DetachedMessage message, Failure failure) {
+    if (message.mayBeApplied()) {
+      message.chain().recordUnknownOutcome(message.sequence());
+    }
+    release(message.chain(), message.encoded().length);
+    SendStatus status = message.mayBeApplied() ? SendStatus.UNKNOWN : SendStatus.REJECTED;
+    complete(message.callback(), message.tag(), status, failure);
+  }
+
+  private void release(Chain chain, int length) {
+    addPendingBytes(chain, -length - MESSAGE_OVERHEAD_BYTES);
+  }
+
+  private void addPendingBytes(Chain chain, int byteCount) {
+    chain.source.pendingBytes += byteCount;
+    pendingBytes += byteCount;
+  }
+}

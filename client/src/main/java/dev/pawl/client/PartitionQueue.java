@@ -1,0 +1,255 @@
+package dev.pawl.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.SendResults;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's batches for one partition, from the open one to those in flight. After a failure of
+ * a whole frame, it probes for the leader with one batch at a time, and then resends the rest in
+ * order. The producer's lock guards it.
+ */
+final class PartitionQueue {
+  /** A batch in flight is compacted once less than this fraction of it is unanswered. */
+  private static final int COMPACTION_RATIO = 2;
+
+  private final int partition;
+  private final Router router;
+  private final Ledger ledger;
+  private final BatchPool pool;
+  private final Consumer<Runnable> senderExecutor;
+  private final PriorityQueue<Batch> queued =
+      new PriorityQueue<>(Comparator.comparingLong(batch -> batch.serialNumber));
+  private final ArrayDeque<Flight> flights = new ArrayDeque<>();
+
+  /** The newest queued batch, while it still takes messages. */
+  private @Nullable Batch openBatch;
+
+  private int failureCount;
+  private long retryAtMillis;
+  private @Nullable Failure lastFailure;
+
+  /** {@code senderExecutor} runs a task on the producer's thread, under its lock. */
+  PartitionQueue(
+      int partition,
+      Router router,
+      Ledger ledger,
+      BatchPool pool,
+      Consumer<Runnable> senderExecutor) {
+    this.partition = partition;
+    this.router = router;
+    this.ledger = ledger;
+    this.pool = pool;
+    this.senderExecutor = senderExecutor;
+  }
+
+  Batch getOpenBatch() {
+    if (openBatch == null || openBatch.isFull()) {
+      openBatch = pool.acquire();
+      queued.add(openBatch);
+    }
+    return openBatch;
+  }
+
+  void append(DetachedMessage message) {
+    Batch batch = getOpenBatch();
+    batch.getBody().writeRaw(message.encoded(), 0, message.encoded().length);
+    int flags =
+        (message.mayBeApplied() ? Batch.MAY_BE_APPLIED : 0)
+            | (message.chain().batchedCount++ == 0 ? Batch.FIRST_OF_CHAIN : 0);
+    batch.add(message.chain(), message.callback(), message.tag(), message.deadlineMillis(), flags);
+  }
+
+  /**
+   * Sends the queued batches that may be sent now.
+   *
+   * @return when to call again if no answer arrives first, or {@link Long#MAX_VALUE}
+   */
+  long transmit(long nowMillis) {
+    while (!queued.isEmpty() && (failureCount == 0 || flights.isEmpty())) {
+      if (nowMillis < retryAtMillis) {
+        return retryAtMillis;
+      }
+      Router.Route route = router.routeToGroup(partition);
+      Connection connection = route.connection();
+      if (connection != null && !flights.isEmpty() && flights.getLast().connection != connection) {
+        // Another request found a new leader. The old one's answers come first, to keep the order.
+        break;
+      }
+      Batch batch = queued.remove();
+      if (batch == openBatch) {
+        openBatch = null;
+      }
+      if (connection == null) {
+        requeueOrFail(batch, requireNonNull(route.failure()), nowMillis);
+        continue;
+      }
+      batch.prepareFrame();
+      Flight flight = new Flight(batch, route.nodeId(), connection);
+      if (connection.send(Frames.SEND, partition, batch.getBody(), flight)) {
+        flights.add(flight);
+      } else {
+        requeueOrFail(batch, Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"), nowMillis);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Fails messages whose deadline has passed, and frees the space of answered ones. */
+  void expire(long nowMillis, Function<@Nullable Failure, Failure> describeExpiry) {
+    for (Flight flight : List.copyOf(flights)) {
+      Batch batch = flight.batch;
+      expireMessages(batch, nowMillis, /* isInFlight= */ true, describeExpiry);
+      if (batch.getPendingCount() == 0) {
+        flight.finish();
+      } else if (batch.getPendingCount() * COMPACTION_RATIO < batch.getSize()) {
+        batch.compact();
+      }
+    }
+    for (Batch batch : queued) {
+      if (batch == openBatch && batch.earliestDeadlineMillis <= nowMillis) {
+        openBatch = null;
+      }
+      expireMessages(batch, nowMillis, /* isInFlight= */ false, describeExpiry);
+    }
+    queued.removeIf(batch -> batch.getPendingCount() == 0);
+  }
+
+  private void expireMessages(
+      Batch batch,
+      long nowMillis,
+      boolean isInFlight,
+      Function<@Nullable Failure, Failure> describeExpiry) {
+    if (batch.earliestDeadlineMillis > nowMillis) {
+      return;
+    }
+    Failure failure = describeExpiry.apply(lastFailure);
+    for (int index = 0; index < batch.getSize(); index++) {
+      if (batch.isPending(index) && batch.getDeadlineMillis(index) <= nowMillis) {
+        if (isInFlight) {
+          batch.setFlag(index, Batch.MAY_BE_APPLIED);
+        }
+        ledger.fail(batch.detach(index), failure);
+      }
+    }
+  }
+
+  /** Handles a failure of all pending messages of a batch that is neither queued nor in flight. */
+  private void requeueOrFail(Batch batch, Failure failure, long nowMillis) {
+    boolean isRetriable = Retries.isRetriable(failure.code());
+    for (int index = 0; index < batch.getSize(); index++) {
+      if (!isRetriable && batch.isPending(index)) {
+        ledger.refuse(batch, index, failure, nowMillis);
+      } else if (Retries.isIndefinite(failure.code())) {
+        batch.setFlag(index, Batch.MAY_BE_APPLIED);
+      }
+    }
+    if (isRetriable) {
+      queued.add(batch);
+      lastFailure = failure;
+      // The batches of one window fail together, and count as one failure.
+      if (flights.isEmpty() || failureCount == 0) {
+        retryAtMillis = nowMillis + Retries.getDelayMillis(++failureCount);
+      }
+    }
+  }
+
+  /** One attempt of a batch. The connection's reader thread passes its answers to the sender. */
+  private final class Flight implements Connection.Handler, SendResults.Visitor {
+    private final Batch batch;
+    private final int nodeId;
+    private final Connection connection;
+
+    /** Used by the reader thread only. */
+    private int unansweredCount;
+
+    private boolean isFinished;
+    private long answeredAtMillis;
+
+    Flight(Batch batch, int nodeId, Connection connection) {
+      this.batch = batch;
+      this.nodeId = nodeId;
+      this.connection = connection;
+      unansweredCount = batch.getSize();
+    }
+
+    @Override
+    public boolean onFrame(byte[] frame) {
+      if (Frames.getType(frame) == Frames.FAILURE) {
+        Failure failure = Frames.decodeFailure(frame);
+        senderExecutor.accept(() -> onFailure(failure));
+        return true;
+      }
+      SendResults.read(frame, (first, count, outcome, rejection) -> unansweredCount -= count);
+      senderExecutor.accept(() -> onResults(frame));
+      return unansweredCount <= 0;
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+      senderExecutor.accept(
+          () -> onFailure(Failure.of(ErrorCode.OUTCOME_UNKNOWN, cause.message())));
+    }
+
+    @Override
+    public void visit(
+        int firstOrdinal, int count, SendResults.Outcome outcome, @Nullable Failure rejection) {
+      SendStatus status =
+          outcome == SendResults.Outcome.APPLIED ? SendStatus.APPLIED : SendStatus.DUPLICATE;
+      int endIndex = batch.findIndex(firstOrdinal + count);
+      for (int index = batch.findIndex(firstOrdinal); index < endIndex; index++) {
+        if (!batch.isPending(index)) {
+          continue;
+        }
+        if (rejection == null) {
+          ledger.acknowledge(batch, index, status, answeredAtMillis);
+        } else {
+          ledger.refuse(batch, index, rejection, answeredAtMillis);
+        }
+      }
+      if (rejection != null && rejection.code() == ErrorCode.NOT_LEADER) {
+        router.onFailure(partition, nodeId, rejection);
+      }
+    }
+
+    private void onResults(byte[] frame) {
+      if (isFinished) {
+        return;
+      }
+      answeredAtMillis = Threads.getMonotonicMillis();
+      failureCount = 0;
+      lastFailure = null;
+      SendResults.read(frame, this);
+      if (batch.getPendingCount() == 0) {
+        finish();
+        pool.release(batch);
+      }
+    }
+
+    private void onFailure(Failure failure) {
+      if (isFinished) {
+        return;
+      }
+      finish();
+      if (Retries.isRetriable(failure.code())) {
+        router.onFailure(partition, nodeId, failure);
+      }
+      requeueOrFail(batch, failure, Threads.getMonotonicMillis());
+    }
+
+    private void finish() {
+      isFinished = true;
+      flights.remove(this);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.StreamDefinition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A connection to a Pawl cluster, and the factory of producers and consumers. Thread-safe: one
+ * client per process and token is enough. Failures are {@link PawlException}s.
+ *
+ * <pre>{@code
+ * try (PawlClient client = PawlClient.connect(ClientOptions.of(addresses, token));
+ *     Producer producer = client.createProducer()) {
+ *   EphemeralSource source = producer.createSource(client.findStream("acme", "gps").id());
+ *   SendResult result = source.send("truck-7", payload).join();
+ * }
+ * }</pre>
+ */
+public final class PawlClient implements AutoCloseable {
+  private static final int MIN_REFRESH_INTERVAL_MILLIS = 200;
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CATALOG_LEADER_TIMEOUT = Duration.ofMillis(500);
+  private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the client is closed");
+
+  private final Duration timeout;
+  private final Router router;
+  private final Scheduler scheduler = new Scheduler();
+  private final Set<Call<?>> activeCalls = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
+  private volatile boolean isClosed;
+
+  private PawlClient(ClientOptions options) {
+    timeout = options.timeout();
+    router = new Router(options, this::requestRefresh);
+    scheduler.executeRepeatedly(router::checkLiveness, Connection.LIVENESS_CHECK_INTERVAL_MILLIS);
+  }
+
+  /** Connects, and waits until one of the addresses has answered with the routing table. */
+  public static PawlClient connect(ClientOptions options) {
+    PawlClient client = new PawlClient(options);
+    try {
+      client.refreshRouting();
+      return client;
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  /** Waits for a future of this library, and throws its {@link PawlException} unwrapped. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw Threads.handleInterrupt();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new CompletionException(e.getCause());
+    }
+  }
+
+  public Admin getAdmin() {
+    return new Admin(this);
+  }
+
+  public Producer createProducer() {
+    return createProducer(ProducerOptions.DEFAULT);
+  }
+
+  public Producer createProducer(ProducerOptions options) {
+    return new Producer(this, router, options);
+  }
+
+  public OutputConsumer createConsumer(ConsumerOptions options) {
+    return new OutputConsumer(this, scheduler, options);
+  }
+
+  /** Returns the routing table that this client last fetched. */
+  public Routing getRouting() {
+    return router.getRouting();
+  }
+
+  /** Fetches the routing table now. The client also does so by itself when requests fail. */
+  public Routing refreshRouting() {
+    router.updateRouting(await(callAnyNode(new GetRouting(), timeout)));
+    return getRouting();
+  }
+
+  /** Looks a stream up. This works while the catalog has no leader, from a node's own copy. */
+  public StreamDefinition findStream(String tenant, String stream) {
+    DescribeStream describe = new DescribeStream(tenant, stream);
+    try {
+      return await(call(Frames.CATALOG_GROUP, describe, CATALOG_LEADER_TIMEOUT));
+    } catch (PawlException e) {
+      if (!Retries.isRetriable(e.getCode())) {
+        throw e;
+      }
+    }
+    try {
+      return await(callAnyNode(new FindStream(tenant, stream), timeout));
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+    // A node's copy may be stale, so only the leader can say that the stream does not exist.
+    return await(call(Frames.CATALOG_GROUP, describe));
+  }
+
+  /**
+   * Sends a request to the leader of a group, and retries it until the client's timeout.
+   *
+   * <p>The future fails with {@link ErrorCode#OUTCOME_UNKNOWN} if an attempt may have taken effect
+   * without an answer, and with {@link ErrorCode#UNAVAILABLE} if it timed out with no effect.
+   *
+   * @param groupId a partition, or {@link Frames#CATALOG_GROUP}
+   */
+  public <R extends Record> CompletableFuture<R> call(int groupId, Request<R> request) {
+    return call(groupId, request, timeout);
+  }
+
+  /** Like {@link #call(int, Request)}, with its own timeout. */
+  public <R extends Record> CompletableFuture<R> call(
+      int groupId, Request<R> request, Duration timeout) {
+    int groupCount = getRouting().replicaIdsByGroup().size();
+    if (groupId < 0 || groupId >= groupCount) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "group " + groupId + " is not in 0.." + (groupCount - 1));
+    }
+    return startCall(groupId, () -> router.routeToGroup(groupId), request, timeout);
+  }
+
+  /** Sends a request that one node answers by itself, and retries it until the client's timeout. */
+  public <R extends Record> CompletableFuture<R> callNode(int nodeId, Request<R> request) {
+    return callNode(nodeId, request, timeout);
+  }
+
+  /** Like {@link #callNode(int, Request)}, with its own timeout. */
+  public <R extends Record> CompletableFuture<R> callNode(
+      int nodeId, Request<R> request, Duration timeout) {
+    return startCall(Frames.NO_GROUP, () -> router.routeToNode(nodeId), request, timeout);
+  }
+
+  /** Sends a request to every partition. Index 0 of the result is from partition 1. */
+  public <R extends Record> CompletableFuture<List<R>> callPartitions(Request<R> request) {
+    return collectResults(
+        IntStream.rangeClosed(1, getRouting().partitioner().partitionCount())
+            .mapToObj(partition -> call(partition, request))
+            .toList());
+  }
+
+  /** Closes all connections and fails pending calls. Close producers first, to flush them. */
+  @Override
+  public void close() {
+    isClosed = true;
+    activeCalls.forEach(call -> call.abort(CLOSED));
+    scheduler.close();
+    router.close();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  private <R extends Record> CompletableFuture<R> callAnyNode(
+      Request<R> request, Duration timeout) {
+    return startCall(Frames.NO_GROUP, router::routeToAnyNode, request, timeout);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private <R extends Record> CompletableFuture<R> startCall(
+      int groupId, Supplier<Router.Route> routeSupplier, Request<R> request, Duration timeout) {
+    Call<R> call = new Call<>(router, scheduler, groupId, routeSupplier, request);
+    activeCalls.add(call);
+    if (isClosed) {
+      call.abort(CLOSED);
+    }
+    CompletableFuture<R> result = call.start(timeout);
+    result.whenComplete((value, error) -> activeCalls.remove(call));
+    return result;
+  }
+
+  /** Starts a refresh, unless one is running or has just ended. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void requestRefresh() {
+    if (isRefreshing.compareAndSet(false, true)) {
+      callAnyNode(new GetRouting(), REFRESH_TIMEOUT)
+          .thenAccept(router::updateRouting)
+          .whenComplete(
+              (done, error) ->
+                  scheduler.executeAfter(
+                      () -> isRefreshing.set(false), MIN_REFRESH_INTERVAL_MILLIS));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends messages asynchronously, through any number of sources that share its batches, buffer and
+ * thread. Thread-safe; above about a million messages per second, use several producers.
+ */
+public final class Producer implements AutoCloseable {
+  private static final int MAX_OPEN_ATTEMPTS = 5;
+
+  private final PawlClient client;
+  private final Sender sender;
+
+  Producer(PawlClient client, Router router, ProducerOptions options) {
+    this.client = client;
+    sender = new Sender(router, options);
+    sender.start();
+  }
+
+  /** Creates a source, without a request. Keep one per stream: partitions remember each. */
+  public EphemeralSource createSource(int streamId) {
+    return new EphemeralSource(sender, streamId);
+  }
+
+  /** Opens a named source on every partition, which fences any earlier producer of that name. */
+  public NamedSource openSource(int streamId, String name) {
+    return PawlClient.await(openSourceAsync(streamId, name));
+  }
+
+  /** Like {@link #openSource}, without blocking. */
+  public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
+    long nowMillis = sender.toClusterTimeMillis(Threads.getMonotonicMillis());
+    return openWithEpoch(streamId, name, nowMillis, 1);
+  }
+
+  /**
+   * Sends a batch that applies once, however often any client repeats it under the same key within
+   * {@link Sources#EPHEMERAL_RETENTION_MILLIS}. Waits while the buffer is full.
+   *
+   * @return a result for each message, in order
+   */
+  public CompletableFuture<List<SendResult>> sendIdempotent(
+      int streamId, String idempotencyKey, List<Message> messages) {
+    return new IdempotentSource(sender, streamId, idempotencyKey).sendBatch(messages);
+  }
+
+  /** Waits until no send is pending and every callback has run. Not for use in a callback. */
+  public void flush() {
+    sender.flush();
+  }
+
+  /** Flushes, and stops the producer's thread. */
+  @Override
+  public void close() {
+    try {
+      flush();
+    } finally {
+      abort();
+    }
+  }
+
+  /** Closes without waiting for answers: pending sends end as rejected or unknown. */
+  public void abort() {
+    sender.stop();
+  }
+
+  private CompletableFuture<NamedSource> openWithEpoch(
+      int streamId, String name, long issuedAtMillis, int attemptNumber) {
+    long sourceId = Sources.getNamedId(name);
+    long epoch = Sources.createEpoch(issuedAtMillis, (int) RandomIds.createLong());
+    return client
+        .callPartitions(new OpenSource(streamId, sourceId, epoch))
+        .thenCompose(
+            marks -> {
+              long highestEpoch = marks.stream().mapToLong(SourceMark::epoch).max().orElseThrow();
+              if (highestEpoch == epoch) {
+                return CompletableFuture.completedFuture(
+                    new NamedSource(sender, streamId, sourceId, epoch, marks));
+              }
+              if (attemptNumber == MAX_OPEN_ATTEMPTS) {
+                throw new PawlException(
+                    ErrorCode.SOURCE_FENCED, "other producers keep opening source '" + name + "'");
+              }
+              long laterMillis = Sources.getIssueTimeMillis(highestEpoch) + 1;
+              return openWithEpoch(streamId, name, laterMillis, attemptNumber + 1);
+            });
+  }
+}

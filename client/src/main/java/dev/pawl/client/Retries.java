@@ -1,0 +1,56 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Which failures are retried, and after what delay. */
+final class Retries {
+  private static final int MAX_FAILOVER_DELAY_MILLIS = 40;
+  private static final int MAX_OUTAGE_DELAY_MILLIS = 250;
+
+  /** About 3 s of attempts, which is longer than a failover takes. */
+  private static final int FAILOVER_ATTEMPT_COUNT = 100;
+
+  private Retries() {}
+
+  static boolean isRetriable(ErrorCode code) {
+    return switch (code) {
+      case NOT_LEADER, OUTCOME_UNKNOWN, UNAVAILABLE, NOT_INITIALIZED -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether a request that failed with {@code code} may still have taken effect. */
+  static boolean isIndefinite(ErrorCode code) {
+    return code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL;
+  }
+
+  /** Returns a jittered exponential delay, which is 0 after the first failure. */
+  static int getDelayMillis(int failureCount) {
+    if (failureCount <= 1) {
+      return 0;
+    }
+    int ceilingMillis =
+        failureCount > FAILOVER_ATTEMPT_COUNT
+            ? MAX_OUTAGE_DELAY_MILLIS
+            : Math.min(MAX_FAILOVER_DELAY_MILLIS, 1 << Math.min(failureCount - 1, Byte.SIZE));
+    return ThreadLocalRandom.current().nextInt(ceilingMillis / 2, ceilingMillis + 1);
+  }
+
+  /** Returns the failure of an operation that was retried until its deadline. */
+  static Failure createTimeoutFailure(Duration timeout, @Nullable Failure lastFailure) {
+    String message = "timed out after " + timeout.toMillis() + " ms";
+    if (lastFailure == null) {
+      return Failure.of(ErrorCode.UNAVAILABLE, message);
+    }
+    ErrorCode code =
+        switch (lastFailure.code()) {
+          case QUOTA_EXCEEDED, NOT_INITIALIZED -> lastFailure.code();
+          default -> ErrorCode.UNAVAILABLE;
+        };
+    return Failure.of(code, message + "; last error: " + lastFailure.message());
+  }
+}

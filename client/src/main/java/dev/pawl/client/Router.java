@@ -1,0 +1,192 @@
+package dev.pawl.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Routing;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the connection for each request, from the routing table and the leader hints of earlier
+ * answers. Thread-safe, and no method blocks.
+ */
+final class Router {
+  /** A ready connection to a node, or else the reason that there is none. */
+  record Route(int nodeId, @Nullable Connection connection, @Nullable Failure failure) {}
+
+  private record Table(Routing routing, Map<Integer, String> addressesByNodeId) {}
+
+  private static final int UNKNOWN_NODE_ID = 0;
+
+  private final ClientOptions options;
+  private final Dialer dialer;
+  private final Runnable requestRefresh;
+  private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
+  private final AtomicInteger rotation = new AtomicInteger();
+  private volatile @Nullable Table table;
+  private volatile long clockOffsetMillis;
+  private volatile boolean isClosed;
+
+  /** {@code requestRefresh} is called whenever the table may be stale, and must limit its rate. */
+  Router(ClientOptions options, Runnable requestRefresh) {
+    this.options = options;
+    this.dialer = new Dialer(options.caCertificate());
+    this.requestRefresh = requestRefresh;
+  }
+
+  Routing getRouting() {
+    return requireNonNull(table).routing();
+  }
+
+  /** Adopts {@code routing}, unless it comes from a node whose catalog is behind. */
+  synchronized void updateRouting(Routing routing) {
+    Table current = table;
+    if (current == null || routing.revision() >= current.routing().revision()) {
+      Map<Integer, String> addresses = new HashMap<>();
+      routing.nodes().forEach(node -> addresses.put(node.nodeId(), node.address()));
+      table = new Table(routing, addresses);
+    }
+  }
+
+  /** Converts a time of {@link Threads#getMonotonicMillis} to the nodes' wall-clock time. */
+  long toClusterTimeMillis(long monotonicMillis) {
+    return monotonicMillis + clockOffsetMillis;
+  }
+
+  /** Routes to the presumed leader of a group or, if that is unreachable, to another replica. */
+  Route routeToGroup(int groupId) {
+    List<Integer> replicaIds = getRouting().replicaIdsByGroup().get(groupId);
+    int leaderId = leaderIdsByGroup.getOrDefault(groupId, replicaIds.get(0));
+    Route route = routeToNode(leaderId);
+    Endpoint endpoint = findEndpoint(leaderId);
+    if (route.connection() != null || (endpoint != null && endpoint.isConnecting())) {
+      return route;
+    }
+    int leaderIndex = replicaIds.indexOf(leaderId);
+    for (int step = 1; step <= replicaIds.size(); step++) {
+      Route fallback = routeToNode(replicaIds.get((leaderIndex + step) % replicaIds.size()));
+      if (fallback.connection() != null) {
+        leaderIdsByGroup.put(groupId, fallback.nodeId());
+        return fallback;
+      }
+    }
+    requestRefresh.run();
+    return route;
+  }
+
+  Route routeToNode(int nodeId) {
+    Endpoint endpoint = findEndpoint(nodeId);
+    if (endpoint == null) {
+      requestRefresh.run();
+      String message = "node " + nodeId + " is not in the routing table";
+      return new Route(nodeId, null, Failure.of(ErrorCode.UNAVAILABLE, message));
+    }
+    return routeToEndpoint(nodeId, endpoint);
+  }
+
+  /** Routes to each connected node in turn. With none, it connects to every known address. */
+  Route routeToAnyNode() {
+    List<Connection> connections = getReadyConnections();
+    if (!connections.isEmpty()) {
+      int index = Math.floorMod(rotation.getAndIncrement(), connections.size());
+      return new Route(UNKNOWN_NODE_ID, connections.get(index), null);
+    }
+    Set<String> addresses = new LinkedHashSet<>(options.addresses());
+    Table current = table;
+    if (current != null) {
+      addresses.addAll(current.addressesByNodeId().values());
+    }
+    Route best = null;
+    for (String address : addresses) {
+      Route route = routeToEndpoint(UNKNOWN_NODE_ID, getEndpoint(address));
+      if (best == null || route.failure() == null || !Retries.isRetriable(route.failure().code())) {
+        best = route;
+      }
+    }
+    return requireNonNull(best);
+  }
+
+  /** Learns from a retriable failure that {@code nodeId} gave, or caused, for a group. */
+  void onFailure(int groupId, int nodeId, Failure failure) {
+    List<Integer> replicaIds = getRouting().replicaIdsByGroup().get(groupId);
+    int hintedId = failure.leaderId();
+    int nextId =
+        hintedId != UNKNOWN_NODE_ID
+            ? hintedId
+            : replicaIds.get((replicaIds.indexOf(nodeId) + 1) % replicaIds.size());
+    // A late answer from a node that the group has already left must not move it again.
+    leaderIdsByGroup.compute(
+        groupId, (id, leaderId) -> leaderId == null || leaderId == nodeId ? nextId : leaderId);
+    if (!replicaIds.contains(hintedId)) {
+      requestRefresh.run();
+    }
+  }
+
+  void checkLiveness() {
+    getReadyConnections().forEach(Connection::checkLiveness);
+  }
+
+  List<Connection> getReadyConnections() {
+    return getConnections().filter(Connection::isReady).toList();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    getConnections().forEach(Router::closeConnection);
+  }
+
+  private static void closeConnection(Connection connection) {
+    connection.close(ErrorCode.UNAVAILABLE, "the client is closed");
+  }
+
+  private Stream<Connection> getConnections() {
+    return endpointsByAddress.values().stream()
+        .flatMap(endpoint -> Stream.ofNullable(endpoint.peekConnection()));
+  }
+
+  private Route routeToEndpoint(int nodeId, Endpoint endpoint) {
+    Connection connection = endpoint.acquireConnection();
+    if (isClosed) {
+      close();
+    }
+    return new Route(nodeId, connection, connection == null ? endpoint.getFailure() : null);
+  }
+
+  private @Nullable Endpoint findEndpoint(int nodeId) {
+    String address = requireNonNull(table).addressesByNodeId().get(nodeId);
+    return address == null ? null : getEndpoint(address);
+  }
+
+  private Endpoint getEndpoint(String address) {
+    return endpointsByAddress.computeIfAbsent(
+        address,
+        key ->
+            new Endpoint(() -> Connection.open(key, options.token(), dialer, this::updateClock)));
+  }
+
+  /** Follows the median of the nodes' clocks, so that one wrong clock is outvoted. */
+  private void updateClock() {
+    long[] offsets =
+        getReadyConnections().stream()
+            .mapToLong(Connection::getClockOffsetMillis)
+            .sorted()
+            .toArray();
+    if (offsets.length > 0) {
+      clockOffsetMillis = offsets[offsets.length / 2];
+    }
+  }
+}

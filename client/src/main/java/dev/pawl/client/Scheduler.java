@@ -1,0 +1,52 @@
+package dev.pawl.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/**
+ * A client's timer thread, and the pool that completes its futures. Users' code runs only in the
+ * pool, so it delays neither timers nor connections. Thread-safe.
+ */
+final class Scheduler {
+  private static final int CALLBACK_PARALLELISM = 2;
+
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1,
+          task -> Threads.createDaemon("pawl-timer", task),
+          new ScheduledThreadPoolExecutor.DiscardPolicy());
+
+  /** Never shut down, so that it can still fail calls after a close; idle threads exit. */
+  private final ForkJoinPool callbackPool =
+      new ForkJoinPool(
+          CALLBACK_PARALLELISM, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+  Scheduler() {
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  Future<?> schedule(Runnable task, long delayMillis) {
+    return timer.schedule(task, delayMillis, MILLISECONDS);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void executeAfter(Runnable task, long delayMillis) {
+    schedule(task, delayMillis);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void executeRepeatedly(Runnable task, long intervalMillis) {
+    timer.scheduleWithFixedDelay(task, intervalMillis, intervalMillis, MILLISECONDS);
+  }
+
+  void executeCallback(Runnable task) {
+    callbackPool.execute(task);
+  }
+
+  void close() {
+    timer.shutdownNow();
+  }
+}

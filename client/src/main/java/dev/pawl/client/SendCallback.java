@@ -1,0 +1,15 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** Learns how sends end. One callback can serve every send, which it tells apart by their tags. */
+@FunctionalInterface
+public interface SendCallback {
+  /**
+   * Runs once per send, on the producer's thread, which it must not block.
+   *
+   * @param failure the cause, unless the message is acknowledged
+   */
+  void onComplete(long tag, SendStatus status, @Nullable Failure failure);
+}

@@ -1,0 +1,17 @@
+package dev.pawl.client;
+
+/** How a send ended. */
+public enum SendStatus {
+  /** The message is applied, and durable on a majority of replicas. */
+  APPLIED,
+  /** The message was already applied, once, by an earlier attempt or send. */
+  DUPLICATE,
+  /** No attempt of this send was applied, and none will be. */
+  REJECTED,
+  /** An attempt got no definite answer. The message is applied once or not at all. */
+  UNKNOWN;
+
+  public boolean isAcknowledged() {
+    return this == APPLIED || this == DUPLICATE;
+  }
+}

@@ -1,0 +1,259 @@
+package dev.pawl.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Partitioner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's thread and lock. Callers append to batches under the lock. The thread transmits
+ * them, applies the answers that connections pass to it, and runs callbacks outside the lock.
+ */
+final class Sender {
+  private static final int EXPIRY_INTERVAL_MILLIS = 100;
+  private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the producer is closed");
+
+  private final Router router;
+  private final ProducerOptions options;
+  private final Partitioner partitioner;
+  private final long deliveryTimeoutMillis;
+  private final Thread thread = Threads.createDaemon("pawl-producer", this::run);
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isSignaled = new AtomicBoolean();
+
+  // Guarded by this object's monitor.
+  private final Ledger ledger;
+  private final Linger linger;
+  private final List<PartitionQueue> queues = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
+  private int untransmittedCount;
+  private int waiterCount;
+  private int flusherCount;
+  private boolean isRunningCallbacks;
+  private boolean isStopped;
+
+  // Used by the thread only.
+  private Completions dueCompletions = new Completions();
+  private long nextTransmitNanos = System.nanoTime();
+  private long nextExpiryMillis;
+
+  Sender(Router router, ProducerOptions options) {
+    this.router = router;
+    this.options = options;
+    partitioner = router.getRouting().partitioner();
+    deliveryTimeoutMillis = options.deliveryTimeout().toMillis();
+    ledger = new Ledger(options);
+    linger = new Linger(options.maxLinger());
+  }
+
+  void start() {
+    BatchPool pool = new BatchPool();
+    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+      queues.add(new PartitionQueue(partition, router, ledger, pool, this::postAnswer));
+    }
+    thread.start();
+  }
+
+  Partitioner getPartitioner() {
+    return partitioner;
+  }
+
+  long toClusterTimeMillis(long monotonicMillis) {
+    return router.toClusterTimeMillis(monotonicMillis);
+  }
+
+  /** Needs the lock. */
+  long createRandomBits() {
+    return random.nextLong();
+  }
+
+  /** Passes a message to its source, and returns false if it would have to wait and must not. */
+  boolean submit(
+      Source source,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag,
+      boolean mayBlock) {
+    Failure tooLarge = message.checkLimits();
+    int partition = message.getPartition(partitioner, source.streamId);
+    synchronized (this) {
+      while (!isStopped && !ledger.hasCapacity(source)) {
+        if (!mayBlock) {
+          return false;
+        } else if (Thread.currentThread().equals(thread)) {
+          break; // A callback cannot wait for its own thread to free space.
+        }
+        awaitTurn();
+      }
+      if (isStopped) {
+        throw CLOSED.toException();
+      } else if (tooLarge != null) {
+        complete(callback, tag, SendStatus.REJECTED, tooLarge);
+      } else {
+        source.admit(source.getChain(partition), sequence, checksum, message, callback, tag);
+      }
+    }
+    return true;
+  }
+
+  /** Ends a message that is not sent. Needs the lock. */
+  void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
+    if (!ledger.hasCompletions()) {
+      signal();
+    }
+    ledger.complete(callback, tag, status, failure);
+  }
+
+  /** Appends a message to its chain. Needs the lock. */
+  void append(
+      Chain chain,
+      long epoch,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag,
+      long nowMillis) {
+    Backlog backlog = chain.backlog;
+    Batch batch = backlog == null ? getQueue(chain.partition).getOpenBatch() : new Batch();
+    int streamId = chain.source.streamId;
+    message.write(
+        MessageCursor.writeHeader(
+            batch.getBody(),
+            streamId,
+            chain.sourceId,
+            epoch,
+            chain.lastSequence,
+            sequence,
+            checksum));
+    int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
+    ledger.reserve(
+        chain, batch.add(chain, callback, tag, nowMillis + deliveryTimeoutMillis, flags));
+    chain.lastSequence = sequence;
+    chain.batchedCount++;
+    if (backlog != null) {
+      backlog.messages.add(batch.detach(0));
+    }
+    if (untransmittedCount++ == 0) {
+      signal();
+    }
+  }
+
+  synchronized void flush() {
+    if (Thread.currentThread().equals(thread)) {
+      throw new IllegalStateException("a send callback must not flush or close its producer");
+    }
+    flusherCount++;
+    try {
+      signal();
+      while (!ledger.isEmpty() || isRunningCallbacks) {
+        awaitTurn();
+      }
+    } finally {
+      flusherCount--;
+    }
+  }
+
+  synchronized void stop() {
+    isStopped = true;
+    signal();
+  }
+
+  private void awaitTurn() {
+    waiterCount++;
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      throw Threads.handleInterrupt();
+    } finally {
+      waiterCount--;
+    }
+  }
+
+  private void postAnswer(Runnable answer) {
+    answers.add(answer);
+    signal();
+  }
+
+  private void signal() {
+    if (!isSignaled.get() && !isSignaled.getAndSet(true)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private void run() {
+    boolean isLastTurn = false;
+    while (!isLastTurn) {
+      isSignaled.set(false);
+      long wakeUpNanos;
+      synchronized (this) {
+        // Callers wait meanwhile, so the queue is bounded by what is in flight.
+        for (Runnable answer; (answer = answers.poll()) != null; ) {
+          answer.run();
+        }
+        isStopped |= router.isClosed();
+        isLastTurn = isStopped;
+        if (isLastTurn) {
+          expire(Long.MAX_VALUE, lastFailure -> CLOSED);
+        }
+        wakeUpNanos = transmit();
+        dueCompletions = ledger.swapCompletions(dueCompletions);
+        isRunningCallbacks = true;
+      }
+      dueCompletions.runAll();
+      synchronized (this) {
+        isRunningCallbacks = false;
+        if (waiterCount > 0) {
+          notifyAll();
+        }
+      }
+      if (!isSignaled.get()) {
+        LockSupport.parkNanos(wakeUpNanos - System.nanoTime());
+      }
+    }
+  }
+
+  /** Expires and transmits messages if it is time to, and returns when to do so next. */
+  private long transmit() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextTransmitNanos < 0 && flusherCount == 0) {
+      return nextTransmitNanos;
+    }
+    long nowMillis = Threads.getMonotonicMillis();
+    if (nowMillis >= nextExpiryMillis) {
+      nextExpiryMillis = nowMillis + EXPIRY_INTERVAL_MILLIS;
+      expire(nowMillis, cause -> Retries.createTimeoutFailure(options.deliveryTimeout(), cause));
+    }
+    long dueMillis = Math.min(nextExpiryMillis, ledger.resendBacklogs(nowMillis, this::getQueue));
+    for (PartitionQueue queue : queues) {
+      dueMillis = Math.min(dueMillis, queue.transmit(nowMillis));
+    }
+    if (untransmittedCount > 0) {
+      nextTransmitNanos = nowNanos + linger.computeDelayNanos(untransmittedCount, nowNanos);
+      untransmittedCount = 0;
+    }
+    return nowNanos + MILLISECONDS.toNanos(dueMillis - nowMillis);
+  }
+
+  private void expire(long nowMillis, Function<@Nullable Failure, Failure> describeExpiry) {
+    ledger.expireBacklogs(nowMillis, describeExpiry);
+    queues.forEach(queue -> queue.expire(nowMillis, describeExpiry));
+  }
+
+  private PartitionQueue getQueue(int partition) {
+    return queues.get(partition - 1);
+  }
+}
