@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Sources;
 import java.util.concurrent.CompletableFuture;
 
@@ -72,6 +73,11 @@ public final class EphemeralSource extends Source {
     long epoch = Sources.createEpoch(sender.toClusterTimeMillis(nowMillis), 0);
     sender.append(
         chain, epoch, chain.createSequence(), checksum, message, callback, tag, nowMillis);
+  }
+
+  @Override
+  void refuseOversized(Failure failure, SendCallback callback, long tag) {
+    sender.complete(callback, tag, SendStatus.REJECTED, failure);
   }
 
   private long createSourceId() {

@@ -31,6 +31,10 @@ final class IdempotentSource extends Source {
     CRC32C checksum = new CRC32C();
     int[] remainingCounts = new int[partitioner.partitionCount() + 1];
     for (Message message : messages) {
+      Failure tooLarge = message.checkLimits();
+      if (tooLarge != null) {
+        throw tooLarge.toException();
+      }
       message.updateChecksum(checksum);
       remainingCounts[message.getPartition(partitioner, streamId)]++;
     }

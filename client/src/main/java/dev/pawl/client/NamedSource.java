@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a message fails, later ones for the same partition fail too, so that none can overtake
  * it. To go on, wait for the pending sends to end, and then send the failed ones again in order, or
- * open the source again.
+ * open the source again. A message past {@link Message#checkLimits} makes the send throw instead.
  *
  * <p>If the input differs at a mark, this and every later send fails with {@link
  * ErrorCode#SOURCE_MISMATCH}. That shows only when the input reaches the mark. A caller that can

@@ -17,11 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -52,7 +53,7 @@ public final class OutputConsumer implements AutoCloseable {
   private final int scope;
   private final int readIntervalMillis;
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
-  private final Set<CompletableFuture<OutputPage>> activeReads = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
 
   // Indexed by partition - 1.
   private final long[] positions;
@@ -147,7 +148,7 @@ public final class OutputConsumer implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    activeReads.forEach(read -> read.cancel(false));
+    activeReadsByIndex.values().forEach(read -> read.cancel(false));
   }
 
   private CompletableFuture<Long> commitPartition(String subscription, int index, long position) {
@@ -212,10 +213,10 @@ public final class OutputConsumer implements AutoCloseable {
         options.stopsAtEnd()
             ? client.call(index + 1, request)
             : client.call(index + 1, request, LONG_POLL_TIMEOUT);
-    activeReads.add(page);
+    activeReadsByIndex.put(index, page);
     page.whenComplete(
         (value, error) -> {
-          activeReads.remove(page);
+          activeReadsByIndex.remove(index);
           if (!page.isCancelled()) {
             finishedReads.add(new Read(index, startedAtMillis, page));
           }

@@ -23,6 +23,9 @@ final class PartitionQueue {
   /** A batch in flight is compacted once less than this fraction of it is unanswered. */
   private static final int COMPACTION_RATIO = 2;
 
+  /** How long an unanswered probe, which may be a backlogged tenant's, delays the next batch. */
+  private static final int PROBE_INTERVAL_MILLIS = 40;
+
   private final int partition;
   private final Router router;
   private final Ledger ledger;
@@ -34,6 +37,9 @@ final class PartitionQueue {
 
   /** The newest queued batch, while it still takes messages. */
   private @Nullable Batch openBatch;
+
+  /** Rises with each counted failure, so that batches sent together count as one failure. */
+  private long round;
 
   private int failureCount;
   private long retryAtMillis;
@@ -76,30 +82,29 @@ final class PartitionQueue {
    * @return when to call again if no answer arrives first, or {@link Long#MAX_VALUE}
    */
   long transmit(long nowMillis) {
-    while (!queued.isEmpty() && (failureCount == 0 || flights.isEmpty())) {
+    while (!queued.isEmpty()) {
       if (nowMillis < retryAtMillis) {
         return retryAtMillis;
       }
-      Router.Route route = router.routeToGroup(partition);
+      Router.Route route = chooseRoute();
       Connection connection = route.connection();
-      if (connection != null && !flights.isEmpty() && flights.getLast().connection != connection) {
-        // Another request found a new leader. The old one's answers come first, to keep the order.
-        break;
-      }
+
       Batch batch = queued.remove();
       if (batch == openBatch) {
         openBatch = null;
       }
       if (connection == null) {
-        requeueOrFail(batch, requireNonNull(route.failure()), nowMillis);
+        requeueOrFail(batch, requireNonNull(route.failure()), round, nowMillis);
         continue;
       }
       batch.prepareFrame();
-      Flight flight = new Flight(batch, route.nodeId(), connection);
+      Flight flight = new Flight(batch, route);
       if (connection.send(Frames.SEND, partition, batch.getBody(), flight)) {
         flights.add(flight);
+        retryAtMillis = failureCount == 0 ? 0 : nowMillis + PROBE_INTERVAL_MILLIS;
       } else {
-        requeueOrFail(batch, Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"), nowMillis);
+        requeueOrFail(
+            batch, Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"), round, nowMillis);
       }
     }
     return Long.MAX_VALUE;
@@ -125,6 +130,13 @@ final class PartitionQueue {
     queued.removeIf(batch -> batch.getPendingCount() == 0);
   }
 
+  /** Follows the batches in flight, even if another request has made the router doubt the node. */
+  private Router.Route chooseRoute() {
+    return failureCount == 0 && !flights.isEmpty()
+        ? flights.getLast().route
+        : router.routeToGroup(partition);
+  }
+
   private void expireMessages(
       Batch batch,
       long nowMillis,
@@ -145,7 +157,7 @@ final class PartitionQueue {
   }
 
   /** Handles a failure of all pending messages of a batch that is neither queued nor in flight. */
-  private void requeueOrFail(Batch batch, Failure failure, long nowMillis) {
+  private void requeueOrFail(Batch batch, Failure failure, long sentInRound, long nowMillis) {
     boolean isRetriable = Retries.isRetriable(failure.code());
     for (int index = 0; index < batch.getSize(); index++) {
       if (!isRetriable && batch.isPending(index)) {
@@ -157,8 +169,8 @@ final class PartitionQueue {
     if (isRetriable) {
       queued.add(batch);
       lastFailure = failure;
-      // The batches of one window fail together, and count as one failure.
-      if (flights.isEmpty() || failureCount == 0) {
+      if (sentInRound == round) {
+        round++;
         retryAtMillis = nowMillis + Retries.getDelayMillis(++failureCount);
       }
     }
@@ -167,8 +179,8 @@ final class PartitionQueue {
   /** One attempt of a batch. The connection's reader thread passes its answers to the sender. */
   private final class Flight implements Connection.Handler, SendResults.Visitor {
     private final Batch batch;
-    private final int nodeId;
-    private final Connection connection;
+    private final Router.Route route;
+    private final long sentInRound = round;
 
     /** Used by the reader thread only. */
     private int unansweredCount;
@@ -176,10 +188,9 @@ final class PartitionQueue {
     private boolean isFinished;
     private long answeredAtMillis;
 
-    Flight(Batch batch, int nodeId, Connection connection) {
+    Flight(Batch batch, Router.Route route) {
       this.batch = batch;
-      this.nodeId = nodeId;
-      this.connection = connection;
+      this.route = route;
       unansweredCount = batch.getSize();
     }
 
@@ -218,7 +229,7 @@ final class PartitionQueue {
         }
       }
       if (rejection != null && rejection.code() == ErrorCode.NOT_LEADER) {
-        router.onFailure(partition, nodeId, rejection);
+        router.onFailure(partition, route.nodeId(), rejection);
       }
     }
 
@@ -228,6 +239,7 @@ final class PartitionQueue {
       }
       answeredAtMillis = Threads.getMonotonicMillis();
       failureCount = 0;
+      retryAtMillis = 0;
       lastFailure = null;
       SendResults.read(frame, this);
       if (batch.getPendingCount() == 0) {
@@ -242,9 +254,9 @@ final class PartitionQueue {
       }
       finish();
       if (Retries.isRetriable(failure.code())) {
-        router.onFailure(partition, nodeId, failure);
+        router.onFailure(partition, route.nodeId(), failure);
       }
-      requeueOrFail(batch, failure, Threads.getMonotonicMillis());
+      requeueOrFail(batch, failure, sentInRound, Threads.getMonotonicMillis());
     }
 
     private void finish() {

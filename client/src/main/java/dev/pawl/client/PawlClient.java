@@ -4,6 +4,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PawlException;
@@ -64,6 +65,16 @@ public final class PawlClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Sends one request to any of the addresses, without fetching the routing table, and waits for
+   * the reply. This reaches a node that has no cluster yet.
+   */
+  public static <R extends Record> R callOnce(ClientOptions options, NodeRequest<R> request) {
+    try (PawlClient client = new PawlClient(options)) {
+      return await(client.callAnyNode(request));
+    }
+  }
+
   /** Waits for a future of this library, and throws its {@link PawlException} unwrapped. */
   public static <T> T await(CompletableFuture<T> future) {
     try {
@@ -100,7 +111,7 @@ public final class PawlClient implements AutoCloseable {
 
   /** Fetches the routing table now. The client also does so by itself when requests fail. */
   public Routing refreshRouting() {
-    router.updateRouting(await(callAnyNode(new GetRouting(), timeout)));
+    router.updateRouting(await(callAnyNode(new GetRouting())));
     return getRouting();
   }
 
@@ -115,7 +126,7 @@ public final class PawlClient implements AutoCloseable {
       }
     }
     try {
-      return await(callAnyNode(new FindStream(tenant, stream), timeout));
+      return await(callAnyNode(new FindStream(tenant, stream)));
     } catch (PawlException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -159,6 +170,17 @@ public final class PawlClient implements AutoCloseable {
     return startCall(Frames.NO_GROUP, () -> router.routeToNode(nodeId), request, timeout);
   }
 
+  /** Sends a request to whichever node answers, and retries it until the client's timeout. */
+  public <R extends Record> CompletableFuture<R> callAnyNode(NodeRequest<R> request) {
+    return callAnyNode(request, timeout);
+  }
+
+  /** Like {@link #callAnyNode(NodeRequest)}, with its own timeout. */
+  public <R extends Record> CompletableFuture<R> callAnyNode(
+      NodeRequest<R> request, Duration timeout) {
+    return startCall(Frames.NO_GROUP, router::routeToAnyNode, request, timeout);
+  }
+
   /** Sends a request to every partition. Index 0 of the result is from partition 1. */
   public <R extends Record> CompletableFuture<List<R>> callPartitions(Request<R> request) {
     return collectResults(
@@ -183,11 +205,6 @@ public final class PawlClient implements AutoCloseable {
   static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
-  }
-
-  private <R extends Record> CompletableFuture<R> callAnyNode(
-      Request<R> request, Duration timeout) {
-    return startCall(Frames.NO_GROUP, router::routeToAnyNode, request, timeout);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

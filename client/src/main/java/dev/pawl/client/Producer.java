@@ -42,7 +42,8 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Sends a batch that applies once, however often any client repeats it under the same key within
-   * {@link Sources#EPHEMERAL_RETENTION_MILLIS}. Waits while the buffer is full.
+   * {@link Sources#EPHEMERAL_RETENTION_MILLIS}. Waits while the buffer is full. Throws, with
+   * nothing sent, if a message is past {@link Message#checkLimits}.
    *
    * @return a result for each message, in order
    */

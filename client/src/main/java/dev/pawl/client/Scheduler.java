@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * A client's timer thread, and the pool that completes its futures. Users' code runs only in the
@@ -17,7 +18,7 @@ final class Scheduler {
       new ScheduledThreadPoolExecutor(
           1,
           task -> Threads.createDaemon("pawl-timer", task),
-          new ScheduledThreadPoolExecutor.DiscardPolicy());
+          new ThreadPoolExecutor.DiscardPolicy());
 
   /** Never shut down, so that it can still fail calls after a close; idle threads exit. */
   private final ForkJoinPool callbackPool =

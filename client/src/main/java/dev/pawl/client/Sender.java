@@ -101,7 +101,7 @@ final class Sender {
       if (isStopped) {
         throw CLOSED.toException();
       } else if (tooLarge != null) {
-        complete(callback, tag, SendStatus.REJECTED, tooLarge);
+        source.refuseOversized(tooLarge, callback, tag);
       } else {
         source.admit(source.getChain(partition), sequence, checksum, message, callback, tag);
       }

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** A sender of messages to one stream. Its producer's lock guards all of its state. */
@@ -29,6 +30,11 @@ abstract sealed class Source permits EphemeralSource, NamedSource, IdempotentSou
   }
 
   abstract Chain createChain(int partition);
+
+  /** Throws, so that a caller who chooses sequences learns of it before sending a later one. */
+  void refuseOversized(Failure failure, SendCallback callback, long tag) {
+    throw failure.toException();
+  }
 
   /** Ends a message at once, or appends it to {@code chain} with {@link Sender#append}. */
   abstract void admit(

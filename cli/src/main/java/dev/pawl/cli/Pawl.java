@@ -1,0 +1,113 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import picocli.AutoComplete.GenerateCompletion;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code pawl} command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+    name = "pawl",
+    version = "pawl 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpWidth = 100,
+    description = "A stream processor for sandboxed, durable, per-key modules.",
+    subcommands = {
+      GenerateCompletion.class,
+      HelpCommand.class,
+    })
+public final class Pawl {
+  private static final int OUTPUT_BUFFER_CHARS = 64 << 10;
+
+  private Pawl() {}
+
+  public static void main(String[] arguments) {
+    // Unlike System.out, a plain stream lets the writer notice a closed pipe.
+    PrintWriter out = createWriter(FileDescriptor.out);
+    PrintWriter err = createWriter(FileDescriptor.err);
+    int exitStatus = execute(out, err, arguments);
+    out.flush();
+    err.flush();
+    System.exit(exitStatus);
+  }
+
+  /** Runs a command in this process, and returns its exit status. */
+  public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    return new CommandLine(new Pawl())
+        .setOut(out)
+        .setErr(err)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, command, parsed) -> reportFailure(error, command))
+        .execute(arguments);
+  }
+
+  private static PrintWriter createWriter(FileDescriptor descriptor) {
+    Writer writer = new OutputStreamWriter(new FileOutputStream(descriptor), UTF_8);
+    return new PrintWriter(new BufferedWriter(writer, OUTPUT_BUFFER_CHARS), true);
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("error: " + TerminalText.escape(String.valueOf(error.getMessage())));
+    UnmatchedArgumentException.printSuggestions(error, err);
+    if (command.getSubcommands().isEmpty()) {
+      err.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+    } else {
+      command.usage(err);
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Throwable error, CommandLine command) {
+    command.getOut().flush();
+    command
+        .getErr()
+        .println(
+            "error: "
+                + describeFailure(error)
+                    .lines()
+                    .map(TerminalText::escape)
+                    .collect(Collectors.joining("\n  ")));
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Throwable error) {
+    return switch (error) {
+      case PawlException e -> e.getCode() + ": " + e.getMessage();
+      case NoSuchFileException e -> ErrorCode.NOT_FOUND + ": no such file: " + e.getFile();
+      case AccessDeniedException e ->
+          ErrorCode.PERMISSION_DENIED + ": cannot access " + e.getFile();
+      case IOException e -> "IO_ERROR: " + e.getMessage();
+      case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
+      case CompletionException e when e.getCause() != null -> describeFailure(e.getCause());
+      case ExecutionException e when e.getCause() != null -> describeFailure(e.getCause());
+      default -> ErrorCode.INTERNAL + ": " + error;
+    };
+  }
+}

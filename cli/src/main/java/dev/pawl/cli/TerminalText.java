@@ -1,0 +1,55 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+
+/** Makes users' text safe to print: it cannot move the cursor, reorder a line or start another. */
+public final class TerminalText {
+  private TerminalText() {}
+
+  /** Replaces control and invisible formatting characters with JSON escapes. */
+  public static String escape(String text) {
+    if (text.codePoints().noneMatch(TerminalText::isUnsafe)) {
+      return text;
+    }
+    StringBuilder escaped = new StringBuilder();
+    text.codePoints().forEach(codePoint -> appendEscaped(escaped, codePoint));
+    return escaped.toString();
+  }
+
+  /** Shows bytes as escaped text if they are UTF-8 text, and otherwise in hexadecimal. */
+  public static String formatBytes(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    boolean isText =
+        text.chars()
+            .noneMatch(
+                unit ->
+                    unit == '\uFFFD'
+                        || (Character.isISOControl(unit) && "\n\r\t".indexOf(unit) < 0));
+    return isText ? escape(text) : "0x" + HexFormat.of().formatHex(bytes);
+  }
+
+  private static void appendEscaped(StringBuilder escaped, int codePoint) {
+    if (!isUnsafe(codePoint)) {
+      escaped.appendCodePoint(codePoint);
+    } else if (codePoint == '\n') {
+      escaped.append("\\n");
+    } else {
+      for (char unit : Character.toChars(codePoint)) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits(unit));
+      }
+    }
+  }
+
+  private static boolean isUnsafe(int codePoint) {
+    return switch (Character.getType(codePoint)) {
+      case Character.CONTROL,
+          Character.FORMAT,
+          Character.LINE_SEPARATOR,
+          Character.PARAGRAPH_SEPARATOR ->
+          true;
+      default -> false;
+    };
+  }
+}
