@@ -1,0 +1,60 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
+
+/**
+ * A module's code and initial state. No array is modified after construction.
+ *
+ * <p>What every callback reads is held directly, because with thousands of modules each further
+ * object is a cache miss.
+ *
+ * @param messageEntry the index in {@code code} of {@code on_message}, or {@code ABSENT}; likewise
+ *     {@code timerEntry} and {@code upgradeEntry}
+ * @param globals the mutable globals, then the remaining length of each of {@code dataSegments}
+ * @param functionEntries each function's index in {@code code}
+ * @param dataSegments the sources of {@code memory.init}
+ */
+record CompiledModule(
+    long[] code,
+    int messageEntry,
+    int timerEntry,
+    int upgradeEntry,
+    long[] globals,
+    MemoryImage image,
+    int initialPages,
+    int maxPages,
+    int[] functionEntries,
+    int[] functionTypeIds,
+    int[][] tables,
+    byte[][] dataSegments)
+    implements GuestModule {
+
+  @Override
+  public boolean hasCallback(Callback callback) {
+    return getEntry(callback) != ABSENT;
+  }
+
+  int getEntry(Callback callback) {
+    return switch (callback) {
+      case MESSAGE -> messageEntry;
+      case TIMER -> timerEntry;
+      case UPGRADE -> upgradeEntry;
+    };
+  }
+
+  CompiledModule withInitialState(long[] newGlobals, LinearMemory memory) {
+    return new CompiledModule(
+        code,
+        messageEntry,
+        timerEntry,
+        upgradeEntry,
+        newGlobals,
+        memory.captureImage(),
+        memory.getPageCount(),
+        maxPages,
+        functionEntries,
+        functionTypeIds,
+        tables,
+        dataSegments);
+  }
+}

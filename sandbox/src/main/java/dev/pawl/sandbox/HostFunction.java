@@ -1,0 +1,45 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.ValueType.I32;
+import static dev.pawl.sandbox.ValueType.I64;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that a guest may import. */
+@SuppressWarnings("ImmutableEnumChecker") // FunctionType holds unmodifiable lists.
+enum HostFunction {
+  INPUT_SIZE("pawl.input_size", List.of(), List.of(I32)),
+  INPUT_READ("pawl.input_read", List.of(I32, I32, I32), List.of()),
+  KEY_READ("pawl.key_read", List.of(I32, I32), List.of(I32)),
+  STATE_SIZE("pawl.state_size", List.of(), List.of(I32)),
+  STATE_RESIZE("pawl.state_resize", List.of(I32), List.of()),
+  STATE_READ("pawl.state_read", List.of(I32, I32, I32), List.of()),
+  STATE_WRITE("pawl.state_write", List.of(I32, I32, I32), List.of()),
+  EMIT("pawl.emit", List.of(I32, I32), List.of()),
+  NOW_MILLIS("pawl.now_millis", List.of(), List.of(I64)),
+  RANDOM_U64("pawl.random_u64", List.of(), List.of(I64)),
+  TIMER_SET("pawl.timer_set", List.of(I32, I64), List.of()),
+  TIMER_CANCEL("pawl.timer_cancel", List.of(I32), List.of()),
+  LOG("pawl.log", List.of(I32, I32), List.of()),
+  ABORT("pawl.abort", List.of(I32, I32), List.of()),
+  /** AssemblyScript's {@code abort(message, fileName, line, column)}. */
+  ASSEMBLYSCRIPT_ABORT("env.abort", List.of(I32, I32, I32, I32), List.of());
+
+  final String importName;
+  final FunctionType type;
+
+  HostFunction(String importName, List<ValueType> parameters, List<ValueType> results) {
+    this.importName = importName;
+    this.type = new FunctionType(parameters, results);
+  }
+
+  static @Nullable HostFunction findByImportName(String importName) {
+    for (HostFunction function : values()) {
+      if (function.importName.equals(importName)) {
+        return function;
+      }
+    }
+    return null;
+  }
+}

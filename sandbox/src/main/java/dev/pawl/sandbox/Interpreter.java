@@ -1,0 +1,217 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.Instruction.FIRST_LOCAL;
+import static dev.pawl.sandbox.Instruction.getA;
+import static dev.pawl.sandbox.Instruction.getB;
+import static dev.pawl.sandbox.Instruction.getC;
+import static dev.pawl.sandbox.Instruction.getImmediate;
+import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
+
+import java.lang.ref.Reference;
+import java.util.Arrays;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/** Runs callbacks on one thread: drives {@link DispatchLoop} and executes what it leaves. */
+final class Interpreter implements GuestExecutor {
+  static final int MAX_CALL_DEPTH = 1024;
+
+  private static final int CALL_WORDS = 4;
+  private static final int RARE_NUMERIC_WORDS = 2;
+
+  private final Machine machine = new Machine();
+
+  /** For each suspended caller, the index of its call instruction and its frame. */
+  private final int[] callPcs = new int[MAX_CALL_DEPTH];
+
+  private final long[] callerFrames = new long[MAX_CALL_DEPTH];
+  private int callDepth;
+  private long fuelUsed;
+
+  @Override
+  public @Nullable Trap run(
+      GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
+    CompiledModule compiled = (CompiledModule) module;
+    int entry = compiled.getEntry(callback);
+    if (entry == ABSENT) {
+      fuelUsed = 0;
+      return null;
+    }
+    reset(compiled);
+    setArgument(0, argument);
+    return invoke(compiled, entry, fuelLimit, host);
+  }
+
+  @Override
+  public long getFuelUsed() {
+    return fuelUsed;
+  }
+
+  /** Returns {@code module} with the memory and globals that its start function leaves. */
+  CompiledModule runStartFunction(CompiledModule module, int entry) throws InvalidModuleException {
+    reset(module);
+    Trap trap = invoke(module, entry, DEFAULT_FUEL_LIMIT, null);
+    if (trap != null) {
+      throw new InvalidModuleException("the start function trapped: " + trap.getMessage());
+    }
+    return module.withInitialState(
+        Arrays.copyOf(machine.globals, module.globals().length), machine.memory);
+  }
+
+  /** Restores the module's initial memory and globals. */
+  void reset(CompiledModule module) {
+    long[] globals = module.globals();
+    if (globals.length > machine.globals.length) {
+      machine.globals = new long[globals.length];
+    }
+    System.arraycopy(globals, 0, machine.globals, 0, globals.length);
+    machine.code = module.code();
+    machine.memory.reset(module.image(), module.initialPages());
+    machine.frame = machine.getStackAddress();
+  }
+
+  /** Sets a parameter of the next {@link #invoke}. */
+  void setArgument(int index, long value) {
+    UnsafeApi.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
+  }
+
+  /** Returns a result of the last {@link #invoke}. */
+  long getResult(int index) {
+    return machine.getRegister(getB(machine.code[machine.pc - 1]) + index);
+  }
+
+  /** Runs the function at {@code entry} on the current memory and globals. */
+  @Nullable Trap invoke(
+      CompiledModule module, int entry, long fuelLimit, @Nullable GuestHost host) {
+    long limitWords = fuelLimit / Machine.FUEL_PER_WORD;
+    machine.pc = entry;
+    machine.horizon = entry + limitWords;
+    machine.frame = machine.getStackAddress();
+    callDepth = 0;
+    Trap trap = null;
+    try {
+      machine.chargeBytes((long) module.globals().length * Long.BYTES);
+      enterFunction(entry);
+      execute(module, host);
+    } catch (Trap e) {
+      trap = e;
+    } finally {
+      Reference.reachabilityFence(machine); // It owns the off-heap stack.
+    }
+    if (machine.getRemainingWords() < 0) {
+      fuelUsed = fuelLimit;
+      return new Trap("out of fuel: the limit is " + fuelLimit + " for one callback");
+    }
+    fuelUsed = (limitWords - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
+    return trap;
+  }
+
+  private void execute(CompiledModule module, @Nullable GuestHost host) {
+    while (true) {
+      DispatchLoop.run(machine);
+      machine.charge(0);
+      long word = machine.code[machine.pc - 1];
+      switch (Instruction.getOp(word)) {
+        case Op.CALL_HOST -> HostCalls.execute(machine, word, host);
+        case Op.CALL ->
+            callFunction(word, module.functionEntries()[(int) machine.code[machine.pc]]);
+        case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
+        case Op.RETURN -> {
+          if (callDepth == 0) {
+            return;
+          }
+          returnToCaller(word);
+        }
+        case Op.MEMORY_SIZE, Op.MEMORY_GROW, Op.MEMORY_COPY, Op.MEMORY_FILL, Op.MEMORY_INIT ->
+            BulkMemory.execute(machine, module, word);
+        default -> executeRare(word);
+      }
+    }
+  }
+
+  private void executeRare(long word) {
+    int op = Instruction.getOp(word);
+    long b = machine.getRegister(getB(word));
+    long c = machine.getRegister(getC(word));
+    int accessBytes = Op.getAccessBytes(op);
+    if (accessBytes > 0) {
+      machine.mapMemory(Integer.toUnsignedLong((int) (b + c)) + getImmediate(word), accessBytes);
+      machine.pc--; // Retry the access.
+    } else if (op == Op.RARE_NUMERIC) {
+      machine.charge(RARE_NUMERIC_WORDS);
+      machine.setRegister(getA(word), RareNumerics.evaluate(getImmediate(word), b, c));
+    } else if (op == Op.I32_FROM_F64 || op == Op.I64_FROM_F64) {
+      throw RareNumerics.createTruncationTrap(Double.longBitsToDouble(b));
+    } else if (op == Op.UNREACHABLE) {
+      throw new Trap("unreachable instruction executed");
+    } else { // Only a failed division remains.
+      throw new Trap(c == 0 ? "integer divide by zero" : "integer overflow");
+    }
+  }
+
+  private int resolveIndirectCall(CompiledModule module, long word) {
+    long target = machine.code[machine.pc];
+    int[] table = module.tables()[(int) (target >>> 32)];
+    long index = Integer.toUnsignedLong((int) machine.getRegister(getC(word)));
+    if (index >= table.length) {
+      throw new Trap("undefined element " + index + " in call_indirect");
+    }
+    int function = table[(int) index];
+    if (function == ABSENT) {
+      throw new Trap("uninitialized element " + index + " in call_indirect");
+    }
+    if (module.functionTypeIds()[function] != (int) target) {
+      throw new Trap("indirect call type mismatch at element " + index);
+    }
+    return module.functionEntries()[function];
+  }
+
+  private void callFunction(long word, int entry) {
+    if (callDepth == MAX_CALL_DEPTH) {
+      throw new Trap("call stack exhausted: more than " + MAX_CALL_DEPTH + " nested calls");
+    }
+    long[] code = machine.code;
+    long callerFrame = machine.frame;
+    int argumentCount = getImmediate(word);
+    callPcs[callDepth] = machine.pc - 1;
+    callerFrames[callDepth++] = callerFrame;
+    // The callee's lowest constant goes in the caller's first free register.
+    int lowestConstant = FIRST_LOCAL - FunctionHeader.getConstantCount(code[entry]);
+    machine.setFrame(callerFrame + (getB(word) - lowestConstant) * 8L);
+    for (int i = 0; i < argumentCount; i++) {
+      int source = (char) (code[machine.pc + 1 + (i >> 2)] >>> (16 * (i & 3)));
+      machine.setRegister(FIRST_LOCAL + i, UnsafeApi.getLong(callerFrame + source * 8L));
+    }
+    machine.charge(CALL_WORDS + argumentCount / 2);
+    enterFunction(entry);
+  }
+
+  /** Initialises the constants and locals of the current frame, and jumps to the first word. */
+  private void enterFunction(int entry) {
+    long[] code = machine.code;
+    long header = code[entry];
+    int constantCount = FunctionHeader.getConstantCount(header);
+    int localCount = FunctionHeader.getLocalCount(header);
+    machine.chargeBytes((long) (constantCount + localCount) * Long.BYTES);
+    for (int i = 0; i < constantCount; i++) {
+      machine.setRegister(FIRST_LOCAL - constantCount + i, code[entry + 1 + i]);
+    }
+    for (int i = FunctionHeader.getParameterCount(header); i < localCount; i++) {
+      machine.setRegister(FIRST_LOCAL + i, 0);
+    }
+    machine.jump(entry + 1 + constantCount);
+  }
+
+  private void returnToCaller(long word) {
+    int callPc = callPcs[--callDepth];
+    long call = machine.code[callPc];
+    long results = machine.frame + getB(word) * 8L;
+    int resultCount = getImmediate(word);
+    machine.frame = callerFrames[callDepth];
+    for (int i = 0; i < resultCount; i++) {
+      machine.setRegister(getA(call) + i, UnsafeApi.getLong(results + i * 8L));
+    }
+    machine.charge(resultCount / 2);
+    machine.jump(callPc + 2 + (getImmediate(call) + 3) / 4);
+  }
+}

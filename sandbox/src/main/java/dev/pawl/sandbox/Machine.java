@@ -1,0 +1,91 @@
+package dev.pawl.sandbox;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.agrona.UnsafeApi;
+
+/**
+ * The state of the callback that one thread is running.
+ *
+ * <p>Fuel is counted in words of code. {@link #horizon} is the value of {@link #pc} at which it
+ * would run out, so straight-line code pays without any instruction, and a jump moves the horizon
+ * along with the program counter.
+ */
+final class Machine {
+  /** A word of register code replaces two to three WebAssembly instructions. */
+  static final int FUEL_PER_WORD = 2;
+
+  /** Copying this many bytes takes about as long as one instruction. */
+  private static final int BYTES_PER_WORD = 32;
+
+  private static final int STACK_BYTES = 1 << 20;
+  private static final int FRAME_BYTES = Instruction.REGISTER_COUNT * Long.BYTES;
+
+  /**
+   * Off the heap, so that a register is one indexed operand. A whole frame fits after the highest
+   * permitted {@link #frame}, so no register number can address anything outside the stack.
+   */
+  private final MemorySegment stack = Arena.ofAuto().allocate(STACK_BYTES + FRAME_BYTES, 64);
+
+  final LinearMemory memory = new LinearMemory();
+  long[] code = new long[0];
+  long[] globals = new long[16];
+
+  /** The index in {@link #code} of the next word. */
+  int pc;
+
+  long horizon;
+
+  /** The address of register 0 of the current function. */
+  long frame;
+
+  long getStackAddress() {
+    return stack.address();
+  }
+
+  void setFrame(long address) {
+    if (address > stack.address() + STACK_BYTES) {
+      throw new Trap("call stack exhausted: frames exceed " + STACK_BYTES + " bytes");
+    }
+    frame = address;
+  }
+
+  long getRegister(int register) {
+    return UnsafeApi.getLong(frame + register * 8L);
+  }
+
+  void setRegister(int register, long value) {
+    UnsafeApi.putLong(frame + register * 8L, value);
+  }
+
+  void jump(int target) {
+    horizon += target - pc;
+    pc = target;
+  }
+
+  long getRemainingWords() {
+    return horizon - pc;
+  }
+
+  /** Charges the fuel of {@code wordCount} instructions, and traps if none is left. */
+  void charge(long wordCount) {
+    horizon -= wordCount;
+    if (pc > horizon) {
+      throw new Trap("out of fuel");
+    }
+  }
+
+  void chargeBytes(long byteCount) {
+    charge(byteCount / BYTES_PER_WORD);
+  }
+
+  /** Checks, maps and charges for a range of memory whose bounds are unsigned. */
+  byte[] accessMemory(int address, int length) {
+    mapMemory(Integer.toUnsignedLong(address), Integer.toUnsignedLong(length));
+    return memory.getBytes();
+  }
+
+  void mapMemory(long address, long length) {
+    chargeBytes(length + (long) memory.map(address, length) * LinearMemory.BLOCK_BYTES);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.Instruction.MAX_IMMEDIATE;
+import static dev.pawl.sandbox.Instruction.ZERO;
+import static dev.pawl.sandbox.Instruction.encode;
+import static dev.pawl.sandbox.ValueType.F32;
+import static dev.pawl.sandbox.ValueType.F64;
+import static dev.pawl.sandbox.ValueType.I32;
+import static dev.pawl.sandbox.ValueType.I64;
+
+import java.util.List;
+
+/** Validates and compiles the memory instructions of one function. */
+final class MemoryCompiler {
+  static final int FIRST_ACCESS_OPCODE = 0x28;
+  static final int LAST_ACCESS_OPCODE = 0x3E;
+
+  private record Access(ValueType type, int op) {}
+
+  /** The loads and stores, in opcode order. */
+  private static final List<Access> ACCESSES =
+      List.of(
+          new Access(I32, Op.LOAD_32_S),
+          new Access(I64, Op.LOAD_64),
+          new Access(F32, Op.LOAD_32_S),
+          new Access(F64, Op.LOAD_64),
+          new Access(I32, Op.LOAD_8_S),
+          new Access(I32, Op.LOAD_8_U),
+          new Access(I32, Op.LOAD_16_S),
+          new Access(I32, Op.LOAD_16_U),
+          new Access(I64, Op.LOAD_8_S),
+          new Access(I64, Op.LOAD_8_U),
+          new Access(I64, Op.LOAD_16_S),
+          new Access(I64, Op.LOAD_16_U),
+          new Access(I64, Op.LOAD_32_S),
+          new Access(I64, Op.LOAD_32_U),
+          new Access(I32, Op.STORE_32),
+          new Access(I64, Op.STORE_64),
+          new Access(F32, Op.STORE_32),
+          new Access(F64, Op.STORE_64),
+          new Access(I32, Op.STORE_8),
+          new Access(I32, Op.STORE_16),
+          new Access(I64, Op.STORE_8),
+          new Access(I64, Op.STORE_16),
+          new Access(I64, Op.STORE_32));
+
+  private final ModuleDefinition module;
+  private final BinaryReader reader;
+  private final CodeBuffer code;
+  private final OperandStack stack;
+
+  MemoryCompiler(
+      ModuleDefinition module, BinaryReader reader, CodeBuffer code, OperandStack stack) {
+    this.module = module;
+    this.reader = reader;
+    this.code = code;
+    this.stack = stack;
+  }
+
+  void compileAccess(int opcode) throws InvalidModuleException {
+    Access access = ACCESSES.get(opcode - FIRST_ACCESS_OPCODE);
+    module.requireMemory(reader);
+    reader.require(
+        reader.readUnsigned32() <= Integer.numberOfTrailingZeros(Op.getAccessBytes(access.op())),
+        "alignment is larger than natural");
+    long offset = reader.readUnsigned32();
+    if (access.op() >= Op.STORE_8) {
+      int value = stack.pop(access.type());
+      code.emit(Instruction.withA(popAddress(access.op(), offset), value));
+    } else {
+      long load = popAddress(access.op(), offset);
+      code.emitProducer(Instruction.withA(load, stack.push(access.type())));
+    }
+  }
+
+  /** Pops a base address and returns {@code op} with its address operands filled in. */
+  private long popAddress(int op, long offset) throws InvalidModuleException {
+    int base = stack.pop(I32);
+    if (stack.isConstant(base)) {
+      // Static variables share one constant register for each 128 KiB.
+      long address = Integer.toUnsignedLong((int) stack.getConstant(base)) + offset;
+      address = Math.min(address, 0xFFFF_FFFFL);
+      stack.pushConstant(I32, (int) address & ~MAX_IMMEDIATE);
+      return encode(op, 0, stack.pop(I32), ZERO, (int) address & MAX_IMMEDIATE);
+    }
+    if (offset > MAX_IMMEDIATE) {
+      stack.pushAlias(I32, base);
+      stack.push(ValueType.ANY); // Reserves the register of a store's value.
+      stack.pushConstant(I32, (int) offset & ~MAX_IMMEDIATE);
+      int highOffset = stack.popAll(List.of(I32, I32, I32))[2];
+      int sum = stack.getTemporary(stack.getHeight());
+      code.emit(encode(Op.ADD_OFFSET, sum, base, highOffset, 0));
+      return encode(op, 0, sum, ZERO, (int) offset & MAX_IMMEDIATE);
+    }
+    long producer = stack.peekProducer(base);
+    if (Instruction.getOp(producer) == Op.I32_ADD) {
+      code.removeProducer();
+      return encode(op, 0, Instruction.getB(producer), Instruction.getC(producer), (int) offset);
+    }
+    return encode(op, 0, base, ZERO, (int) offset);
+  }
+
+  void compileSize() throws InvalidModuleException {
+    readMemoryIndex();
+    code.emitProducer(encode(Op.MEMORY_SIZE, stack.push(I32), 0, 0, 0));
+  }
+
+  void compileGrow() throws InvalidModuleException {
+    readMemoryIndex();
+    int pageCount = stack.pop(I32);
+    code.emitProducer(encode(Op.MEMORY_GROW, stack.push(I32), pageCount, 0, 0));
+  }
+
+  void compileCopy() throws InvalidModuleException {
+    readMemoryIndex();
+    compileBulk(Op.MEMORY_COPY, 0);
+  }
+
+  void compileFill() throws InvalidModuleException {
+    compileBulk(Op.MEMORY_FILL, 0);
+  }
+
+  void compileInit() throws InvalidModuleException {
+    compileBulk(Op.MEMORY_INIT, readDataIndex());
+  }
+
+  /** A segment's length is a hidden global, so dropping it is undone with the other globals. */
+  void compileDataDrop() throws InvalidModuleException {
+    code.emit(encode(Op.GLOBAL_SET, 0, ZERO, 0, module.mutableGlobalCount + readDataIndex()));
+  }
+
+  private void compileBulk(int op, int immediate) throws InvalidModuleException {
+    readMemoryIndex();
+    int[] operands = stack.popAll(List.of(I32, I32, I32));
+    code.emit(encode(op, operands[2], operands[0], operands[1], immediate));
+  }
+
+  private int readDataIndex() throws InvalidModuleException {
+    reader.require(
+        module.declaredDataCount != ModuleDefinition.ABSENT, "data count section required");
+    return reader.readIndex(module.declaredDataCount, "data segment");
+  }
+
+  private void readMemoryIndex() throws InvalidModuleException {
+    module.requireMemory(reader);
+    reader.require(reader.readByte() == 0, "zero byte expected");
+  }
+}

@@ -1,0 +1,82 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.LinearMemory.BLOCK_SHIFT;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+
+/**
+ * The nonzero parts of a module's initial memory, as at most one run of bytes for each block.
+ * Immutable, and shared by all threads.
+ */
+final class MemoryImage {
+  static final MemoryImage EMPTY = capture(new byte[0], new int[0]);
+
+  /** The address of each run, ascending. */
+  private final int[] addresses;
+
+  /** Run {@code i} is {@code contents} from {@code offsets[i]} to {@code offsets[i + 1]}. */
+  private final int[] offsets;
+
+  private final byte[] contents;
+  private final int startAddress;
+  private final int endAddress;
+
+  private MemoryImage(int[] addresses, int[] offsets, byte[] contents, int endAddress) {
+    this.addresses = addresses;
+    this.offsets = offsets;
+    this.contents = contents;
+    this.startAddress = addresses.length == 0 ? 0 : addresses[0];
+    this.endAddress = endAddress;
+  }
+
+  /** Captures the given ascending {@code blocks} of {@code memory}. */
+  static MemoryImage capture(byte[] memory, int[] blocks) {
+    int[] addresses = new int[blocks.length];
+    int[] offsets = new int[blocks.length + 1];
+    ByteArrayOutputStream contents = new ByteArrayOutputStream();
+    int runCount = 0;
+    int endAddress = 0;
+    for (int block : blocks) {
+      int start = block << BLOCK_SHIFT;
+      int end = (block + 1) << BLOCK_SHIFT;
+      while (start < end && memory[start] == 0) {
+        start++;
+      }
+      while (start < end && memory[end - 1] == 0) {
+        end--;
+      }
+      if (start < end) {
+        contents.write(memory, start, end - start);
+        addresses[runCount++] = start;
+        offsets[runCount] = contents.size();
+        endAddress = end;
+      }
+    }
+    return new MemoryImage(
+        Arrays.copyOf(addresses, runCount),
+        Arrays.copyOf(offsets, runCount + 1),
+        contents.toByteArray(),
+        endAddress);
+  }
+
+  int[] getRunAddresses() {
+    return addresses;
+  }
+
+  /** Copies the runs' bytes from address {@code start} up to {@code end} into {@code memory}. */
+  void copyRuns(byte[] memory, int start, int end) {
+    if (start >= endAddress || end <= startAddress) {
+      return;
+    }
+    int found = Arrays.binarySearch(addresses, start);
+    int run = found >= 0 ? found : Math.max(-found - 2, 0);
+    for (; run < addresses.length && addresses[run] < end; run++) {
+      int from = Math.max(start, addresses[run]);
+      int to = Math.min(end, addresses[run] + offsets[run + 1] - offsets[run]);
+      if (from < to) {
+        System.arraycopy(contents, offsets[run] + from - addresses[run], memory, from, to - from);
+      }
+    }
+  }
+}

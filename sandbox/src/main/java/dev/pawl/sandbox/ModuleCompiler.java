@@ -1,0 +1,96 @@
+package dev.pawl.sandbox;
+
+import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
+
+import dev.pawl.sandbox.ModuleDefinition.DataSegment;
+import dev.pawl.sandbox.ModuleDefinition.Global;
+import dev.pawl.sandbox.ModuleDefinition.Table;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Compiles a decoded module's functions and computes its initial state, on the loading thread. */
+final class ModuleCompiler {
+  private ModuleCompiler() {}
+
+  static CompiledModule compile(ModuleDefinition module, WorkBudget budget, int pageLimit)
+      throws InvalidModuleException {
+    int[] entries = new int[module.functionTypeIds.size()];
+    long[] code = compileFunctions(module, budget, entries);
+    if (module.initialPages > pageLimit) {
+      throw new InvalidModuleException(
+          "memory of %d pages exceeds the limit of %d pages (%d MiB)"
+              .formatted(module.initialPages, pageLimit, pageLimit / 16));
+    }
+    int pageCount = Math.max(module.initialPages, 0);
+    byte[][] segments = selectInitSources(module.dataSegments);
+    LongStream mutableGlobals =
+        module.globals.stream()
+            .filter(global -> global.slot() != ABSENT)
+            .mapToLong(Global::initialValue);
+    LongStream segmentLengths = Arrays.stream(segments).mapToLong(segment -> segment.length);
+    CompiledModule compiled =
+        new CompiledModule(
+            code,
+            findEntry(module, entries, "on_message"),
+            findEntry(module, entries, "on_timer"),
+            findEntry(module, entries, "on_upgrade"),
+            LongStream.concat(mutableGlobals, segmentLengths).toArray(),
+            createImage(module.dataSegments, pageCount),
+            pageCount,
+            Math.min(module.maxPages, pageLimit),
+            entries,
+            module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
+            module.tables.stream().map(Table::entries).toArray(int[][]::new),
+            segments);
+    return module.startFunction == ABSENT
+        ? compiled
+        : new Interpreter().runStartFunction(compiled, entries[module.startFunction]);
+  }
+
+  private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget, int[] entries)
+      throws InvalidModuleException {
+    long[] code = new long[256];
+    int size = 0;
+    for (int i = 0; i < entries.length; i++) {
+      long[] function;
+      try {
+        function = new FunctionCompiler(module, i, budget).compile();
+      } catch (InvalidModuleException e) {
+        throw new InvalidModuleException(e.getMessage() + " in function " + i);
+      }
+      if (size + function.length > code.length) {
+        code = Arrays.copyOf(code, Math.max(2 * code.length, size + function.length));
+      }
+      System.arraycopy(function, 0, code, size, function.length);
+      entries[i] = size;
+      size += function.length;
+    }
+    return Arrays.copyOf(code, size);
+  }
+
+  private static int findEntry(ModuleDefinition module, int[] entries, String exportName) {
+    Integer functionIndex = module.exportedFunctions.get(exportName);
+    return functionIndex == null ? ABSENT : entries[functionIndex];
+  }
+
+  /** Active segments count as dropped once they are in the image, so they are empty here. */
+  private static byte[][] selectInitSources(List<DataSegment> segments) {
+    return segments.stream()
+        .map(segment -> segment.address() == ABSENT ? segment.bytes() : new byte[0])
+        .toArray(byte[][]::new);
+  }
+
+  private static MemoryImage createImage(List<DataSegment> segments, int pageCount) {
+    LinearMemory memory = new LinearMemory();
+    memory.reset(MemoryImage.EMPTY, pageCount);
+    for (DataSegment segment : segments) {
+      if (segment.address() != ABSENT) {
+        byte[] bytes = segment.bytes();
+        memory.map(segment.address(), bytes.length);
+        System.arraycopy(bytes, 0, memory.getBytes(), (int) segment.address(), bytes.length);
+      }
+    }
+    return memory.captureImage();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.pawl.sandbox;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The validated sections of a module, filled in by {@link ModuleDecoder} on the loading thread. */
+final class ModuleDefinition {
+  static final int ABSENT = -1;
+
+  /** {@code slot} is the index of a mutable global at run time, or {@link #ABSENT}. */
+  record Global(ValueType type, long initialValue, int slot) {}
+
+  /** Entries are function indexes or {@link #ABSENT}. No supported instruction changes them. */
+  record Table(ValueType type, int[] entries) {}
+
+  /** {@code address} is {@link #ABSENT} for a passive segment. */
+  record DataSegment(long address, byte[] bytes) {}
+
+  final List<FunctionType> types = new ArrayList<>();
+
+  /** For each type, the index of the first equal type. */
+  final List<Integer> typeIds = new ArrayList<>();
+
+  /** The type id of each function, imports first. */
+  final List<Integer> functionTypeIds = new ArrayList<>();
+
+  final List<HostFunction> imports = new ArrayList<>();
+  final List<BinaryReader> bodies = new ArrayList<>();
+  final List<Table> tables = new ArrayList<>();
+  final List<Global> globals = new ArrayList<>();
+  final List<DataSegment> dataSegments = new ArrayList<>();
+  final Map<String, Integer> exportedFunctions = new HashMap<>();
+
+  /** The functions that {@code ref.func} may name. */
+  final BitSet declaredFunctions = new BitSet();
+
+  int mutableGlobalCount;
+  int initialPages = ABSENT;
+  int maxPages;
+  int startFunction = ABSENT;
+  int declaredDataCount = ABSENT;
+  boolean exportsMemory;
+  boolean usesReferenceValues;
+
+  FunctionType getFunctionType(int functionIndex) {
+    return types.get(functionTypeIds.get(functionIndex));
+  }
+
+  int readFunctionIndex(BinaryReader reader) throws InvalidModuleException {
+    return reader.readIndex(functionTypeIds.size(), "function");
+  }
+
+  int readTypeId(BinaryReader reader) throws InvalidModuleException {
+    return typeIds.get(reader.readIndex(types.size(), "type"));
+  }
+
+  void requireMemory(BinaryReader reader) throws InvalidModuleException {
+    reader.require(initialPages != ABSENT, "unknown memory 0");
+  }
+
+  ValueType readValueType(BinaryReader reader) throws InvalidModuleException {
+    ValueType type =
+        switch (reader.readByte()) {
+          case 0x7F -> ValueType.I32;
+          case 0x7E -> ValueType.I64;
+          case 0x7D -> ValueType.F32;
+          case 0x7C -> ValueType.F64;
+          case 0x70 -> ValueType.FUNCREF;
+          case 0x6F -> ValueType.EXTERNREF;
+          case 0x7B -> throw reader.createUnsupportedError("SIMD");
+          case 0x63, 0x64, 0x6A, 0x6B, 0x6C, 0x6D, 0x6E ->
+              throw reader.createUnsupportedError("garbage collection types");
+          default -> throw reader.createError("malformed value type");
+        };
+    usesReferenceValues |= type.isReference();
+    return type;
+  }
+
+  static ValueType readReferenceType(BinaryReader reader) throws InvalidModuleException {
+    return switch (reader.readByte()) {
+      case 0x70 -> ValueType.FUNCREF;
+      case 0x6F -> ValueType.EXTERNREF;
+      default -> throw reader.createError("malformed reference type");
+    };
+  }
+}

@@ -1,0 +1,165 @@
+package dev.pawl.sandbox;
+
+/**
+ * Opcodes of the register code. {@link Instruction} describes the operands.
+ *
+ * <p>A register holds 64 bits, and i32 and f32 values are kept sign-extended. Both integer widths
+ * therefore share their comparisons, bitwise operations, loads and stores.
+ */
+final class Op {
+  // a = b ? c. Flipping the lowest bit of an opcode negates the condition.
+  static final int EQ = 0;
+  static final int NE = 1;
+  static final int LT_S = 2;
+  static final int GE_S = 3;
+  static final int LT_U = 4;
+  static final int GE_U = 5;
+  static final int F64_LT = 6;
+  static final int F64_NOT_LT = 7;
+  static final int F64_LE = 8;
+  static final int F64_NOT_LE = 9;
+  static final int ANY_BIT = 10;
+  static final int NO_BIT = 11;
+
+  // Jump by the wide operand if b ? c. Same order as the conditions.
+  static final int JUMP_EQ = 12;
+  static final int JUMP_NE = 13;
+  static final int JUMP_LT_S = 14;
+  static final int JUMP_GE_S = 15;
+  static final int JUMP_LT_U = 16;
+  static final int JUMP_GE_U = 17;
+  static final int JUMP_F64_LT = 18;
+  static final int JUMP_F64_NOT_LT = 19;
+  static final int JUMP_F64_LE = 20;
+  static final int JUMP_F64_NOT_LE = 21;
+  static final int JUMP_ANY_BIT = 22;
+  static final int JUMP_NO_BIT = 23;
+
+  // Memory at (b + c mod 2^32) + immediate. Loads write a; stores read it.
+  static final int LOAD_8_S = 24;
+  static final int LOAD_8_U = 25;
+  static final int LOAD_16_S = 26;
+  static final int LOAD_16_U = 27;
+  static final int LOAD_32_S = 28;
+  static final int LOAD_32_U = 29;
+  static final int LOAD_64 = 30;
+  static final int STORE_8 = 31;
+  static final int STORE_16 = 32;
+  static final int STORE_32 = 33;
+  static final int STORE_64 = 34;
+
+  // a = b ? c, or a = ?(b).
+  static final int MOVE = 35;
+  static final int AND = 36;
+  static final int OR = 37;
+  static final int XOR = 38;
+  static final int EXTEND_8 = 39;
+  static final int EXTEND_16 = 40;
+  static final int EXTEND_32 = 41;
+  static final int ZERO_EXTEND_32 = 42;
+  static final int I32_ADD = 43;
+  static final int I32_SUB = 44;
+  static final int I32_MUL = 45;
+  static final int I32_DIV_S = 46;
+  static final int I32_DIV_U = 47;
+  static final int I32_REM_S = 48;
+  static final int I32_REM_U = 49;
+  static final int I32_SHL = 50;
+  static final int I32_SHR_S = 51;
+  static final int I32_SHR_U = 52;
+  static final int I32_ROTL = 53;
+  static final int I64_ADD = 54;
+  static final int I64_SUB = 55;
+  static final int I64_MUL = 56;
+  static final int I64_DIV_S = 57;
+  static final int I64_DIV_U = 58;
+  static final int I64_REM_S = 59;
+  static final int I64_REM_U = 60;
+  static final int I64_SHL = 61;
+  static final int I64_SHR_S = 62;
+  static final int I64_SHR_U = 63;
+  static final int I64_ROTL = 64;
+  static final int F32_EQ = 65;
+  static final int F32_LT = 66;
+  static final int F32_LE = 67;
+  static final int F32_ADD = 68;
+  static final int F32_SUB = 69;
+  static final int F32_MUL = 70;
+  static final int F32_DIV = 71;
+  static final int F32_SQRT = 72;
+  static final int F32_FROM_I64 = 73;
+  static final int F32_FROM_F64 = 74;
+  static final int F64_EQ = 75;
+  static final int F64_ADD = 76;
+  static final int F64_SUB = 77;
+  static final int F64_MUL = 78;
+  static final int F64_DIV = 79;
+  static final int F64_SQRT = 80;
+  static final int F64_FROM_I64 = 81;
+  static final int F64_FROM_F32 = 82;
+  static final int I32_FROM_F64 = 83;
+  static final int I64_FROM_F64 = 84;
+  static final int I32_FROM_F64_SATURATED = 85;
+  static final int I64_FROM_F64_SATURATED = 86;
+
+  // a = b + c, or 2^32 - 1 if the unsigned sum overflows. Applies large memory offsets.
+  static final int ADD_OFFSET = 87;
+
+  // a = b if the register named by the immediate is not zero, else c.
+  static final int SELECT = 88;
+
+  // a = the next word.
+  static final int CONSTANT = 89;
+
+  // a = globals[immediate], and globals[immediate] = b.
+  static final int GLOBAL_GET = 90;
+  static final int GLOBAL_SET = 91;
+
+  // Jump by the wide operand.
+  static final int JUMP = 92;
+
+  // Skip min(b, wide operand) of the JUMP instructions that follow.
+  static final int JUMP_TABLE = 93;
+
+  // The dispatch loop leaves all of the following to the interpreter.
+
+  // Results go to a and up, b is the first free register, c holds the table index and the
+  // immediate is the argument count. The next word is the function index, or the type id and
+  // (high half) the table. Then come the argument registers, four to a word.
+  static final int CALL = 94;
+  static final int CALL_INDIRECT = 95;
+
+  // Return the immediate's count of values from b and up.
+  static final int RETURN = 96;
+
+  // Call the HostFunction whose ordinal is the immediate, with arguments b, c, a and result a.
+  static final int CALL_HOST = 97;
+
+  // a = the WebAssembly instruction whose opcode is the immediate, applied to b and c.
+  static final int RARE_NUMERIC = 98;
+
+  // Operands as for CALL_HOST. MEMORY_INIT's immediate is the passive segment's index.
+  static final int MEMORY_SIZE = 99;
+  static final int MEMORY_GROW = 100;
+  static final int MEMORY_COPY = 101;
+  static final int MEMORY_FILL = 102;
+  static final int MEMORY_INIT = 103;
+  static final int UNREACHABLE = 104;
+
+  private Op() {}
+
+  static boolean isCondition(int op) {
+    return op <= NO_BIT;
+  }
+
+  /** Returns the number of bytes that a load or store accesses, or 0 for any other opcode. */
+  static int getAccessBytes(int op) {
+    return switch (op) {
+      case LOAD_8_S, LOAD_8_U, STORE_8 -> 1;
+      case LOAD_16_S, LOAD_16_U, STORE_16 -> 2;
+      case LOAD_32_S, LOAD_32_U, STORE_32 -> 4;
+      case LOAD_64, STORE_64 -> 8;
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package dev.pawl.sandbox;
+
+import java.util.List;
+
+/** Loads WebAssembly guests and runs them on a deterministic interpreter. Thread-safe. */
+public final class WasmRuntime implements GuestRuntime {
+  public static final int MAX_MODULE_BYTES = 4 << 20;
+  public static final int MAX_MEMORY_BYTES = 16 << 20;
+
+  private static final FunctionType ONE_PARAMETER =
+      new FunctionType(List.of(ValueType.I32), List.of());
+
+  @Override
+  public GuestModule load(byte[] wasm) throws InvalidModuleException {
+    if (wasm.length > MAX_MODULE_BYTES) {
+      throw new InvalidModuleException(
+          "module of " + wasm.length + " bytes exceeds the limit of 4 MiB");
+    }
+    WorkBudget budget = new WorkBudget(wasm.length);
+    ModuleDefinition module = new ModuleDecoder(budget).decode(wasm);
+    CompiledModule compiled =
+        ModuleCompiler.compile(module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES);
+    checkAbi(module);
+    return compiled;
+  }
+
+  @Override
+  public GuestExecutor createExecutor() {
+    return new Interpreter();
+  }
+
+  private static void checkAbi(ModuleDefinition module) throws InvalidModuleException {
+    if (module.usesReferenceValues) {
+      throw new InvalidModuleException(
+          "unsupported feature: reference types (funcref or externref values)");
+    }
+    if (!module.exportedFunctions.containsKey("on_message")) {
+      throw new InvalidModuleException("the module must export a function named on_message");
+    }
+    if (!module.exportsMemory) {
+      throw new InvalidModuleException("the module must export its memory under the name memory");
+    }
+    checkExportType(module, "on_message", FunctionType.EMPTY);
+    checkExportType(module, "on_timer", ONE_PARAMETER);
+    checkExportType(module, "on_upgrade", ONE_PARAMETER);
+  }
+
+  private static void checkExportType(ModuleDefinition module, String name, FunctionType expected)
+      throws InvalidModuleException {
+    Integer function = module.exportedFunctions.get(name);
+    if (function != null && !module.getFunctionType(function).equals(expected)) {
+      throw new InvalidModuleException(
+          "export %s has type %s, expected %s"
+              .formatted(name, module.getFunctionType(function), expected));
+    }
+  }
+}
