@@ -62,7 +62,7 @@ final class BinaryReader {
     for (int shift = 0; shift < bitCount; shift += 7) {
       int next = readByte();
       if (next < 0x80) {
-        long last = next << 25 >> 25;
+        long last = (long) next << 57 >> 57;
         long unusedBits = last >> Math.min(bitCount - shift - 1, 7);
         require(unusedBits == 0 || unusedBits == -1, "integer too large");
         return value | last << shift;

@@ -28,6 +28,10 @@ final class DispatchLoop {
   private DispatchLoop() {}
 
   /** Runs until fuel is exhausted, or the word before {@code machine.pc} needs the interpreter. */
+  @SuppressWarnings({
+    "IntLongMath", // i32 results wrap at 32 bits.
+    "LabelledBreakTarget" // All taken jumps share one tail.
+  })
   static void run(Machine machine) {
     final long[] code = machine.code;
     final long frame = machine.frame;

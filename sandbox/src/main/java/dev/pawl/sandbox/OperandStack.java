@@ -19,13 +19,15 @@ final class OperandStack {
   /** Only this many topmost operands may alias locals, which bounds the search for aliases. */
   private static final int ALIAS_WINDOW = 16;
 
+  private static final ValueType[] TYPES = ValueType.values();
+
   private final BinaryReader reader;
   private final CodeBuffer code;
   private final WorkBudget budget;
   private final int firstTemporary;
   private final Map<Long, Integer> constantRegisters = new HashMap<>(Map.of(0L, ZERO));
   private long[] constants = {0};
-  private ValueType[] types = new ValueType[8];
+  private byte[] typeOrdinals = new byte[8];
   private int[] registers = new int[8];
   private int height;
   private int blockHeight;
@@ -95,14 +97,14 @@ final class OperandStack {
 
   void pushAlias(ValueType type, int register) throws InvalidModuleException {
     requireRegister(height + 1);
-    if (height == types.length) {
-      types = Arrays.copyOf(types, height * 2);
+    if (height == registers.length) {
+      typeOrdinals = Arrays.copyOf(typeOrdinals, height * 2);
       registers = Arrays.copyOf(registers, height * 2);
     }
     if (height >= ALIAS_WINDOW && !isConstant(registers[height - ALIAS_WINDOW])) {
       materialize(height - ALIAS_WINDOW);
     }
-    types[height] = type;
+    typeOrdinals[height] = (byte) type.ordinal();
     registers[height++] = register;
   }
 
@@ -123,7 +125,7 @@ final class OperandStack {
   }
 
   ValueType peekType() {
-    return height > blockHeight ? types[height - 1] : ValueType.ANY;
+    return height > blockHeight ? TYPES[typeOrdinals[height - 1]] : ValueType.ANY;
   }
 
   /** Pops an operand and returns its register. */
@@ -154,7 +156,7 @@ final class OperandStack {
       reader.require(isUnreachable, "type mismatch: an operand is missing");
       return ZERO;
     }
-    ValueType actual = types[index];
+    ValueType actual = TYPES[typeOrdinals[index]];
     if (actual != expected && actual != ValueType.ANY && expected != ValueType.ANY) {
       throw reader.createError("type mismatch: expected " + expected + " but found " + actual);
     }
