@@ -172,6 +172,7 @@ final class Sender {
     signal();
   }
 
+  @SuppressWarnings("WaitNotInLoop") // Each caller loops on its own condition.
   private void awaitTurn() {
     waiterCount++;
     try {

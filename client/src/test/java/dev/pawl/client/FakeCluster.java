@@ -1,0 +1,292 @@
+package dev.pawl.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.Welcome;
+import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.OutputPage;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.WireWriter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import javax.net.ServerSocketFactory;
+
+/**
+ * Three scripted nodes over one shared state, with the intake rules of a partition and seeded
+ * faults. Every applied message becomes an output.
+ */
+final class FakeCluster implements AutoCloseable {
+  static final String TOKEN = "secret";
+  static final int PARTITION_COUNT = 6;
+  static final Partitioner PARTITIONER = new Partitioner(1, 2, PARTITION_COUNT);
+
+  private static final int NODE_COUNT = 3;
+  private static final int PAGE_SIZE = 50;
+  private static final SourceMark NO_MARK = new SourceMark(0, Sources.NO_SEQUENCE, 0);
+
+  private record MarkKey(int partition, int streamId, long sourceId) {}
+
+  /** Streams whose messages are all rejected with this code. */
+  final Map<Integer, ErrorCode> refusalsByStreamId = new ConcurrentHashMap<>();
+
+  /** Streams whose messages get no answer, and are not applied. */
+  final Set<Integer> stalledStreamIds = ConcurrentHashMap.newKeySet();
+
+  final AtomicInteger sendFrameCount = new AtomicInteger();
+  final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
+
+  /** Answers requests that have no built-in answer; null closes the connection instead. */
+  volatile Function<Request<?>, Record> script;
+
+  volatile double faultProbability;
+
+  private final Random random;
+  private final List<FakeNode> nodes = new ArrayList<>();
+  private final int[] leaderIds = new int[PARTITION_COUNT + 1];
+  private final Map<MarkKey, SourceMark> marks = new HashMap<>();
+  private final List<List<Output>> outputsByPartition = new ArrayList<>();
+  private final long[] committedCursors = new long[PARTITION_COUNT + 1];
+
+  FakeCluster(long seed) throws IOException {
+    this(seed, ServerSocketFactory.getDefault());
+  }
+
+  FakeCluster(long seed, ServerSocketFactory socketFactory) throws IOException {
+    random = new Random(seed);
+    for (int group = 0; group <= PARTITION_COUNT; group++) {
+      leaderIds[group] = 1 + group % NODE_COUNT;
+      outputsByPartition.add(new ArrayList<>());
+    }
+    for (int id = 1; id <= NODE_COUNT; id++) {
+      InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+      nodes.add(new FakeNode(id, this, socketFactory.createServerSocket(0, 50, loopback)));
+    }
+  }
+
+  ClientOptions getOptions() {
+    return ClientOptions.of(nodes.stream().map(FakeNode::getAddress).toList(), TOKEN);
+  }
+
+  FakeNode getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  /** Gives every group this leader, or none if it is 0. */
+  synchronized void setLeader(int nodeId) {
+    Arrays.fill(leaderIds, nodeId);
+  }
+
+  synchronized void setCatalogLeader(int nodeId) {
+    leaderIds[Frames.CATALOG_GROUP] = nodeId;
+  }
+
+  synchronized void forgetMarks() {
+    marks.clear();
+  }
+
+  synchronized int getMarkCount() {
+    return marks.size();
+  }
+
+  synchronized List<Output> getOutputs() {
+    return outputsByPartition.stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the applied payloads, in order within each partition. */
+  List<String> getPayloads() {
+    return getOutputs().stream().map(output -> new String(output.payload(), UTF_8)).toList();
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(FakeNode::kill);
+  }
+
+  synchronized void handleFrame(int nodeId, FakeNode.Session session, byte[] frame) {
+    long requestId = Frames.getRequestId(frame);
+    int group = Frames.getGroupId(frame);
+    try {
+      if (Frames.getType(frame) == Frames.SEND) {
+        sendFrameCount.incrementAndGet();
+      }
+      if (group != Frames.NO_GROUP && drawFault()) {
+        leaderIds[group] = 1 + random.nextInt(NODE_COUNT);
+      }
+      if (group != Frames.NO_GROUP && leaderIds[group] != nodeId) {
+        Failure failure =
+            new Failure(ErrorCode.NOT_LEADER, "not the leader", drawFault() ? 0 : leaderIds[group]);
+        session.send(Frames.encodeFailure(requestId, group, failure));
+      } else if (Frames.getType(frame) == Frames.SEND) {
+        handleSend(session, frame);
+      } else {
+        Record reply = handleCall(nodeId, group, Frames.decodeCall(frame));
+        if (reply == null || drawFault()) {
+          session.close();
+        } else {
+          session.send(Frames.encodeReply(requestId, group, reply));
+        }
+      }
+    } catch (PawlException e) {
+      session.send(Frames.encodeFailure(requestId, group, e.toFailure()));
+    }
+  }
+
+  private boolean drawFault() {
+    return random.nextDouble() < faultProbability;
+  }
+
+  /** Applies messages, answers them in shuffled partial results, and may fail at either stage. */
+  private void handleSend(FakeNode.Session session, byte[] frame) {
+    int partition = Frames.getGroupId(frame);
+    if (drawFault()) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "overloaded");
+    }
+    boolean losesAnswers = drawFault();
+    List<WireWriter> results = new ArrayList<>();
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      results.add(
+          Frames.writeHeader(
+              new WireWriter(), Frames.SEND_RESULT, Frames.getRequestId(frame), partition));
+    }
+    int refusedStreamId = drawFault() ? 1 + random.nextInt(3) : 0;
+    MessageCursor message = new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
+    for (int ordinal = 0;
+        message.advance() && !(losesAnswers && random.nextInt(20) == 0);
+        ordinal++) {
+      if (stalledStreamIds.contains(message.getStreamId())) {
+        continue;
+      }
+      WireWriter result = results.get(random.nextInt(results.size()));
+      try {
+        if (message.getStreamId() == refusedStreamId && random.nextBoolean()) {
+          throw new PawlException(ErrorCode.UNAVAILABLE, "the tenant's queue is full");
+        }
+        SendResults.writeRun(result, ordinal, 1, applyMessage(partition, message), null);
+      } catch (PawlException e) {
+        SendResults.writeRun(result, ordinal, 1, Outcome.REJECTED, e.toFailure());
+      }
+    }
+    results.stream()
+        .skip(losesAnswers ? 1 : 0)
+        .filter(result -> result.getSize() > Frames.HEADER_BYTES)
+        .forEach(result -> session.send(result.toByteArray()));
+    if (losesAnswers && random.nextBoolean()) {
+      session.close();
+    } else if (losesAnswers) {
+      throw new PawlException(ErrorCode.OUTCOME_UNKNOWN, "leadership was lost");
+    }
+  }
+
+  private Outcome applyMessage(int partition, MessageCursor message) {
+    ErrorCode refusal = refusalsByStreamId.get(message.getStreamId());
+    if (refusal != null) {
+      throw new PawlException(refusal, "scripted refusal");
+    }
+    MarkKey key = new MarkKey(partition, message.getStreamId(), message.getSourceId());
+    SourceMark mark = marks.getOrDefault(key, NO_MARK);
+    if (Sources.isNamed(key.sourceId()) && message.getEpoch() != mark.epoch()) {
+      throw new PawlException(ErrorCode.SOURCE_FENCED, "fenced");
+    } else if (message.getSequence() == mark.sequence()
+        && message.getChecksum() != mark.checksum()) {
+      throw new PawlException(ErrorCode.SOURCE_MISMATCH, "other content");
+    } else if (message.getSequence() <= mark.sequence()) {
+      return Outcome.DUPLICATE;
+    } else if (message.getPreviousSequence() != mark.sequence()) {
+      throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
+    }
+    marks.put(
+        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum()));
+    byte[] array = message.getArray();
+    int payloadOffset = message.getPayloadOffset();
+    List<Output> outputs = outputsByPartition.get(partition);
+    outputs.add(
+        new Output(
+            partition,
+            outputs.size() + 1L,
+            "tenant",
+            "stream-" + key.streamId(),
+            "module",
+            new String(array, message.getKeyOffset(), message.getKeyLength(), UTF_8),
+            1,
+            0,
+            Arrays.copyOfRange(array, payloadOffset, payloadOffset + message.getPayloadLength())));
+    return Outcome.APPLIED;
+  }
+
+  private Record handleCall(int nodeId, int group, Request<?> request) {
+    receivedRequests.add(request);
+    if (request instanceof Hello hello) {
+      if (!hello.token().equals(TOKEN)) {
+        throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
+      }
+      return new Welcome(nodeId, System.currentTimeMillis(), Principal.OPERATOR);
+    } else if (request instanceof Ping) {
+      return new Done();
+    } else if (request instanceof GetRouting) {
+      return new Routing(
+          1,
+          PARTITIONER,
+          nodes.stream().map(node -> new Routing.NodeAddress(node.id, node.getAddress())).toList(),
+          Collections.nCopies(PARTITION_COUNT + 1, List.of(1, 2, 3)));
+    } else if (request instanceof DescribeStream || request instanceof FindStream) {
+      return new StreamDefinition(1, 1, "tenant", "stream", false, List.of(), List.of());
+    } else if (request instanceof OpenSource open) {
+      MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
+      SourceMark mark = marks.getOrDefault(key, NO_MARK);
+      long epoch = Math.max(open.epoch(), mark.epoch());
+      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum()));
+      return marks.get(key);
+    } else if (request instanceof ReadOutputs read) {
+      return readOutputs(group, read);
+    } else if (request instanceof CommitCursor commit) {
+      committedCursors[group] = commit.cursor();
+      return new Done();
+    }
+    return script.apply(request);
+  }
+
+  private OutputPage readOutputs(int partition, ReadOutputs read) {
+    List<Output> outputs = outputsByPartition.get(partition);
+    long stored = read.subscription() == null ? 0 : committedCursors[partition];
+    int start = (int) (read.cursor() == PartitionRequest.STORED_CURSOR ? stored : read.cursor());
+    if (start > outputs.size()) {
+      throw new PawlException(ErrorCode.CURSOR_EXPIRED, "no such cursor");
+    }
+    int end = Math.min(outputs.size(), start + PAGE_SIZE);
+    return new OutputPage(List.copyOf(outputs.subList(start, end)), end, outputs.size());
+  }
+}

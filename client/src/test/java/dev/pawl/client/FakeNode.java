@@ -1,0 +1,103 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.WireWriter;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The sockets of one scripted node, which passes each frame to its {@link FakeCluster}. */
+final class FakeNode {
+  /** A client's connection. */
+  static final class Session {
+    private final Socket socket;
+
+    Session(Socket socket) {
+      this.socket = socket;
+    }
+
+    synchronized void send(byte[] frame) {
+      WireWriter writer = new WireWriter().writeInt(frame.length).writeRaw(frame, 0, frame.length);
+      try {
+        socket.getOutputStream().write(writer.getArray(), 0, writer.getSize());
+      } catch (IOException e) {
+        close();
+      }
+    }
+
+    void close() {
+      closeSocket(socket);
+    }
+  }
+
+  final int id;
+  final AtomicInteger acceptedCount = new AtomicInteger();
+  volatile boolean isPaused;
+
+  private final FakeCluster cluster;
+  private final ServerSocket listener;
+  private final List<Session> sessions = new CopyOnWriteArrayList<>();
+
+  FakeNode(int id, FakeCluster cluster, ServerSocket listener) {
+    this.id = id;
+    this.cluster = cluster;
+    this.listener = listener;
+    Threads.startDaemon("fake-accept-" + id, this::acceptConnections);
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  void kill() {
+    closeSocket(listener);
+    isPaused = false;
+    sessions.forEach(Session::close);
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        socket.setTcpNoDelay(true);
+        acceptedCount.incrementAndGet();
+        Session session = new Session(socket);
+        sessions.add(session);
+        Threads.startDaemon("fake-session-" + id, () -> serve(session));
+      }
+    } catch (IOException e) {
+      kill();
+    }
+  }
+
+  private void serve(Session session) {
+    try {
+      DataInputStream input =
+          new DataInputStream(new BufferedInputStream(session.socket.getInputStream()));
+      while (!session.socket.isClosed()) {
+        byte[] frame = new byte[Integer.reverseBytes(input.readInt())];
+        input.readFully(frame);
+        while (isPaused) {
+          Thread.sleep(5);
+        }
+        cluster.handleFrame(id, session, frame);
+      }
+    } catch (IOException | InterruptedException e) {
+      session.close();
+    }
+  }
+
+  private static void closeSocket(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.pawl.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Output;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputConsumerTest extends FakeClusterTestBase {
+  private static final ConsumerOptions TO_END = ConsumerOptions.of(1).withStopAtEnd(true);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void followsThroughFaultsWithoutRepeatingOrReordering(long seed) throws IOException {
+    restartCluster(seed);
+    cluster.faultProbability = 0.05;
+    List<Output> received = new ArrayList<>();
+    try (OutputConsumer consumer = client.createConsumer(ConsumerOptions.of(1))) {
+      sendMessages(3000);
+      while (received.size() < 3000) {
+        received.addAll(consumer.poll(POLL_TIMEOUT));
+      }
+      assertThat(consumer.poll(POLL_TIMEOUT)).isEmpty();
+    }
+
+    received.sort(Comparator.comparingInt(Output::partition));
+    assertThat(getIds(received)).isEqualTo(getIds(cluster.getOutputs()));
+  }
+
+  @Test
+  void resumesFromTheEncodedCursorOfAnyOutput() {
+    sendMessages(1000);
+    List<Output> received = new ArrayList<>();
+    Cursor cursor;
+    try (OutputConsumer consumer = client.createConsumer(TO_END)) {
+      cursor = consumer.getCursor();
+      for (Output output : readAll(consumer).subList(0, 333)) {
+        received.add(output);
+        cursor = cursor.advance(output);
+      }
+    }
+
+    assertThat(cursor.encode()).matches("[A-Za-z0-9_-]+");
+    received.addAll(
+        readAll(client.createConsumer(TO_END.withCursor(Cursor.parse(cursor.encode())))));
+    assertThat(getIds(received)).containsExactlyInAnyOrderElementsOf(getIds(cluster.getOutputs()));
+  }
+
+  @Test
+  void resumesFromTheCommittedCursor() {
+    ConsumerOptions options = TO_END.withSubscription("alerts");
+    sendMessages(200);
+    OutputConsumer consumer = client.createConsumer(options);
+    assertThat(readAll(consumer)).hasSize(200);
+    consumer.commit();
+    sendMessages(30);
+
+    assertThat(readAll(client.createConsumer(options))).hasSize(30);
+  }
+
+  @Test
+  void refusesForeignMalformedAndExpiredCursors() {
+    Cursor cursor = client.createConsumer(TO_END).getCursor();
+    Cursor expired = cursor.advance(new Output(1, 99, "", "", "", "", 0, 0, Bytes.EMPTY));
+
+    assertFails(
+        () -> client.createConsumer(ConsumerOptions.of(2).withCursor(cursor)),
+        ErrorCode.INVALID_ARGUMENT);
+    assertFails(() -> Cursor.parse("not a cursor"), ErrorCode.INVALID_ARGUMENT);
+    assertFails(() -> Cursor.parse("AQ"), ErrorCode.INVALID_ARGUMENT);
+    assertFails(
+        () -> readAll(client.createConsumer(TO_END.withCursor(expired))), ErrorCode.CURSOR_EXPIRED);
+  }
+
+  private void sendMessages(int messageCount) {
+    try (Producer producer = client.createProducer()) {
+      EphemeralSource source = producer.createSource(1);
+      for (int index = 0; index < messageCount; index++) {
+        source.send(createMessage("key-" + index, index), (tag, status, failure) -> {}, 0);
+      }
+    }
+  }
+
+  private static List<Output> readAll(OutputConsumer consumer) {
+    List<Output> outputs = new ArrayList<>();
+    while (!consumer.isAtEnd()) {
+      outputs.addAll(consumer.poll(POLL_TIMEOUT));
+    }
+    return outputs;
+  }
+
+  private static List<String> getIds(List<Output> outputs) {
+    return outputs.stream().map(Output::getId).toList();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.pawl.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Output;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random workloads under seeded faults, checked against what the fake cluster applied. */
+class ProducerFaultTest extends FakeClusterTestBase {
+  private static final int MESSAGE_COUNT = 20_000;
+  private static final int STREAM_COUNT = 3;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void appliesEachMessageOnceAndInKeyOrder(long seed) throws IOException {
+    restartCluster(seed);
+    cluster.faultProbability = 0.04;
+
+    SendStatus[] statuses = sendMessages(seed, ProducerOptions.DEFAULT, index -> {});
+
+    assertThat(statuses).allMatch(SendStatus::isAcknowledged);
+    assertThat(cluster.getPayloads()).hasSize(MESSAGE_COUNT).doesNotHaveDuplicates();
+    assertKeyOrder(statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void reportsTruthfullyThroughRefusalsAndTimeouts(long seed) throws IOException {
+    restartCluster(seed);
+    cluster.faultProbability = 0.06;
+    Random random = new Random(seed);
+
+    SendStatus[] statuses =
+        sendMessages(
+            seed,
+            ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofMillis(60)),
+            index -> {
+              if (index % 1000 == 0) {
+                cluster.refusalsByStreamId.clear();
+                cluster.refusalsByStreamId.put(1 + random.nextInt(5), ErrorCode.QUOTA_EXCEEDED);
+                cluster.setLeader(random.nextInt(4));
+              }
+            });
+
+    assertThat(cluster.getPayloads()).doesNotHaveDuplicates();
+    Set<String> applied = Set.copyOf(cluster.getPayloads());
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      if (statuses[index] != SendStatus.UNKNOWN) {
+        assertThat(applied.contains(Integer.toString(index)))
+            .as("message %d is %s", index, statuses[index])
+            .isEqualTo(statuses[index].isAcknowledged());
+      }
+    }
+    assertThat(statuses).contains(SendStatus.APPLIED, SendStatus.REJECTED);
+    assertKeyOrder(statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void namedSourceResumesAfterEachCrashOfItsProducer(long seed) throws IOException {
+    restartCluster(seed);
+    cluster.faultProbability = 0.03;
+    int lineCount = 6000;
+    for (int crashLine = 1000; crashLine <= lineCount; crashLine += 1000) {
+      Producer producer = client.createProducer(ProducerOptions.DEFAULT.withBufferBytes(64 << 10));
+      NamedSource source = producer.openSource(1, "file");
+      for (int line = 0; line < crashLine; line++) {
+        source.send(
+            3L * line,
+            line,
+            createMessage("key-" + line % 50, line),
+            (tag, status, failure) -> {},
+            0);
+      }
+      if (crashLine < lineCount) {
+        producer.abort();
+      } else {
+        producer.close();
+      }
+    }
+
+    assertThat(cluster.getPayloads()).hasSize(lineCount).doesNotHaveDuplicates();
+  }
+
+  private SendStatus[] sendMessages(long seed, ProducerOptions options, IntConsumer beforeSend) {
+    Random random = new Random(seed);
+    SendStatus[] statuses = new SendStatus[MESSAGE_COUNT];
+    AtomicInteger callbackCount = new AtomicInteger();
+    SendCallback callback =
+        (tag, status, failure) -> {
+          statuses[(int) tag] = status;
+          callbackCount.incrementAndGet();
+        };
+    try (Producer producer = client.createProducer(options.withBufferBytes(128 << 10))) {
+      List<EphemeralSource> sources =
+          IntStream.rangeClosed(1, STREAM_COUNT).mapToObj(producer::createSource).toList();
+      for (int index = 0; index < MESSAGE_COUNT; index++) {
+        beforeSend.accept(index);
+        Message message = createMessage("key-" + random.nextInt(40), index);
+        sources.get(random.nextInt(STREAM_COUNT)).send(message, callback, index);
+      }
+    }
+    assertThat(callbackCount).hasValue(MESSAGE_COUNT);
+    assertThat(statuses).doesNotContainNull();
+    return statuses;
+  }
+
+  private void assertKeyOrder(SendStatus[] statuses) {
+    Map<String, List<Integer>> indexesByKey = new HashMap<>();
+    for (Output output : cluster.getOutputs()) {
+      int index = Integer.parseInt(new String(output.payload(), UTF_8));
+      if (statuses[index].isAcknowledged()) {
+        indexesByKey
+            .computeIfAbsent(output.stream() + output.key(), key -> new ArrayList<>())
+            .add(index);
+      }
+    }
+    assertThat(indexesByKey.values()).allSatisfy(indexes -> assertThat(indexes).isSorted());
+  }
+}

@@ -1,0 +1,236 @@
+package dev.pawl.client;
+
+import static dev.pawl.client.SendStatus.APPLIED;
+import static dev.pawl.client.SendStatus.DUPLICATE;
+import static dev.pawl.client.SendStatus.REJECTED;
+import static dev.pawl.client.SendStatus.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.Sources;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest extends FakeClusterTestBase {
+  private static final ProducerOptions SHORT_TIMEOUT =
+      ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(1));
+
+  @Test
+  void ephemeralSourceContinuesAfterQuotaRefusalUnderTheSameIdentity() {
+    EphemeralSource source = client.createProducer().createSource(1);
+    assertEnds(source.send(createMessage("key", "a")), APPLIED, null);
+    cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(source.send(createMessage("key", "b")), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    cluster.refusalsByStreamId.clear();
+
+    assertEnds(source.send(createMessage("key", "c")), APPLIED, null);
+    assertEnds(source.send(createMessage("key", "b")), APPLIED, null);
+    assertThat(cluster.getPayloads()).containsExactly("a", "c", "b");
+    assertThat(cluster.getMarkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void ephemeralSourceChangesIdentityAfterItsMarkIsLost() {
+    EphemeralSource source = client.createProducer().createSource(1);
+    assertEnds(source.send(createMessage("key", "a")), APPLIED, null);
+    cluster.forgetMarks();
+
+    assertEnds(source.send(createMessage("key", "b")), REJECTED, ErrorCode.OUT_OF_ORDER);
+    assertEnds(source.send(createMessage("key", "b")), APPLIED, null);
+  }
+
+  @Test
+  void ephemeralSourceChangesIdentityBeforeAnIdleMarkCanExpire() {
+    EphemeralSource source = client.createProducer().createSource(1);
+    assertEnds(source.send(createMessage("key", "a")), APPLIED, null);
+    int partition = FakeCluster.PARTITIONER.getPartition(1, "key".getBytes(UTF_8));
+    source.getChain(partition).markedAtMillis -= Sources.EPHEMERAL_RETENTION_MILLIS / 2;
+    cluster.forgetMarks();
+
+    assertEnds(source.send(createMessage("key", "b")), APPLIED, null);
+  }
+
+  @Test
+  void retriesQuotaRefusalsWhenAsked() throws InterruptedException {
+    cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true));
+    cluster.setLeader(1);
+    CompletableFuture<SendResult> send = producer.createSource(1).send(createMessage("key", "a"));
+    waitUntil(() -> cluster.sendFrameCount.get() >= 5);
+    cluster.refusalsByStreamId.clear();
+
+    assertEnds(send, APPLIED, null);
+  }
+
+  @Test
+  void timeoutIsRejectionOnlyIfEveryAttemptWasAnswered() {
+    Producer producer = client.createProducer(SHORT_TIMEOUT);
+    cluster.stalledStreamIds.add(1);
+    assertEnds(
+        producer.createSource(1).send(createMessage("key", "a")), UNKNOWN, ErrorCode.UNAVAILABLE);
+
+    cluster.close();
+    assertEnds(
+        producer
+            .createSource(2)
+            .send(createMessage("other", "b"))
+            .thenCompose(first -> producer.createSource(2).send(createMessage("other", "c"))),
+        REJECTED,
+        ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusalAfterUnansweredAttemptIsUnknown() throws InterruptedException {
+    cluster.setLeader(1);
+    cluster.stalledStreamIds.add(1);
+    CompletableFuture<SendResult> send =
+        client.createProducer().createSource(1).send(createMessage("key", "a"));
+    waitUntil(() -> cluster.sendFrameCount.get() > 0);
+    cluster.setLeader(2);
+    cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);
+    cluster.stalledStreamIds.clear();
+    cluster.getNode(1).kill();
+
+    assertEnds(send, UNKNOWN, ErrorCode.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void stalledAndRefusedSourcesFillOnlyTheirShareOfTheBuffer() {
+    int bufferBytes = 256 << 10;
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withBufferBytes(bufferBytes));
+    cluster.stalledStreamIds.add(1);
+    cluster.refusalsByStreamId.put(2, ErrorCode.UNAVAILABLE);
+    int acceptedBytes = 0;
+    for (EphemeralSource source : List.of(producer.createSource(1), producer.createSource(2))) {
+      while (source.trySend(
+          Message.of("key-" + acceptedBytes, new byte[1000]), (tag, status, failure) -> {}, 0)) {
+        acceptedBytes += 1000;
+      }
+    }
+    assertThat(acceptedBytes).isBetween(bufferBytes / 2, bufferBytes * 3 / 4);
+
+    EphemeralSource healthy = producer.createSource(3);
+    List<CompletableFuture<SendResult>> sends =
+        IntStream.range(0, 5000)
+            .mapToObj(index -> healthy.send(createMessage("key-" + index, index)))
+            .toList();
+    sends.forEach(send -> assertEnds(send, APPLIED, null));
+  }
+
+  @Test
+  void sourcesShareBatches() {
+    int messageCount = 30_000;
+    try (Producer producer = client.createProducer()) {
+      for (int streamId = 1; streamId <= messageCount; streamId++) {
+        producer
+            .createSource(streamId)
+            .send(createMessage("key", streamId), (tag, status, failure) -> {}, 0);
+      }
+    }
+    assertThat(cluster.getPayloads()).hasSize(messageCount);
+    assertThat(cluster.sendFrameCount.get()).isLessThan(messageCount / 2);
+  }
+
+  @Test
+  void oversizedMessageIsRefusedWithoutAffectingOthers() {
+    Producer producer = client.createProducer();
+    EphemeralSource source = producer.createSource(1);
+    Message oversized = Message.of("key", new byte[Limits.MAX_PAYLOAD_BYTES + 1]);
+
+    assertEnds(source.send(oversized), REJECTED, ErrorCode.TOO_LARGE);
+    assertEnds(
+        source.send("k".repeat(Limits.MAX_KEY_BYTES + 1), Bytes.EMPTY),
+        REJECTED,
+        ErrorCode.TOO_LARGE);
+    assertEnds(source.send("key", new byte[Limits.MAX_PAYLOAD_BYTES]), APPLIED, null);
+    assertFails(
+        () -> producer.openSource(1, "file").send(1, 0, oversized).join(), ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void namedSourceBlocksLaterSendsUntilTheFailedOneIsRetried() {
+    NamedSource source = client.createProducer().openSource(1, "file");
+    cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(source.send(1, 0, createMessage("key", "a")), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    cluster.refusalsByStreamId.clear();
+
+    assertEnds(source.send(2, 0, createMessage("key", "b")), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(source.send(1, 0, createMessage("key", "a")), APPLIED, null);
+    assertEnds(source.send(2, 0, createMessage("key", "b")), APPLIED, null);
+    assertThatThrownBy(() -> source.send(2, 0, createMessage("key", "b")).join())
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void reopeningFencesTheEarlierSourceEvenIfItsEpochIsInTheFuture() {
+    long futureEpoch = Sources.createEpoch(System.currentTimeMillis() + 3_600_000, 0);
+    client.call(2, new OpenSource(1, Sources.getNamedId("file"), futureEpoch)).join();
+    Producer producer = client.createProducer();
+    NamedSource earlier = producer.openSource(1, "file");
+    NamedSource later = producer.openSource(1, "file");
+
+    assertEnds(earlier.send(1, 0, createMessage("key", "a")), REJECTED, ErrorCode.SOURCE_FENCED);
+    assertEnds(later.send(1, 0, createMessage("key", "b")), APPLIED, null);
+  }
+
+  @Test
+  void resumedSourceDetectsOtherContent() {
+    Producer producer = client.createProducer();
+    assertEnds(
+        producer.openSource(1, "file").send(5, 55, createMessage("key", "a")), APPLIED, null);
+
+    NamedSource same = producer.openSource(1, "file");
+    assertThat(same.getMarks()).anyMatch(mark -> mark.sequence() == 5 && mark.checksum() == 55);
+    assertEnds(same.send(5, 55, createMessage("key", "a")), DUPLICATE, null);
+
+    NamedSource changed = producer.openSource(1, "file");
+    assertEnds(changed.send(5, 56, createMessage("key", "x")), REJECTED, ErrorCode.SOURCE_MISMATCH);
+    assertEnds(
+        changed.send(6, 0, createMessage("other", "y")), REJECTED, ErrorCode.SOURCE_MISMATCH);
+
+    NamedSource skipping = producer.openSource(1, "file");
+    assertEnds(skipping.send(4, 0, createMessage("key", "x")), DUPLICATE, null);
+    assertEnds(skipping.send(6, 0, createMessage("key", "y")), REJECTED, ErrorCode.SOURCE_MISMATCH);
+    assertThat(cluster.getPayloads()).containsExactly("a");
+  }
+
+  @Test
+  void idempotencyKeyAppliesOneBatchOnce() {
+    List<Message> batch =
+        IntStream.range(0, 30).mapToObj(index -> createMessage("key-" + index % 3, index)).toList();
+    Producer producer = client.createProducer();
+
+    assertThat(producer.sendIdempotent(1, "request", batch).join())
+        .hasSize(30)
+        .allMatch(result -> result.status() == APPLIED);
+    assertThat(client.createProducer().sendIdempotent(1, "request", batch).join())
+        .allMatch(result -> result.status() == DUPLICATE);
+    assertThat(producer.sendIdempotent(1, "request", batch.subList(0, 9)).join())
+        .allMatch(
+            result ->
+                result.status() == REJECTED
+                    && result.failure().code() == ErrorCode.SOURCE_MISMATCH);
+    assertThat(cluster.getPayloads()).hasSize(30);
+  }
+
+  @Test
+  void closingTheClientEndsPendingSends() throws InterruptedException {
+    cluster.setLeader(1);
+    cluster.stalledStreamIds.add(1);
+    EphemeralSource source = client.createProducer().createSource(1);
+    CompletableFuture<SendResult> send = source.send(createMessage("key", "a"));
+    waitUntil(() -> cluster.sendFrameCount.get() > 0);
+    client.close();
+
+    assertEnds(send, UNKNOWN, ErrorCode.UNAVAILABLE);
+    assertFails(() -> source.send(createMessage("key", "b")).join(), ErrorCode.UNAVAILABLE);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.pawl.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest extends FakeClusterTestBase {
+  @Test
+  void leavesAPausedLeader() {
+    cluster.setLeader(1);
+    EphemeralSource source = client.createProducer().createSource(1);
+    assertEnds(source.send(createMessage("key", "a")), SendStatus.APPLIED, null);
+    cluster.getNode(1).isPaused = true;
+    cluster.setLeader(3);
+
+    assertEnds(source.send(createMessage("key", "b")), SendStatus.APPLIED, null);
+    assertThat(client.findStream("tenant", "stream").id()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheConnectionToANodeThatAnswersOnlyPings() {
+    cluster.setLeader(1);
+    cluster.stalledStreamIds.add(1);
+    Producer producer =
+        client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)));
+
+    assertEnds(
+        producer.createSource(1).send(createMessage("key", "a")),
+        SendStatus.UNKNOWN,
+        ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getNode(1).acceptedCount).hasValue(1);
+    assertThat(cluster.sendFrameCount).hasValue(1);
+  }
+
+  @Test
+  void backsOffWhileThereIsNoLeader() {
+    cluster.setLeader(0);
+    try (Producer producer =
+        client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(1)))) {
+      EphemeralSource source = producer.createSource(1);
+      for (int index = 0; index < 2000; index++) {
+        source.send(Message.of("key", new byte[1000]), (tag, status, failure) -> {}, 0);
+      }
+    }
+
+    assertThat(cluster.sendFrameCount.get()).isBetween(2, 500);
+    assertThat(List.copyOf(cluster.receivedRequests))
+        .filteredOn(GetRouting.class::isInstance)
+        .hasSizeLessThan(30);
+  }
+
+  @Test
+  void findsAStreamWhileTheCatalogHasNoLeader() {
+    cluster.setCatalogLeader(0);
+
+    assertThat(client.findStream("tenant", "stream").id()).isEqualTo(1);
+  }
+
+  @Test
+  void connectsThroughAnyLiveAddress() {
+    cluster.getNode(1).kill();
+    cluster.getNode(2).isPaused = true;
+
+    try (PawlClient other = PawlClient.connect(cluster.getOptions())) {
+      assertThat(other.getRouting().nodes()).hasSize(3);
+    }
+  }
+
+  @Test
+  void namesTheCauseOfAFailedConnect() {
+    List<String> addresses = cluster.getOptions().addresses();
+    assertFails(
+        () -> PawlClient.connect(ClientOptions.of(addresses, "wrong")), ErrorCode.UNAUTHENTICATED);
+    assertFails(() -> ClientOptions.of(List.of("localhost"), "token"), ErrorCode.INVALID_ARGUMENT);
+
+    cluster.close();
+    assertFails(
+        () -> PawlClient.connect(cluster.getOptions().withTimeout(Duration.ofMillis(300))),
+        ErrorCode.UNAVAILABLE);
+  }
+}
