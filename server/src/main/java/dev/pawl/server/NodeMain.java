@@ -1,0 +1,43 @@
+package dev.pawl.server;
+
+import dev.pawl.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as the whole process, until SIGTERM or a fatal error. */
+public final class NodeMain {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+  private static final int EXIT_FAILURE = 1;
+
+  private NodeMain() {}
+
+  /** Takes the path of the configuration file. */
+  public static void main(String[] arguments) {
+    try {
+      runNode(NodeConfig.read(Path.of(arguments[0])));
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.error("The node cannot start: {}", e.getMessage());
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+    }
+  }
+
+  /** Never returns, unless the node cannot start. */
+  public static void runNode(NodeConfig config) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
+    throw new IOException(config + " has no storage yet");
+  }
+
+  /** Runs no clean-up, which could write state that is no longer valid. Peers take over. */
+  private static void haltProcess(Throwable error) {
+    try {
+      LOG.error(
+          "The node stops after a fatal error. Correct the cause and restart it; it will catch up"
+              + " from its peers.",
+          error);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+    }
+  }
+}

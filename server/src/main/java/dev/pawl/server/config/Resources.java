@@ -1,0 +1,121 @@
+package dev.pawl.server.config;
+
+import static dev.pawl.server.config.Settings.createIntegerParser;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The share of its machine that a node may use, from which its threads, heap and caches are sized.
+ *
+ * @param loopCount one loop for the catalog, and the rest for partitions
+ * @param memoryBytes for the whole process
+ * @param instanceMemoryBytes the part of the heap past which instances are evicted
+ * @param historyBytes the cap on replay history; empty for the storage's default
+ */
+public record Resources(
+    int coreCount,
+    int loopCount,
+    long memoryBytes,
+    long instanceMemoryBytes,
+    OptionalLong historyBytes,
+    int historyHours) {
+  public static final long MIB = 1 << 20;
+  public static final int MIN_MEMORY_MIB = 256;
+
+  private static final int MAX_CORE_COUNT = 4096;
+  private static final int MAX_LOOP_COUNT = 64;
+  private static final int MAX_DEFAULT_PARTITION_LOOP_COUNT = 16;
+  private static final int DEFAULT_HISTORY_HOURS = 24;
+  private static final long SMALL_FOOTPRINT_BYTES = 1024 * MIB;
+
+  static Resources parse(Settings settings) {
+    int coreCount =
+        settings
+            .find("core-count", createIntegerParser(1, MAX_CORE_COUNT))
+            .orElse(Runtime.getRuntime().availableProcessors());
+    int loopCount =
+        settings
+            .find("loop-count", createIntegerParser(2, MAX_LOOP_COUNT))
+            .orElse(getDefaultLoopCount(coreCount));
+    long memoryBytes =
+        findBytes(settings, "memory-mib", MIN_MEMORY_MIB)
+            .orElse(Math.max(getMachineMemoryBytes() * 3 / 4, MIN_MEMORY_MIB * MIB));
+    long heapBytes = getHeapBytes(memoryBytes);
+    long instanceMemoryBytes = findBytes(settings, "instance-memory-mib", 1).orElse(heapBytes / 2);
+    if (instanceMemoryBytes > heapBytes * 3 / 4) {
+      throw settings.createError(
+          "instance-memory-mib %d exceeds %d, the most that memory-mib %d allows"
+              .formatted(instanceMemoryBytes / MIB, heapBytes * 3 / 4 / MIB, memoryBytes / MIB));
+    }
+    return new Resources(
+        coreCount,
+        loopCount,
+        memoryBytes,
+        instanceMemoryBytes,
+        findBytes(settings, "history-mib", 0),
+        settings
+            .find("history-hours", createIntegerParser(0, Integer.MAX_VALUE))
+            .orElse(DEFAULT_HISTORY_HOURS));
+  }
+
+  /** Returns the machine's memory, or the limit of this process's container. */
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  public int getIoThreadCount() {
+    return Math.clamp(coreCount / 3, 1, 8);
+  }
+
+  /** Returns whether the node trades speed for size, so that many fit on one machine. */
+  public boolean isSmallFootprint() {
+    return memoryBytes < SMALL_FOOTPRINT_BYTES;
+  }
+
+  /** Returns the options of the node's JVM. None contains white space. */
+  public List<String> getJvmOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+PerfDisableSharedMem",
+                "-XX:ActiveProcessorCount=" + coreCount,
+                "-Xmx" + getHeapBytes(memoryBytes) / MIB + "m",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+                "-Dorg.slf4j.simpleLogger.showShortLogName=true"));
+    if (isSmallFootprint()) {
+      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m"));
+    } else {
+      // Regions are large enough that a full peer frame is not a humongous allocation.
+      options.addAll(
+          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:G1HeapRegionSize=16m"));
+    }
+    return options;
+  }
+
+  /** Leaves a third of the cores to the I/O threads, the WAL, the state store and the collector. */
+  private static int getDefaultLoopCount(int coreCount) {
+    return 1 + Math.clamp(Math.round(coreCount * 2 / 3.0), 1, MAX_DEFAULT_PARTITION_LOOP_COUNT);
+  }
+
+  private static long getHeapBytes(long memoryBytes) {
+    return memoryBytes * 2 / 3;
+  }
+
+  private static OptionalLong findBytes(Settings settings, String key, int minimumMib) {
+    return settings
+        .find(key, createIntegerParser(minimumMib, Integer.MAX_VALUE))
+        .map(mib -> OptionalLong.of(mib * MIB))
+        .orElse(OptionalLong.empty());
+  }
+}

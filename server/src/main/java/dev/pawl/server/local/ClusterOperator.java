@@ -1,0 +1,113 @@
+package dev.pawl.server.local;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.Credentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Forms, extends and observes a cluster of running nodes, wherever they run. */
+public final class ClusterOperator {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Credentials credentials;
+
+  /** Any one of the addresses of {@code credentials} must answer. */
+  public ClusterOperator(Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  /** A check that ends a wait early by throwing. */
+  public interface Watchdog {
+    void check() throws IOException;
+  }
+
+  /**
+   * Forms a cluster from the nodes at all the addresses.
+   *
+   * @return false, with no change, if one of them already belongs to a cluster
+   */
+  public boolean initialize(int partitionCount) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (Address address : credentials.addresses()) {
+      NodeStatus status = getNodeStatus(address);
+      if (status.clusterId() != NodeStatus.NO_CLUSTER) {
+        return false;
+      }
+      nodes.add(status.spec());
+    }
+    try {
+      PawlClient.callOnce(
+          credentials.withAddresses(credentials.addresses().subList(0, 1)).toClientOptions(),
+          new InitCluster(nodes, partitionCount));
+      return true;
+    } catch (PawlException e) {
+      if (e.getCode() == ErrorCode.ALREADY_EXISTS) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Adds the running node at {@code address}, and returns its identity. */
+  public NodeSpec addNode(Address address) {
+    NodeSpec node = getNodeStatus(address).spec();
+    try (PawlClient client = PawlClient.connect(credentials.toClientOptions())) {
+      PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNode(node)));
+    }
+    return node;
+  }
+
+  public ClusterStatus getStatus() {
+    return PawlClient.callOnce(
+        credentials.toClientOptions().withTimeout(STATUS_TIMEOUT), new GetClusterStatus());
+  }
+
+  /** Waits until every node is up, every replica is normal and every group has a leader. */
+  public ClusterStatus waitUntilReady(Duration timeout, Watchdog watchdog) throws IOException {
+    AtomicReference<String> obstacle = new AtomicReference<>("");
+    List<ClusterStatus> readyStatus = new ArrayList<>();
+    Polling.Condition isReady =
+        () -> {
+          watchdog.check();
+          try {
+            ClusterStatus status = getStatus();
+            obstacle.set(String.join(" ", status.problems()));
+            return isReady(status) && readyStatus.add(status);
+          } catch (PawlException e) {
+            obstacle.set(String.valueOf(e.getMessage()));
+            return false;
+          }
+        };
+    if (!Polling.waitUntil(timeout, isReady)) {
+      throw new IOException(
+          "the cluster is not ready after " + timeout.toSeconds() + " s: " + obstacle.get());
+    }
+    return readyStatus.getFirst();
+  }
+
+  private static boolean isReady(ClusterStatus status) {
+    return status.isEveryReplicaNormal()
+        && status.getCatalogLeaderId() != 0
+        && status.hasEveryPartitionLeader()
+        && status.members().stream().allMatch(ClusterStatus.Member::isUp);
+  }
+
+  private NodeStatus getNodeStatus(Address address) {
+    return PawlClient.callOnce(
+        credentials.withAddresses(List.of(address)).toClientOptions(), new GetNodeStatus());
+  }
+}

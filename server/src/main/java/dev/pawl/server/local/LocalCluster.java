@@ -1,0 +1,315 @@
+package dev.pawl.server.local;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.client.ClientOptions;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.server.NodeMain;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.ClusterDirectory;
+import dev.pawl.server.config.Credentials;
+import dev.pawl.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of background processes on loopback ports. Thread-safe. Its directory is a {@link
+ * ClusterDirectory} that also has:
+ *
+ * <pre>
+ * node-N/        node N's data only, which may be deleted or replaced while the node is down
+ * node-N.pid     its process id
+ * node-N.log     its output
+ * joined-count   the number of nodes that have ever joined; absent until the cluster is formed
+ * </pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final int MAX_STATUS_ADDRESS_COUNT = 5;
+
+  private final Path directory;
+  private final Credentials credentials;
+  private final List<NodeProcess> nodes;
+  private final boolean isTemporary;
+  private boolean isDestroyed;
+
+  private LocalCluster(Path directory, boolean isTemporary) throws IOException {
+    ClusterDirectory files = new ClusterDirectory(directory);
+    this.directory = directory;
+    this.isTemporary = isTemporary;
+    credentials = files.readCredentials();
+    nodes =
+        files.readNodeConfigs().stream()
+            .map(config -> new NodeProcess(config, files.getConfigFile(config.nodeId()), directory))
+            .toList();
+  }
+
+  /**
+   * Creates or extends the cluster in {@code directory}, starts the nodes that are down, and
+   * returns when every replica is normal. The nodes outlive this process.
+   */
+  public static LocalCluster up(Path directory, LocalClusterSpec spec) throws IOException {
+    Path root = Files.createDirectories(directory).toRealPath();
+    try (FileChannel lockFile =
+        FileChannel.open(
+            root.resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      var _ = lockFile.lock();
+      LocalConfiguration.addMissingNodes(new ClusterDirectory(root), spec);
+      LocalCluster cluster = new LocalCluster(root, false);
+      cluster.form(spec.partitionCount());
+      return cluster;
+    }
+  }
+
+  /** Opens an existing cluster, and starts nothing. */
+  public static LocalCluster open(Path directory) throws IOException {
+    new ClusterDirectory(directory).requireExists();
+    return new LocalCluster(directory.toRealPath(), false);
+  }
+
+  /** Starts a temporary cluster in the system's temporary directory. */
+  public static LocalCluster startTemporary(LocalClusterSpec spec) throws IOException {
+    return startTemporary(Path.of(requireNonNull(System.getProperty("java.io.tmpdir"))), spec);
+  }
+
+  /**
+   * Starts a cluster in a new directory under {@code parentDirectory}. {@link #close}, or the exit
+   * of this process, kills the nodes and deletes that directory.
+   */
+  public static LocalCluster startTemporary(Path parentDirectory, LocalClusterSpec spec)
+      throws IOException {
+    Path root = Files.createTempDirectory(parentDirectory, "pawl-cluster-").toRealPath();
+    LocalCluster cluster;
+    try {
+      LocalConfiguration.addMissingNodes(new ClusterDirectory(root), spec);
+      cluster = new LocalCluster(root, true);
+    } catch (IOException | RuntimeException e) {
+      deleteRecursively(root);
+      throw e;
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::destroy, "pawl-cluster-cleanup"));
+    try {
+      cluster.form(spec.partitionCount());
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public List<Integer> getNodeIds() {
+    return nodes.stream().map(node -> node.getConfig().nodeId()).toList();
+  }
+
+  public NodeConfig getConfig(int nodeId) {
+    return getNode(nodeId).getConfig();
+  }
+
+  public Path getDataDirectory(int nodeId) {
+    return getConfig(nodeId).dataDirectory();
+  }
+
+  public Path getLogFile(int nodeId) {
+    return getNode(nodeId).getLogFile();
+  }
+
+  /** Returns the node's process, unless it is down. */
+  public Optional<ProcessHandle> findProcess(int nodeId) {
+    return getNode(nodeId).findProcess();
+  }
+
+  /** Returns the operator's credentials. */
+  public ClientOptions getClientOptions() {
+    return credentials.toClientOptions();
+  }
+
+  public PawlClient connect() {
+    return PawlClient.connect(getClientOptions());
+  }
+
+  public ClusterStatus getStatus() {
+    return createOperator().getStatus();
+  }
+
+  /** Waits until every node is up and every replica is normal; fails at once if a node exits. */
+  public ClusterStatus waitUntilReady() throws IOException {
+    List<NodeProcess> running = getRunningNodes();
+    return createOperator().waitUntilReady(READY_TIMEOUT, () -> requireRunning(running));
+  }
+
+  /** Starts a node if it is down, and returns without waiting for it. */
+  public synchronized void start(int nodeId) throws IOException {
+    if (isDestroyed) {
+      throw new IOException("the temporary cluster in " + directory + " has been deleted");
+    }
+    getNode(nodeId).start(isTemporary ? TemporaryNodeMain.class : NodeMain.class);
+  }
+
+  /** Starts every node that is down, and returns without waiting for them. */
+  public void startAll() throws IOException {
+    for (int nodeId : getNodeIds()) {
+      start(nodeId);
+    }
+  }
+
+  /** Sends SIGKILL to a node, and waits until it has exited. */
+  public void kill(int nodeId) throws IOException {
+    terminate(List.of(getNode(nodeId)), true);
+  }
+
+  /** Sends SIGKILL to all nodes at once, and waits until they have exited. */
+  public void killAll() throws IOException {
+    terminate(nodes, true);
+  }
+
+  /** Sends SIGTERM to a node, and waits until it has exited. */
+  public void stop(int nodeId) throws IOException {
+    terminate(List.of(getNode(nodeId)), false);
+  }
+
+  /** Sends SIGTERM to all nodes, waits until they have exited, and returns how many were up. */
+  public int stopAll() throws IOException {
+    return terminate(nodes, false);
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause(int nodeId) throws IOException {
+    getNode(nodeId).sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume(int nodeId) throws IOException {
+    getNode(nodeId).sendSignal("CONT");
+  }
+
+  /**
+   * Pauses a node for {@code pauseTime} after every {@code runTime}, until the result is closed.
+   */
+  public Slowdown slowDown(int nodeId, Duration pauseTime, Duration runTime) {
+    return new Slowdown(getNode(nodeId), pauseTime, runTime);
+  }
+
+  /** Deletes the data of a node that is down. */
+  public void wipe(int nodeId) throws IOException {
+    if (findProcess(nodeId).isPresent()) {
+      throw new IllegalStateException("node " + nodeId + " is running");
+    }
+    deleteRecursively(getDataDirectory(nodeId));
+  }
+
+  /** Kills and deletes a temporary cluster. Any other keeps running. */
+  @Override
+  public void close() {
+    if (isTemporary) {
+      destroy();
+    }
+  }
+
+  private void form(int partitionCount) throws IOException {
+    Path countFile = directory.resolve("joined-count");
+    boolean hasData = getNodeIds().stream().map(this::getDataDirectory).anyMatch(Files::exists);
+    int joinedCount =
+        Files.exists(countFile) && (hasData || !getRunningNodes().isEmpty())
+            ? Integer.parseInt(Files.readString(countFile).strip())
+            : 0;
+    startAll();
+    for (NodeProcess node : nodes) {
+      node.waitUntilListening(READY_TIMEOUT);
+    }
+    if (joinedCount == 0) {
+      new ClusterOperator(credentials).initialize(partitionCount);
+    } else {
+      for (NodeProcess node : nodes.subList(joinedCount, nodes.size())) {
+        createOperator().addNode(node.getConfig().address());
+      }
+    }
+    Files.writeString(countFile, nodes.size() + "\n");
+
+    List<Integer> memberIds =
+        waitUntilReady().members().stream().map(member -> member.spec().id()).toList();
+    for (int nodeId = 1; nodeId <= joinedCount; nodeId++) {
+      if (!memberIds.contains(nodeId)) {
+        stop(nodeId);
+      }
+    }
+  }
+
+  private ClusterOperator createOperator() {
+    List<Address> addresses =
+        getRunningNodes().stream()
+            .map(node -> node.getConfig().address())
+            .limit(MAX_STATUS_ADDRESS_COUNT)
+            .toList();
+    return new ClusterOperator(
+        addresses.isEmpty() ? credentials : credentials.withAddresses(addresses));
+  }
+
+  private List<NodeProcess> getRunningNodes() {
+    return nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
+  }
+
+  private NodeProcess getNode(int nodeId) {
+    if (nodeId < 1 || nodeId > nodes.size()) {
+      throw new IllegalArgumentException("node id " + nodeId + " is not in 1.." + nodes.size());
+    }
+    return nodes.get(nodeId - 1);
+  }
+
+  private synchronized void destroy() {
+    if (!isDestroyed) {
+      isDestroyed = true;
+      try {
+        killAll();
+        deleteRecursively(directory);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static void requireRunning(List<NodeProcess> nodes) throws IOException {
+    for (NodeProcess node : nodes) {
+      node.requireRunning();
+    }
+  }
+
+  private static int terminate(List<NodeProcess> nodes, boolean isForced) throws IOException {
+    Map<NodeProcess, ProcessHandle> running = new LinkedHashMap<>();
+    nodes.forEach(node -> node.findProcess().ifPresent(process -> running.put(node, process)));
+    running.values().forEach(isForced ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    for (Map.Entry<NodeProcess, ProcessHandle> entry : running.entrySet()) {
+      if (!isForced) {
+        // A paused process handles SIGTERM only once it runs.
+        entry.getKey().sendSignal("CONT");
+      }
+      entry.getKey().waitForExit(entry.getValue());
+    }
+    return running.size();
+  }
+
+  private static void deleteRecursively(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.pawl.server.local;
+
+import static dev.pawl.server.config.Resources.MIB;
+
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.ClusterDirectory;
+import dev.pawl.server.config.ClusterDirectory.NewNode;
+import dev.pawl.server.config.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the configuration of local nodes, and divides the machine among them. */
+final class LocalConfiguration {
+  private LocalConfiguration() {}
+
+  /** Configures the nodes of {@code spec} that {@code directory} does not have yet. */
+  static void addMissingNodes(ClusterDirectory directory, LocalClusterSpec spec)
+      throws IOException {
+    int existingCount = directory.exists() ? directory.readNodeConfigs().size() : 0;
+    if (spec.nodeCount() < existingCount) {
+      throw new IllegalArgumentException(
+          "%s has %d nodes, which is more than %d; 'pawl node remove' removes a node"
+              .formatted(directory.root(), existingCount, spec.nodeCount()));
+    }
+    int newCount = spec.nodeCount() - existingCount;
+    if (newCount == 0) {
+      return;
+    }
+    int firstPort =
+        spec.basePort() == LocalClusterSpec.ANY_PORT
+            ? Ports.findFreeRange(newCount)
+            : spec.basePort() + existingCount;
+    List<NewNode> nodes = new ArrayList<>();
+    for (int index = 0; index < newCount; index++) {
+      Address address = new Address(Ports.LOOPBACK_HOST, firstPort + index);
+      if (!Ports.isFree(address)) {
+        throw new IOException("another process uses " + address + "; choose another base port");
+      }
+      nodes.add(new NewNode(address, "", "../../node-" + (existingCount + index + 1)));
+    }
+    Map<String, String> settings = new HashMap<>();
+    if (existingCount == 0) {
+      settings.putAll(divideMachine(directory, spec.nodeCount()));
+    }
+    settings.putAll(spec.settings());
+    directory.addNodes(nodes, spec.useTls(), settings);
+  }
+
+  /** The nodes share the cores, half of the memory, and a quarter of the free disk for history. */
+  private static Map<String, String> divideMachine(ClusterDirectory directory, int nodeCount)
+      throws IOException {
+    int coreCount = Runtime.getRuntime().availableProcessors() / nodeCount;
+    long memoryMib = Resources.getMachineMemoryBytes() / 2 / nodeCount / MIB;
+    long historyMib = Files.getFileStore(directory.root()).getUsableSpace() / 4 / nodeCount / MIB;
+    return Map.of(
+        "core-count", Integer.toString(Math.max(coreCount, 1)),
+        "memory-mib", Long.toString(Math.max(memoryMib, Resources.MIN_MEMORY_MIB)),
+        "history-mib", Long.toString(Math.min(historyMib, Integer.MAX_VALUE)));
+  }
+}

@@ -1,0 +1,5 @@
+/** Clusters of background processes on one machine. */
+@NullMarked
+package dev.pawl.server.local;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,119 @@
+package dev.pawl.server.loop;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+
+/**
+ * A thread that works in turns: it runs queued tasks, ends the turn, and parks until the next task
+ * or deadline. Any thread may submit tasks. Producers bound the queue: each connection limits the
+ * bytes that it has submitted, and storage only answers the loop's own requests.
+ *
+ * <p>Each turn costs a WAL write and a frame per peer, whatever its size. So the loop spaces turns
+ * in proportion to the duration of the last one: a short turn is followed by the next at once, and
+ * under load turns start {@link #MAX_TURN_INTERVAL_NANOS} apart and carry large batches.
+ */
+public final class EventLoop implements Executor {
+  private static final long MAX_TASK_NANOS_PER_TURN = 4_000_000;
+  private static final long MIN_TURN_INTERVAL_NANOS = 400_000;
+  private static final long MAX_TURN_INTERVAL_NANOS = 2_000_000;
+  private static final int TURN_INTERVAL_FACTOR = 16;
+  private static final int QUEUE_CHUNK_SIZE = 1024;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
+  private final AtomicBoolean needsUnpark = new AtomicBoolean();
+  private final Thread thread;
+  private LongSupplier turnHandler = () -> 0;
+  private volatile boolean isStopped;
+
+  /** Creates a loop that queues tasks, and runs none before {@link #start}. */
+  public EventLoop(String threadName, Consumer<Throwable> onFatalError) {
+    thread =
+        Thread.ofPlatform()
+            .name(threadName)
+            .uncaughtExceptionHandler((_, error) -> onFatalError.accept(error))
+            .unstarted(this::runTurns);
+  }
+
+  /**
+   * Starts the thread.
+   *
+   * @param turnHandler ends a turn, and returns the {@link System#nanoTime} by which the next must
+   *     start
+   */
+  public void start(LongSupplier turnHandler) {
+    this.turnHandler = turnHandler;
+    thread.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (needsUnpark.get() && needsUnpark.compareAndSet(true, false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Discards the queued tasks, and returns whether the current turn ended within a timeout. */
+  public boolean stop() {
+    isStopped = true;
+    LockSupport.unpark(thread);
+    try {
+      return !thread.isAlive() || thread.join(STOP_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private void runTurns() {
+    while (!isStopped) {
+      long startNanos = System.nanoTime();
+      boolean isDrained = runTasks(startNanos);
+      long deadlineNanos = turnHandler.getAsLong();
+      if (isDrained) {
+        waitForBatch(startNanos, deadlineNanos);
+        waitForTask(deadlineNanos);
+      }
+    }
+  }
+
+  /** Runs tasks for a bounded time, and returns whether it emptied the queue. */
+  private boolean runTasks(long turnStartNanos) {
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.run();
+      if (System.nanoTime() - turnStartNanos > MAX_TASK_NANOS_PER_TURN) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Lets tasks accumulate. Producers do not wake the thread, which also saves their system call.
+   */
+  private void waitForBatch(long turnStartNanos, long deadlineNanos) {
+    long nowNanos = System.nanoTime();
+    long turnNanos = nowNanos - turnStartNanos;
+    long intervalNanos = Math.min(turnNanos * TURN_INTERVAL_FACTOR, MAX_TURN_INTERVAL_NANOS);
+    if (intervalNanos >= MIN_TURN_INTERVAL_NANOS) {
+      LockSupport.parkNanos(Math.min(intervalNanos - turnNanos, deadlineNanos - nowNanos));
+    }
+  }
+
+  private void waitForTask(long deadlineNanos) {
+    // The flag is set before the queue is checked, and a producer reads it after adding its task,
+    // so at least one of the two threads sees the other.
+    needsUnpark.set(true);
+    if (tasks.isEmpty() && !isStopped) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    }
+    needsUnpark.set(false);
+  }
+}

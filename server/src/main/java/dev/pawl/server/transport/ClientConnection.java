@@ -1,0 +1,114 @@
+package dev.pawl.server.transport;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.server.core.Authentication;
+import io.netty.channel.Channel;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An authenticated client. The node stops reading from it while the loops are behind with its
+ * requests or it is behind with its replies, and closes it if the replies to the requests that were
+ * already read exceed the queue's bound. Any thread calls the {@link ClientSession} methods.
+ */
+final class ClientConnection implements ClientSession, Connection.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int PING_BYTES = encodePing(0).length;
+
+  private final Transport transport;
+  private final Connection connection;
+  private final Channel channel;
+  private final Authentication authentication;
+  private final FrameQueue replies;
+  private final ReadWindow readWindow;
+  private volatile boolean isOpen = true;
+
+  ClientConnection(Transport transport, Connection connection, Authentication authentication) {
+    this.transport = transport;
+    this.connection = connection;
+    this.authentication = authentication;
+    channel = connection.getChannel();
+    replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
+    readWindow = new ReadWindow(transport.getLoops(), channel.eventLoop(), this::updateReading);
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return authentication.principal();
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (isOpen) {
+      replies.addClientFrame(frame);
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Any thread may call it. */
+  void closeIfRevoked() {
+    if (!transport.getHandler().isValid(authentication)) {
+      isOpen = false;
+      channel.eventLoop().execute(() -> connection.abort("its token was revoked"));
+    }
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    if (frame.length < Frames.HEADER_BYTES) {
+      throw new MalformedDataException(
+          "frame length %d is less than %d".formatted(frame.length, Frames.HEADER_BYTES));
+    }
+    long requestId = Frames.getRequestId(frame);
+    if (frame.length == PING_BYTES && Arrays.equals(frame, encodePing(requestId))) {
+      // Answered here, so that a client does not take a busy loop for a dead node.
+      send(Frames.encodeReply(requestId, Frames.NO_GROUP, new Done()));
+    } else if (isOpen) {
+      transport.getHandler().onClientFrame(this, frame);
+      readWindow.onFrameSubmitted(frame.length);
+    }
+  }
+
+  @Override
+  public void onWritabilityChanged() {
+    writeReplies();
+  }
+
+  @Override
+  public void onClosed(@Nullable String failure) {
+    isOpen = false;
+    replies.clear();
+    transport.removeClient(this);
+    if (failure != null) {
+      LOG.info("Closed the client connection from {}: {}", channel.remoteAddress(), failure);
+    }
+  }
+
+  private static byte[] encodePing(long requestId) {
+    return Frames.encodeCall(requestId, Frames.NO_GROUP, new Ping());
+  }
+
+  private void writeReplies() {
+    replies.writeTo(channel);
+    long maxQueuedBytes = transport.getConfig().maxQueuedBytes();
+    if (replies.getQueuedBytes() > maxQueuedBytes) {
+      connection.abort("it has not read more than " + maxQueuedBytes + " bytes of replies");
+    }
+    updateReading();
+  }
+
+  private void updateReading() {
+    channel.config().setAutoRead(readWindow.isOpen() && channel.isWritable());
+  }
+}

@@ -1,0 +1,24 @@
+package dev.pawl.server.transport;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.server.core.Authentication;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The node behind a {@link Transport}, with the contracts of {@link dev.pawl.server.core.Node}. I/O
+ * threads call it, so no method may block.
+ */
+public interface FrameHandler {
+  long getClusterId();
+
+  CompletableFuture<Authentication> authenticate(String token);
+
+  boolean isValid(Authentication authentication);
+
+  void onClientFrame(ClientSession session, byte[] frame);
+
+  void onPeerFrame(int loopIndex, int fromNodeId, long fromClusterId, byte[] frame);
+
+  /** A connection to or from the peer has closed or failed, and frames may have been lost. */
+  void onPeerDisconnected(int peerNodeId);
+}

@@ -1,0 +1,119 @@
+package dev.pawl.server.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.Welcome;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.core.Authentication;
+import dev.pawl.server.transport.PeerGreeting.Side;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates an accepted connection as a client or as a peer, on its I/O thread. */
+final class InboundHandshake implements Connection.Listener {
+  private final Transport transport;
+  private final Connection connection;
+  private final String remoteAddress;
+  private Consumer<byte[]> nextStep = this::onFirstFrame;
+
+  InboundHandshake(Transport transport, Connection connection) {
+    this.transport = transport;
+    this.connection = connection;
+    remoteAddress = String.valueOf(connection.getChannel().remoteAddress());
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    nextStep.accept(frame);
+  }
+
+  @Override
+  public void onClosed(@Nullable String failure) {
+    if (failure != null) {
+      transport.logRefusal(remoteAddress, failure);
+    }
+  }
+
+  private void onFirstFrame(byte[] frame) {
+    if (Frames.getType(frame) == PeerGreeting.FRAME_TYPE) {
+      onPeerGreeting(frame);
+    } else if (Frames.getType(frame) == Frames.CALL
+        && frame.length > Frames.HEADER_BYTES
+        && Frames.decodeCall(frame) instanceof Hello hello) {
+      onClientHello(Frames.getRequestId(frame), hello);
+    } else {
+      throw new MalformedDataException("the first frame is not a Hello");
+    }
+  }
+
+  private void onPeerGreeting(byte[] frame) {
+    // The answer comes before the checks, so that the other node can log the mismatch too.
+    PeerGreeting local = transport.createGreeting();
+    connection.writeHandshakeFrame(local.frame());
+    PeerGreeting remote = PeerGreeting.decode(frame);
+    local.requireCompatible(remote);
+    nextStep =
+        proof -> {
+          String secret = transport.getConfig().clusterSecret();
+          PeerGreeting.verifyProof(proof, secret, Side.CONNECTOR, remote, local);
+          connection.writeHandshakeFrame(
+              PeerGreeting.computeProof(secret, Side.ACCEPTOR, remote, local));
+          transport.acceptPeer(remote, connection);
+        };
+  }
+
+  private void onClientHello(long requestId, Hello hello) {
+    if (hello.protocolVersion() != Frames.PROTOCOL_VERSION) {
+      refuseClient(
+          requestId,
+          new PawlException(
+              ErrorCode.INVALID_ARGUMENT,
+              "the client has protocol version %d, but the node has %d"
+                  .formatted(hello.protocolVersion(), Frames.PROTOCOL_VERSION)));
+      return;
+    }
+    nextStep = _ -> connection.abort("a frame arrived before the reply to Hello");
+    var _ =
+        transport
+            .getHandler()
+            .authenticate(hello.token())
+            .whenCompleteAsync(
+                (authentication, error) -> {
+                  if (authentication != null) {
+                    acceptClient(requestId, authentication);
+                  } else {
+                    refuseClient(requestId, requireNonNull(error));
+                  }
+                },
+                connection.getChannel().eventLoop());
+  }
+
+  private void acceptClient(long requestId, Authentication authentication) {
+    if (connection.getChannel().isActive()) {
+      Welcome welcome =
+          new Welcome(
+              transport.getConfig().nodeId(),
+              Clock.SYSTEM.getEpochMillis(),
+              authentication.principal());
+      connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
+      transport.acceptClient(authentication, connection);
+    }
+  }
+
+  private void refuseClient(long requestId, Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof PawlException refusal) {
+      connection.refuse(
+          Frames.encodeFailure(requestId, Frames.NO_GROUP, refusal.toFailure()),
+          Connection.describe(refusal));
+    } else {
+      connection.abort("authentication failed: " + cause);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.pawl.server.transport;
+
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.server.config.Address;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * The handshake of a peer connection, in which both nodes prove that they hold the cluster secret.
+ *
+ * <pre>
+ * connector -> acceptor   greeting, with a random nonce
+ * connector <- acceptor   greeting, with a random nonce
+ * connector -> acceptor   HMAC(secret, CONNECTOR | both greetings)
+ * connector <- acceptor   HMAC(secret, ACCEPTOR  | both greetings)
+ *
+ * greeting: | type u8 | version u32 | node id u32 | loop count u32 | cluster id u64 | address | nonce |
+ * </pre>
+ *
+ * @param frame the encoded greeting
+ */
+record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, byte[] frame) {
+  /** Distinct from every client frame type. */
+  static final int FRAME_TYPE = 0x40;
+
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int NONCE_BYTES = 16;
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** The end of the connection that sends a proof. */
+  enum Side {
+    CONNECTOR,
+    ACCEPTOR
+  }
+
+  static PeerGreeting create(TransportConfig config, int loopCount, long clusterId) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    byte[] frame =
+        new WireWriter()
+            .writeByte(FRAME_TYPE)
+            .writeInt(PROTOCOL_VERSION)
+            .writeInt(config.nodeId())
+            .writeInt(loopCount)
+            .writeLong(clusterId)
+            .writeString(config.address().toString())
+            .writeSized(nonce)
+            .toByteArray();
+    return new PeerGreeting(config.nodeId(), loopCount, clusterId, config.address(), frame);
+  }
+
+  static PeerGreeting decode(byte[] frame) {
+    WireReader reader = new WireReader(frame);
+    if (reader.readByte() != FRAME_TYPE) {
+      throw new MalformedDataException("the first frame is not the greeting of a Pawl node");
+    }
+    int version = reader.readInt();
+    if (version != PROTOCOL_VERSION) {
+      throw new MalformedDataException(
+          "the peer has protocol version %d, but this node has %d"
+              .formatted(version, PROTOCOL_VERSION));
+    }
+    int nodeId = reader.readInt();
+    int loopCount = reader.readInt();
+    long clusterId = reader.readLong();
+    try {
+      return new PeerGreeting(
+          nodeId, loopCount, clusterId, Address.parse(reader.readString()), frame);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("node " + nodeId + " sent an invalid address");
+    }
+  }
+
+  /** Throws {@link IllegalStateException} unless {@code remote} can be a peer of this node. */
+  void requireCompatible(PeerGreeting remote) {
+    if (remote.nodeId == nodeId || remote.nodeId < 1) {
+      throw new IllegalStateException(
+          "the peer has node-id %d, which must be positive and not this node's"
+              .formatted(remote.nodeId));
+    }
+    if (remote.loopCount != loopCount) {
+      throw new IllegalStateException(
+          "node %d has loop-count %d, but this node has %d"
+              .formatted(remote.nodeId, remote.loopCount, loopCount));
+    }
+    if (remote.clusterId != clusterId
+        && remote.clusterId != NodeStatus.NO_CLUSTER
+        && clusterId != NodeStatus.NO_CLUSTER) {
+      throw new IllegalStateException(
+          "node %d belongs to cluster %016x, but this node to %016x"
+              .formatted(remote.nodeId, remote.clusterId, clusterId));
+    }
+  }
+
+  static byte[] computeProof(
+      String secret, Side side, PeerGreeting connector, PeerGreeting acceptor) {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
+      return mac.doFinal(
+          new WireWriter()
+              .writeString(side.name())
+              .writeSized(connector.frame)
+              .writeSized(acceptor.frame)
+              .toByteArray());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(MAC_ALGORITHM + " is not available", e);
+    }
+  }
+
+  /** Throws {@link IllegalStateException} unless {@code side} computed {@code proof}. */
+  static void verifyProof(
+      byte[] proof, String secret, Side side, PeerGreeting connector, PeerGreeting acceptor) {
+    if (!MessageDigest.isEqual(proof, computeProof(secret, side, connector, acceptor))) {
+      int nodeId = (side == Side.CONNECTOR ? connector : acceptor).nodeId;
+      throw new IllegalStateException("node " + nodeId + " has a different cluster-secret");
+    }
+  }
+}

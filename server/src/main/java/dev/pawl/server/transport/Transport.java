@@ -1,0 +1,188 @@
+package dev.pawl.server.transport;
+
+import dev.pawl.protocol.Limits;
+import dev.pawl.replication.PeerTransport;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.core.Authentication;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's port, on which clients and peers connect, and its connections to peers. Thread-safe. */
+public final class Transport implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * One record can hold the outputs of every module of a stream, and a frame holds at least one.
+   * Peers are authenticated, so this limit only guards against a corrupt length.
+   */
+  private static final int MAX_PEER_FRAME_BYTES = 1 << 30;
+
+  private final TransportConfig config;
+  private final List<? extends Executor> loops;
+  private final Sockets sockets;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, InboundPeer> inboundPeers = new ConcurrentHashMap<>();
+  private final Set<ClientConnection> clients = ConcurrentHashMap.newKeySet();
+  private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
+  private volatile @Nullable FrameHandler handler;
+  private volatile boolean isClosed;
+
+  /** Creates a transport whose handler queues each frame on one of {@code loops}. */
+  public Transport(TransportConfig config, List<? extends Executor> loops) throws IOException {
+    this.config = config;
+    this.loops = loops;
+    sockets = new Sockets(config.threadCount(), config.tls());
+  }
+
+  /** Starts to listen. It must precede the first frame that a loop sends. */
+  public void start(FrameHandler frameHandler) throws IOException {
+    handler = frameHandler;
+    sockets.listen(
+        config.bindAddress(),
+        channel -> {
+          Connection connection = addConnection(channel);
+          connection.setListener(new InboundHandshake(this, connection));
+        });
+  }
+
+  /** Returns the I/O threads and TLS settings, which the node's other ports share. */
+  public Sockets getSockets() {
+    return sockets;
+  }
+
+  public PeerTransport createPeerTransport(int loopIndex) {
+    return (nodeId, frame) -> {
+      Peer peer = peers.get(nodeId);
+      if (peer != null) {
+        peer.send(loopIndex, getHandler().getClusterId(), frame);
+      }
+    };
+  }
+
+  public void setPeerAddress(int nodeId, Address address) {
+    getOrAddPeer(nodeId, address).setAddress(address);
+  }
+
+  public void removePeer(int nodeId) {
+    Peer peer = peers.remove(nodeId);
+    if (peer != null) {
+      peer.disconnect("it was removed from the cluster");
+    }
+  }
+
+  public void closeRevokedSessions() {
+    clients.forEach(ClientConnection::closeIfRevoked);
+  }
+
+  /** Closes every connection. The loops must not send afterwards. */
+  @Override
+  public void close() {
+    isClosed = true;
+    sockets.close();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  TransportConfig getConfig() {
+    return config;
+  }
+
+  List<? extends Executor> getLoops() {
+    return loops;
+  }
+
+  FrameHandler getHandler() {
+    return Objects.requireNonNull(handler, "the transport has not started");
+  }
+
+  PeerGreeting createGreeting() {
+    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId());
+  }
+
+  /** Opens a connection, and then runs one of the two callbacks on {@code ioThread}. */
+  void connect(
+      Address address,
+      EventLoop ioThread,
+      Consumer<Connection> onConnected,
+      Consumer<String> onFailure) {
+    var _ =
+        sockets
+            .connect(address, ioThread)
+            .addListener(
+                (Future<Channel> result) -> {
+                  if (!result.isSuccess()) {
+                    onFailure.accept(Connection.describe(result.cause()));
+                  } else if (result.getNow().isActive()) {
+                    onConnected.accept(addConnection(result.getNow()));
+                  } else {
+                    onFailure.accept("it closed the connection");
+                  }
+                });
+  }
+
+  void acceptClient(Authentication authentication, Connection connection) {
+    ClientConnection client = new ClientConnection(this, connection, authentication);
+    connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES);
+    connection.completeHandshake(client);
+    clients.add(client);
+    client.closeIfRevoked();
+  }
+
+  void removeClient(ClientConnection client) {
+    clients.remove(client);
+  }
+
+  void acceptPeer(PeerGreeting greeting, Connection connection) {
+    // A node with an empty disk has no catalog yet, and learns the sender's address here.
+    getOrAddPeer(greeting.nodeId(), greeting.address());
+    InboundPeer peer = new InboundPeer(this, connection, greeting.nodeId());
+    connection.getReader().expectPeerFrames(MAX_PEER_FRAME_BYTES);
+    connection.completeHandshake(peer);
+    InboundPeer previous = inboundPeers.put(greeting.nodeId(), peer);
+    if (previous != null) {
+      previous.supersede();
+    }
+  }
+
+  void removeInboundPeer(int nodeId, InboundPeer peer) {
+    inboundPeers.remove(nodeId, peer);
+  }
+
+  /** Logs at a bounded rate, because anyone who can reach the port can cause a refusal. */
+  void logRefusal(String remoteAddress, String reason) {
+    long nowNanos = System.nanoTime();
+    long nextNanos = nextRefusalLogNanos.get();
+    if (nowNanos - nextNanos >= 0
+        && nextRefusalLogNanos.compareAndSet(nextNanos, nowNanos + REFUSAL_LOG_INTERVAL_NANOS)) {
+      LOG.warn("Refused a connection from {}: {}", remoteAddress, reason);
+    }
+  }
+
+  private Peer getOrAddPeer(int nodeId, Address address) {
+    return peers.computeIfAbsent(
+        nodeId, _ -> new Peer(this, nodeId, address, sockets.getNextIoThread()));
+  }
+
+  private Connection addConnection(Channel channel) {
+    Connection connection = new Connection(channel, config.handshakeTimeoutMillis());
+    channel.pipeline().addLast(connection);
+    return connection;
+  }
+}

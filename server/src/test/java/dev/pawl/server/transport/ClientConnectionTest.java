@@ -1,0 +1,214 @@
+package dev.pawl.server.transport;
+
+import static dev.pawl.server.transport.TestNode.TOKEN;
+import static dev.pawl.server.transport.TestNode.findFreeAddress;
+import static dev.pawl.server.transport.TestNode.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.local.Polling;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClientConnectionTest {
+  private static final byte[] REQUEST = Frames.encodeCall(2, Frames.NO_GROUP, new GetRouting());
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private TestNode node;
+  private Socket socket;
+
+  @BeforeEach
+  void connect() throws IOException {
+    node = new TestNode(TestNode.createConfig(1, findFreeAddress(), TestNode.SECRET, null), 2);
+    socket = openSocket(node.address);
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    socket.close();
+    node.close();
+  }
+
+  @Test
+  void carriesFramesInBothDirections() throws Exception {
+    ClientSession session = openSession();
+
+    session.send(REQUEST);
+
+    assertThat(readFrame()).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void answersPingWithoutLoops() throws Exception {
+    openSession();
+
+    writeFrame(Frames.encodeCall(9, Frames.NO_GROUP, new Ping()));
+
+    assertThat(Frames.getRequestId(readFrame())).isEqualTo(9);
+    assertThat(node.clientFrames).isEmpty();
+  }
+
+  @Test
+  void refusesWrongToken() throws Exception {
+    writeHello(Frames.PROTOCOL_VERSION, "wrong");
+
+    assertThat(Frames.decodeFailure(readFrame()).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertClosed();
+  }
+
+  @Test
+  void refusesOtherProtocolVersion() throws Exception {
+    writeHello(99, TOKEN);
+
+    assertThat(Frames.decodeFailure(readFrame()).message()).contains("protocol version 99");
+    assertClosed();
+  }
+
+  @Test
+  void refusesRequestBeforeHello() throws Exception {
+    writeFrame(REQUEST);
+
+    assertClosed();
+    assertThat(node.clientFrames).isEmpty();
+  }
+
+  @Test
+  void refusesLargeFrameBeforeAuthentication() throws Exception {
+    writeLength(FrameReader.MAX_HANDSHAKE_FRAME_BYTES + 1);
+
+    assertClosed();
+  }
+
+  @Test
+  void acceptsFramesUpToLimit() throws Exception {
+    openSession();
+
+    writeFrame(new byte[Limits.MAX_CLIENT_FRAME_BYTES]);
+    assertThat(takeNext(node.clientFrames).frame().length).isEqualTo(Limits.MAX_CLIENT_FRAME_BYTES);
+
+    writeLength(Limits.MAX_CLIENT_FRAME_BYTES + 1);
+    assertClosed();
+  }
+
+  @Test
+  void refusesFrameShorterThanHeader() throws Exception {
+    openSession();
+
+    writeFrame(new byte[Frames.HEADER_BYTES - 1]);
+
+    assertClosed();
+    assertThat(node.clientFrames).isEmpty();
+  }
+
+  @Test
+  void closesSilentConnectionAfterHandshakeTimeout() throws Exception {
+    Address address = findFreeAddress();
+    TransportConfig config = new TransportConfig(1, address, address, "", null, 1, 1, 100);
+    try (TestNode otherNode = new TestNode(config, 2);
+        Socket silent = openSocket(otherNode.address)) {
+      assertThat(silent.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void closesSessionWhoseTokenIsRevoked() throws Exception {
+    ClientSession session = openSession();
+
+    node.isTokenRevoked = true;
+    node.transport.closeRevokedSessions();
+
+    assertThat(session.isOpen()).isFalse();
+    assertClosed();
+  }
+
+  @Test
+  void closesClientThatDoesNotRead() throws Exception {
+    ClientSession session = openSession();
+    byte[] frame = new byte[1 << 20];
+
+    for (long bytes = 0; bytes < 3 * TestNode.MAX_QUEUED_BYTES; bytes += frame.length) {
+      session.send(frame);
+    }
+
+    assertThat(Polling.waitUntil(TIMEOUT, () -> !session.isOpen())).isTrue();
+  }
+
+  @Test
+  void pausesReadingUntilLoopsCatchUp() throws Exception {
+    openSession();
+    BlockingQueue<Runnable> stalledTasks = new LinkedBlockingQueue<>();
+    node.loopExecutor = stalledTasks::add;
+    int frameCount = 40;
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < frameCount; index++) {
+                writeFrame(new byte[1 << 20]);
+              }
+              return null;
+            });
+    Thread.ofPlatform().start(writer);
+
+    assertThat(Polling.waitUntil(TIMEOUT, () -> node.clientFrames.size() >= 8)).isTrue();
+    assertThat(Polling.waitUntil(Duration.ofMillis(500), () -> node.clientFrames.size() > 10))
+        .isFalse();
+
+    node.loopExecutor = Runnable::run;
+    stalledTasks.forEach(Runnable::run);
+    assertThat(Polling.waitUntil(TIMEOUT, () -> node.clientFrames.size() == frameCount)).isTrue();
+    writer.get();
+  }
+
+  private static Socket openSocket(Address address) throws IOException {
+    Socket socket = new Socket(address.resolve().getAddress(), address.port());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    return socket;
+  }
+
+  private ClientSession openSession() throws Exception {
+    writeHello(Frames.PROTOCOL_VERSION, TOKEN);
+    assertThat(Frames.getType(readFrame())).isEqualTo(Frames.REPLY);
+    writeFrame(REQUEST);
+    TestNode.ClientFrame received = takeNext(node.clientFrames);
+    assertThat(received.frame()).isEqualTo(REQUEST);
+    return received.session();
+  }
+
+  private void writeHello(int protocolVersion, String token) throws IOException {
+    writeFrame(Frames.encodeCall(1, Frames.NO_GROUP, new Hello(protocolVersion, token)));
+  }
+
+  private void writeLength(int length) throws IOException {
+    socket.getOutputStream().write(new WireWriter().writeInt(length).toByteArray());
+  }
+
+  private void writeFrame(byte[] frame) throws IOException {
+    writeLength(frame.length);
+    socket.getOutputStream().write(frame);
+  }
+
+  private byte[] readFrame() throws IOException {
+    int length = Bytes.getInt(socket.getInputStream().readNBytes(Integer.BYTES), 0);
+    return socket.getInputStream().readNBytes(length);
+  }
+
+  private void assertClosed() throws IOException {
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+}

@@ -1,0 +1,209 @@
+package dev.pawl.server.transport;
+
+import static dev.pawl.server.transport.TestNode.SECRET;
+import static dev.pawl.server.transport.TestNode.createConfig;
+import static dev.pawl.server.transport.TestNode.findFreeAddress;
+import static dev.pawl.server.transport.TestNode.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.ClusterDirectory;
+import dev.pawl.server.config.ClusterDirectory.NewNode;
+import dev.pawl.server.config.TlsFiles;
+import dev.pawl.server.local.Polling;
+import dev.pawl.server.transport.TestNode.PeerFrame;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerLinkTest {
+  private static final int LOOP_COUNT = 3;
+  private static final byte[] FRAME = {1, 2, 3};
+
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversFramesOfAnySizeInOrder(boolean useTls) throws Exception {
+    TlsFiles tls = useTls ? generateTlsFiles("cluster", "127.0.0.1") : null;
+    TestNode sender = startNode(1, SECRET, tls, LOOP_COUNT);
+    TestNode receiver = startNode(2, SECRET, tls, LOOP_COUNT);
+    sender.clusterId = 77;
+    sender.transport.setPeerAddress(2, receiver.address);
+    Random random = new Random(1);
+    List<byte[]> frames = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      byte[] frame = new byte[1 + random.nextInt(index % 50 == 0 ? 5 << 20 : 20_000)];
+      random.nextBytes(frame);
+      frames.add(frame);
+      sender.transport.createPeerTransport(index % LOOP_COUNT).send(2, frame);
+    }
+
+    for (int index = 0; index < frames.size(); index++) {
+      PeerFrame received = takeNext(receiver.peerFrames);
+      assertThat(received)
+          .extracting(PeerFrame::loopIndex, PeerFrame::fromNodeId, PeerFrame::clusterId)
+          .containsExactly(index % LOOP_COUNT, 1, 77L);
+      assertThat(Arrays.mismatch(received.frame(), frames.get(index))).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void learnsSendersAddressFromHandshake() throws Exception {
+    TestNode first = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode second = startNode(2, SECRET, null, LOOP_COUNT);
+    sendFrame(first, second);
+    takeNext(second.peerFrames);
+
+    second.transport.createPeerTransport(0).send(1, FRAME);
+
+    assertThat(takeNext(first.peerFrames).fromNodeId()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsClosedConnectionAndReconnects() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    sendFrame(sender, receiver);
+    takeNext(receiver.peerFrames);
+
+    receiver.close();
+    assertThat(takeNext(sender.disconnectedNodeIds)).isEqualTo(2);
+
+    TestNode restarted = new TestNode(createConfig(2, receiver.address, SECRET, null), LOOP_COUNT);
+    nodes.add(restarted);
+    sendFrame(sender, restarted);
+    assertThat(takeNext(restarted.peerFrames).frame()).isEqualTo(FRAME);
+
+    sender.close();
+    assertThat(takeNext(restarted.disconnectedNodeIds)).isEqualTo(1);
+  }
+
+  @Test
+  void reportsRefusedConnection() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    sender.transport.setPeerAddress(2, findFreeAddress());
+
+    sender.transport.createPeerTransport(0).send(2, FRAME);
+
+    assertThat(takeNext(sender.disconnectedNodeIds)).isEqualTo(2);
+  }
+
+  @Test
+  void closesConnectionToPeerThatStopsReading() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    receiver.loopExecutor = _ -> {};
+    sendFrame(sender, receiver);
+    takeNext(receiver.peerFrames);
+    byte[] frame = new byte[1 << 20];
+
+    Polling.waitUntil(
+        Duration.ofSeconds(30),
+        () -> {
+          for (int index = 0; index < 8; index++) {
+            sender.transport.createPeerTransport(0).send(2, frame);
+          }
+          return !sender.disconnectedNodeIds.isEmpty();
+        });
+
+    assertThat(sender.disconnectedNodeIds).contains(2);
+    assertThat(receiver.peerFrames.size()).as("MiB read past the stalled loops").isLessThan(32);
+  }
+
+  @Test
+  void refusesDifferentSecret() throws Exception {
+    assertRefused(startNode(1, SECRET, null, LOOP_COUNT), startNode(2, "other", null, LOOP_COUNT));
+  }
+
+  @Test
+  void refusesDifferentLoopCount() throws Exception {
+    assertRefused(startNode(1, SECRET, null, 2), startNode(2, SECRET, null, 3));
+  }
+
+  @Test
+  void refusesUnexpectedNodeId() throws Exception {
+    assertRefused(startNode(1, SECRET, null, LOOP_COUNT), startNode(3, SECRET, null, LOOP_COUNT));
+  }
+
+  @Test
+  void refusesDifferentClusterId() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    sender.clusterId = 1;
+    receiver.clusterId = 2;
+    assertRefused(sender, receiver);
+  }
+
+  @Test
+  void refusesCertificateOfOtherAuthority() throws Exception {
+    assertRefused(
+        startNode(1, SECRET, generateTlsFiles("first", "127.0.0.1"), LOOP_COUNT),
+        startNode(2, SECRET, generateTlsFiles("second", "127.0.0.1"), LOOP_COUNT));
+  }
+
+  @Test
+  void refusesCertificateOfOtherHost() throws Exception {
+    TlsFiles tls = generateTlsFiles("cluster", "node.example");
+    assertRefused(startNode(1, SECRET, tls, LOOP_COUNT), startNode(2, SECRET, tls, LOOP_COUNT));
+  }
+
+  @Test
+  void refusesPlaintextOnTlsPort() throws Exception {
+    assertRefused(
+        startNode(1, SECRET, null, LOOP_COUNT),
+        startNode(2, SECRET, generateTlsFiles("cluster", "127.0.0.1"), LOOP_COUNT));
+  }
+
+  @Test
+  void requiresTlsOnNonLoopbackAddress() throws Exception {
+    Address wildcard = new Address("0.0.0.0", findFreeAddress().port());
+
+    assertThatThrownBy(() -> nodes.add(new TestNode(createConfig(1, wildcard, SECRET, null), 2)))
+        .hasMessageContaining("is not a loopback address, so it requires tls-certificate");
+  }
+
+  private static void assertRefused(TestNode sender, TestNode receiver) throws Exception {
+    sendFrame(sender, receiver);
+
+    assertThat(takeNext(sender.disconnectedNodeIds)).isEqualTo(2);
+    assertThat(receiver.peerFrames).isEmpty();
+  }
+
+  /** Sends a frame to {@code receiver}, which {@code sender} takes for node 2. */
+  private static void sendFrame(TestNode sender, TestNode receiver) {
+    sender.transport.setPeerAddress(2, receiver.address);
+    sender.transport.createPeerTransport(0).send(2, FRAME);
+  }
+
+  private TestNode startNode(int nodeId, String secret, TlsFiles tls, int loopCount)
+      throws IOException {
+    nodes.add(new TestNode(createConfig(nodeId, findFreeAddress(), secret, tls), loopCount));
+    return nodes.getLast();
+  }
+
+  private TlsFiles generateTlsFiles(String name, String host) throws IOException {
+    return new ClusterDirectory(directory.resolve(name))
+        .addNodes(List.of(new NewNode(new Address(host, 1), "", "data")), true, Map.of())
+        .getFirst()
+        .tls();
+  }
+}
