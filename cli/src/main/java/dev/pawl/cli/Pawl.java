@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.verify.VerifyCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -36,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     description = "A stream processor for sandboxed, durable, per-key modules.",
     subcommands = {
+      VerifyCommand.class,
       GenerateCompletion.class,
       HelpCommand.class,
     })

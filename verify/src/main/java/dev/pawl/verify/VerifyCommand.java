@@ -1,0 +1,11 @@
+package dev.pawl.verify;
+
+import dev.pawl.verify.simulation.SimulateCommand;
+import picocli.CommandLine.Command;
+
+/** {@code pawl verify}. */
+@Command(
+    name = "verify",
+    description = "Check the guarantees under faults.",
+    subcommands = SimulateCommand.class)
+public final class VerifyCommand {}

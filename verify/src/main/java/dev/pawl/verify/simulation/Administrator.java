@@ -1,0 +1,93 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.verify.simulation.History.Clear;
+import dev.pawl.verify.simulation.History.Read;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resets, deletes and evicts instances, and resubmits dead letters, each with one attempt. */
+final class Administrator {
+  private final Workload workload;
+  private final Environment environment;
+  private final History history;
+  private final Client client;
+
+  Administrator(Workload workload) {
+    this.workload = workload;
+    this.environment = workload.environment;
+    this.history = workload.history;
+    this.client = workload.createClient();
+  }
+
+  void start() {
+    workload.repeat(workload.scenario.adminIntervalMillis(), this::runRandomCommand);
+  }
+
+  private void runRandomCommand() {
+    InstanceId id = workload.topology.drawInstance(environment);
+    if (environment.drawBoolean(0.3)) {
+      ListDeadLetters request = new ListDeadLetters(id.streamId(), 0);
+      client.call(
+          workload.topology.getPartition(id),
+          request,
+          result -> result.deadLetters().stream().limit(2).forEach(l -> resubmit(id.streamId(), l)),
+          failure -> Client.requireExpected(request, failure));
+    } else {
+      changeInstance(id, environment.drawElement(List.of(Change.values())), drawCondition(id));
+    }
+  }
+
+  private @Nullable Read drawCondition(InstanceId id) {
+    List<Read> reads = history.getReads(id);
+    Read read = reads.isEmpty() ? null : reads.getLast();
+    boolean isUsable = read != null && read.generation() != 0 && read.stateHash() != 0;
+    return isUsable && environment.drawBoolean(0.5) ? read : null;
+  }
+
+  private void changeInstance(InstanceId id, Change change, @Nullable Read condition) {
+    Long ifGeneration = condition == null ? null : condition.generation();
+    ChangeInstance request =
+        new ChangeInstance(id.streamId(), id.module(), id.key(), change, ifGeneration);
+    long startNanos = environment.getNowNanos();
+    // Until an answer says otherwise, it may take effect at any time. An eviction is invisible.
+    List<Clear> clears = change == Change.EVICT ? new ArrayList<>() : history.getClears(id);
+    Clear pending = new Clear(new Interval(startNanos, Environment.NEVER), condition);
+    clears.add(pending);
+    client.call(
+        workload.topology.getPartition(id),
+        request,
+        _ -> {
+          environment.addTrace(request + " done");
+          clears.remove(pending);
+          clears.add(new Clear(new Interval(startNanos, environment.getNowNanos()), condition));
+        },
+        failure -> {
+          Client.requireExpected(
+              request, failure, ErrorCode.NOT_FOUND, ErrorCode.GENERATION_MISMATCH);
+          if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
+            clears.remove(pending);
+          }
+        });
+  }
+
+  private void resubmit(int streamId, DeadLetter letter) {
+    boolean isDiscarded = environment.drawBoolean(0.3);
+    if (letter.input().length > 0) {
+      Message message = history.getMessage(GuestInput.readMessageId(letter.input()));
+      (isDiscarded ? message.discardedModules : message.resubmittedModules).add(letter.module());
+    }
+    ResubmitDeadLetter request = new ResubmitDeadLetter(streamId, letter.sequence(), isDiscarded);
+    client.call(
+        letter.partition(),
+        request,
+        _ -> environment.addTrace(request + " done in partition " + letter.partition()),
+        failure -> Client.requireExpected(request, failure, ErrorCode.NOT_FOUND));
+  }
+}

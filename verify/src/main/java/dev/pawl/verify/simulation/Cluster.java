@@ -1,0 +1,57 @@
+package dev.pawl.verify.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The machines of one run and the network between them. Node ids start at 1. */
+final class Cluster {
+  private final Scenario scenario;
+  private final Network network;
+  private final DurabilityMonitor durability;
+  private final List<Machine> machines = new ArrayList<>();
+
+  Cluster(Environment environment, Scenario scenario) {
+    this.scenario = scenario;
+    this.network = new Network(environment, scenario);
+    this.durability = new DurabilityMonitor(environment);
+    for (int id = 1; id <= scenario.nodeCount(); id++) {
+      Machine machine = new Machine(environment, this, id);
+      machine.getDisk().setTrimProbability(scenario.trimProbability());
+      machines.add(machine);
+    }
+  }
+
+  Scenario getScenario() {
+    return scenario;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  DurabilityMonitor getDurability() {
+    return durability;
+  }
+
+  List<Machine> getMachines() {
+    return machines;
+  }
+
+  Machine getMachine(int nodeId) {
+    return machines.get(nodeId - 1);
+  }
+
+  List<NodeProcess> getProcesses() {
+    return machines.stream().flatMap(machine -> Stream.ofNullable(machine.findProcess())).toList();
+  }
+
+  /** Tells {@code observer}, through the network, that its connections from {@code peer} closed. */
+  void reportDisconnect(Machine peer, Machine observer) {
+    NodeProcess process = observer.findProcess();
+    if (process != null && !peer.equals(observer)) {
+      network.send(
+          peer.getId(), observer.getId(), 0, () -> process.onPeerDisconnected(peer.getId()));
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.SnapshotStore;
+import dev.pawl.storage.Storage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Watches every node's log for payloads and outputs, without decoding its entries: each starts with
+ * {@link #MARKER} and a unique token, which is the message id or the callback's random value.
+ */
+final class DurabilityMonitor {
+  static final long MARKER = 0x7a3c91e5d2b8406fL;
+  private static final int REQUIRED_COPY_COUNT = 2;
+
+  private static final class Copies {
+    final long firstAppendNanos;
+    final BitSet syncedNodeIds = new BitSet();
+
+    Copies(long firstAppendNanos) {
+      this.firstAppendNanos = firstAppendNanos;
+    }
+  }
+
+  private final Environment environment;
+  private final Map<Long, Copies> copiesByToken = new HashMap<>();
+
+  DurabilityMonitor(Environment environment) {
+    this.environment = environment;
+  }
+
+  Storage monitor(int nodeId, Storage storage) {
+    return new MonitoredStorage(nodeId, storage);
+  }
+
+  /** Checks that what a client has just received was fsynced on enough nodes. */
+  void requireDurable(long token, Object description) {
+    Copies copies = copiesByToken.get(token);
+    BitSet nodeIds = copies == null ? new BitSet() : copies.syncedNodeIds;
+    Invariant.P5_DURABLE_BEFORE_RELEASE.require(
+        nodeIds.cardinality() >= REQUIRED_COPY_COUNT,
+        "%s was released when only nodes %s had fsynced it",
+        description,
+        nodeIds);
+  }
+
+  /** Returns when a leader logged {@code token}, which {@link #requireDurable} has accepted. */
+  long getFirstAppendNanos(long token) {
+    return Objects.requireNonNull(copiesByToken.get(token)).firstAppendNanos;
+  }
+
+  private final class MonitoredStorage implements Storage {
+    private final int nodeId;
+    private final Storage storage;
+    private List<Copies> unsynced = new ArrayList<>();
+
+    MonitoredStorage(int nodeId, Storage storage) {
+      this.nodeId = nodeId;
+      this.storage = storage;
+    }
+
+    @Override
+    public GroupLog openLog(int groupId) {
+      return new MonitoredLog(storage.openLog(groupId), this::findTokens);
+    }
+
+    @Override
+    public void sync(Runnable onDurable) {
+      List<Copies> syncing = unsynced;
+      unsynced = new ArrayList<>();
+      storage.sync(
+          () -> {
+            syncing.forEach(copies -> copies.syncedNodeIds.set(nodeId));
+            onDurable.run();
+          });
+    }
+
+    private void findTokens(LogEntry entry) {
+      byte[] payload = entry.payload();
+      for (int offset = 0; offset + 2 * Long.BYTES <= payload.length; offset++) {
+        if (Bytes.getLong(payload, offset) == MARKER) {
+          long token = Bytes.getLong(payload, offset + Long.BYTES);
+          unsynced.add(
+              copiesByToken.computeIfAbsent(token, _ -> new Copies(environment.getNowNanos())));
+        }
+      }
+    }
+
+    @Override
+    public Set<Integer> getRecoveredGroupIds() {
+      return storage.getRecoveredGroupIds();
+    }
+
+    @Override
+    public SnapshotStore openStore(int groupId) {
+      return storage.openStore(groupId);
+    }
+
+    @Override
+    public void deleteGroup(int groupId) {
+      storage.deleteGroup(groupId);
+    }
+
+    @Override
+    public boolean hasFreeSpace() {
+      return storage.hasFreeSpace();
+    }
+  }
+}

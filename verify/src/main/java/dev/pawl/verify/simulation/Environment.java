@@ -1,0 +1,116 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.storage.simulated.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** What all parts of one run share: simulated time, the event queue, randomness and the trace. */
+final class Environment implements Scheduler {
+  static final long NEVER = Long.MAX_VALUE;
+  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private record Event(long timeNanos, long order, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      int byTime = Long.compare(timeNanos, other.timeNanos);
+      return byTime != 0 ? byTime : Long.compare(order, other.order);
+    }
+  }
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final List<String> trace = new ArrayList<>();
+  private final RandomGenerator random;
+  private long nowNanos;
+  private long scheduledCount;
+  private long fingerprint;
+
+  Environment(long seed) {
+    this.random = new SplittableRandom(seed);
+  }
+
+  static long toNanos(long millis) {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** Returns what a correct wall clock shows at {@code timeNanos}. */
+  static long toEpochMillis(long timeNanos) {
+    return START_EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(timeNanos);
+  }
+
+  static String formatTime(long timeNanos) {
+    return timeNanos == NEVER ? "never" : String.format(Locale.ROOT, "%.6f", timeNanos / 1e9);
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  boolean drawBoolean(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Draws from [{@code min}, {@code max}] so that each order of magnitude is equally likely. */
+  long drawLogUniform(long min, long max) {
+    return Math.round(min * StrictMath.pow((double) max / min, random.nextDouble()));
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, scheduledCount++, task));
+  }
+
+  /** Runs {@code task} after a uniformly random delay below {@code maxDelayMillis}. */
+  void scheduleWithin(long maxDelayMillis, Runnable task) {
+    schedule(random.nextLong(1, toNanos(maxDelayMillis)), task);
+  }
+
+  /** Runs events until {@code isDone} or for {@code timeoutMillis}, and returns {@code isDone}. */
+  boolean runUntil(BooleanSupplier isDone, long timeoutMillis) {
+    long deadlineNanos = nowNanos + toNanos(timeoutMillis);
+    while (!isDone.getAsBoolean()) {
+      if (nowNanos >= deadlineNanos) {
+        return false;
+      }
+      runFor(10);
+    }
+    return true;
+  }
+
+  void runFor(long durationMillis) {
+    long endNanos = nowNanos + toNanos(durationMillis);
+    while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.timeNanos();
+      fingerprint = 31 * fingerprint + nowNanos;
+      event.task().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  void addTrace(String text) {
+    trace.add(formatTime(nowNanos) + " " + text);
+  }
+
+  List<String> getTrace() {
+    return List.copyOf(trace);
+  }
+
+  /** Returns a hash of the times of all events so far, which differs if two runs diverged. */
+  long getFingerprint() {
+    return fingerprint;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.pawl.verify.simulation;
+
+/** What {@link FaultInjector} does to a cluster. */
+enum Fault {
+  CRASH_ONE,
+  CRASH_MAJORITY,
+  CRASH_ALL,
+  /** Cuts a node off, so that it misses entries, and then restarts the others. */
+  ISOLATE_THEN_CRASH_OTHERS,
+  EMPTY_DISK,
+  OLD_DISK,
+  /** Cuts a node off, so that it misses entries, and then another that holds them loses data. */
+  ISOLATE_THEN_LOSE_DATA,
+  PAUSE,
+  ISOLATE,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Blocks random links, so that two nodes may reach a third but not each other. */
+  PARTIAL_PARTITION,
+  CONNECTION_RESET,
+  SLOW_NETWORK,
+  LOSSY_NETWORK,
+  SLOW_DISK,
+  HUNG_DISK,
+  FULL_DISK,
+  CLOCK_JUMP,
+  MEMBERSHIP_CHANGE
+}

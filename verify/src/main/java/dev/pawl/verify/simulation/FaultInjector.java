@@ -1,0 +1,231 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.verify.simulation.Network.Route;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts random faults, which overlap, and ends each after a random time. It stays within the fault
+ * bound: only one node has lost data and not yet recovered, and only one clock jumps.
+ */
+final class FaultInjector {
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Network network;
+  private final Operator operator;
+  private final Machine faultyClockMachine;
+  private final Map<Integer, Runnable> repairsByFaultNumber = new TreeMap<>();
+  private final Map<Machine, List<SimulatedDisk.Copy>> diskCopies = new HashMap<>();
+  private @Nullable Machine lastDataLossMachine;
+  private long lastDataLossNanos;
+  private int faultCount;
+  private long endNanos;
+
+  FaultInjector(Environment environment, Cluster cluster, Operator operator) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.network = cluster.getNetwork();
+    this.operator = operator;
+    this.faultyClockMachine = environment.drawElement(cluster.getMachines());
+  }
+
+  int getFaultCount() {
+    return faultCount;
+  }
+
+  /** Runs the simulation under faults for {@code durationMillis}, and then ends them all. */
+  void injectFor(long durationMillis) {
+    endNanos = environment.getNowNanos() + Environment.toNanos(durationMillis);
+    scheduleFault(environment.drawLogUniform(10, 1_000), this::injectAndRepeat);
+    environment.runFor(durationMillis);
+    environment.addTrace("end all faults");
+    List.copyOf(repairsByFaultNumber.keySet()).forEach(this::repair);
+  }
+
+  private void injectAndRepeat() {
+    inject(environment.drawElement(cluster.getScenario().faults()));
+    scheduleFault(cluster.getScenario().faultIntervalMillis(), this::injectAndRepeat);
+  }
+
+  private void inject(Fault fault) {
+    List<Machine> machines = new ArrayList<>(cluster.getMachines());
+    Collections.shuffle(machines, environment.getRandom());
+    Machine target = machines.getFirst();
+    List<Machine> others = machines.subList(1, machines.size());
+    int splitIndex = environment.getRandom().nextInt(1, machines.size());
+    List<Machine> left = machines.subList(0, splitIndex);
+    List<Machine> right = machines.subList(splitIndex, machines.size());
+    diskCopies.computeIfAbsent(target, _ -> new ArrayList<>()).add(target.getDisk().copy());
+    switch (fault) {
+      case CRASH_ONE -> crash(target);
+      case CRASH_MAJORITY -> machines.subList(0, machines.size() / 2 + 1).forEach(this::crash);
+      case CRASH_ALL -> machines.forEach(this::crash);
+      case ISOLATE_THEN_CRASH_OTHERS ->
+          isolateThen(target, others, () -> others.forEach(this::crash));
+      case EMPTY_DISK -> loseData(target, true);
+      case OLD_DISK -> loseData(target, false);
+      case ISOLATE_THEN_LOSE_DATA ->
+          isolateThen(
+              target,
+              others,
+              () -> {
+                loseData(others.getFirst(), environment.drawBoolean(0.3));
+                pause(others.getLast());
+              });
+      case PAUSE -> pause(target);
+      case ISOLATE -> partition(List.of(target), others, true);
+      case PARTITION -> partition(left, right, true);
+      case ONE_WAY_PARTITION -> partition(left, right, false);
+      case PARTIAL_PARTITION -> partition(List.of(target), right, true);
+      case CONNECTION_RESET -> resetConnections(target, others.getFirst());
+      case SLOW_NETWORK -> {
+        long delayNanos = Environment.toNanos(environment.drawLogUniform(5, 800));
+        degradeRoutes(fault, left, (route, isOn) -> route.extraDelayNanos = isOn ? delayNanos : 0);
+      }
+      case LOSSY_NETWORK -> {
+        double probability = environment.getRandom().nextDouble(0.5);
+        degradeRoutes(fault, left, (route, isOn) -> route.lossProbability = isOn ? probability : 0);
+      }
+      case SLOW_DISK -> {
+        long nanos = Environment.toNanos(environment.drawLogUniform(5, 500));
+        degradeDisks(fault, left, (disk, isOn) -> disk.setExtraLatencyNanos(isOn ? nanos : 0));
+      }
+      case HUNG_DISK -> degradeDisks(fault, left, SimulatedDisk::setHung);
+      case FULL_DISK -> degradeDisks(fault, left, SimulatedDisk::setFull);
+      case CLOCK_JUMP -> jumpClock(faultyClockMachine);
+      case MEMBERSHIP_CHANGE -> {
+        faultCount++;
+        operator.changeMembership();
+      }
+    }
+  }
+
+  private void crash(Machine machine) {
+    machine.crash();
+    addFault("stop " + machine, machine::start);
+  }
+
+  private void pause(Machine machine) {
+    machine.setPaused(true);
+    addFault("pause " + machine, () -> machine.setPaused(false));
+  }
+
+  private void loseData(Machine machine, boolean isEmpty) {
+    if (!machine.equals(lastDataLossMachine) && !operator.hasRecoveredSince(lastDataLossNanos)) {
+      return;
+    }
+    lastDataLossMachine = machine;
+    lastDataLossNanos = environment.getNowNanos();
+    crash(machine);
+    List<SimulatedDisk.Copy> copies = diskCopies.getOrDefault(machine, List.of());
+    if (isEmpty || copies.isEmpty()) {
+      environment.addTrace("wipe the disk of " + machine);
+      machine.getDisk().wipe();
+    } else {
+      environment.addTrace("restore an old disk of " + machine);
+      machine.getDisk().restore(environment.drawElement(copies));
+    }
+  }
+
+  /** Ends the isolation at the moment of {@code nextFault}, when the stale node matters most. */
+  private void isolateThen(Machine target, List<Machine> others, Runnable nextFault) {
+    others.forEach(
+        other ->
+            diskCopies.computeIfAbsent(other, _ -> new ArrayList<>()).add(other.getDisk().copy()));
+    int faultNumber = partition(List.of(target), others, true);
+    scheduleFault(
+        drawDurationMillis(),
+        () -> {
+          nextFault.run();
+          repair(faultNumber);
+        });
+  }
+
+  private int partition(List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
+    List<Route> routes = getRoutes(senders, receivers, isSymmetric);
+    routes.forEach(network::block);
+    return addFault(
+        "block " + senders + (isSymmetric ? " <-> " : " -> ") + receivers,
+        () -> routes.forEach(network::unblock));
+  }
+
+  private void resetConnections(Machine first, Machine second) {
+    cluster.reportDisconnect(first, second);
+    cluster.reportDisconnect(second, first);
+    int faultNumber = partition(List.of(first), List.of(second), true);
+    environment.scheduleWithin(10, () -> repair(faultNumber));
+  }
+
+  private void degradeRoutes(
+      Fault fault, List<Machine> senders, BiConsumer<Route, Boolean> setter) {
+    List<Route> routes = getRoutes(senders, cluster.getMachines(), environment.drawBoolean(0.5));
+    routes.forEach(route -> setter.accept(route, true));
+    addFault(fault + " " + senders, () -> routes.forEach(route -> setter.accept(route, false)));
+  }
+
+  private void degradeDisks(
+      Fault fault, List<Machine> machines, BiConsumer<SimulatedDisk, Boolean> setter) {
+    machines.forEach(machine -> setter.accept(machine.getDisk(), true));
+    addFault(
+        fault + " " + machines,
+        () -> machines.forEach(machine -> setter.accept(machine.getDisk(), false)));
+  }
+
+  private void jumpClock(Machine machine) {
+    long jumpMillis =
+        environment.drawLogUniform(100, 100_000_000) * (environment.drawBoolean(0.5) ? 1 : -1);
+    machine.setClockJumpMillis(jumpMillis);
+    addFault(
+        "move the clock of " + machine + " by " + jumpMillis + " ms",
+        () -> machine.setClockJumpMillis(0));
+  }
+
+  private List<Route> getRoutes(
+      List<Machine> senders, List<Machine> receivers, boolean isSymmetric) {
+    List<Route> routes = new ArrayList<>();
+    for (Machine sender : senders) {
+      for (Machine receiver : receivers) {
+        routes.add(network.getRoute(sender.getId(), receiver.getId()));
+        if (isSymmetric) {
+          routes.add(network.getRoute(receiver.getId(), sender.getId()));
+        }
+      }
+    }
+    return routes;
+  }
+
+  /** Schedules the repair of a fault that has begun, and returns the fault's number. */
+  private int addFault(String description, Runnable repair) {
+    int faultNumber = ++faultCount;
+    environment.addTrace("fault " + faultNumber + ": " + description);
+    repairsByFaultNumber.put(faultNumber, repair);
+    environment.schedule(Environment.toNanos(drawDurationMillis()), () -> repair(faultNumber));
+    return faultNumber;
+  }
+
+  private void repair(int faultNumber) {
+    Runnable repair = repairsByFaultNumber.remove(faultNumber);
+    if (repair != null) {
+      environment.addTrace("end fault " + faultNumber);
+      repair.run();
+    }
+  }
+
+  private long drawDurationMillis() {
+    return environment.drawLogUniform(environment.drawBoolean(0.2) ? 1 : 100, 3_000);
+  }
+
+  private void scheduleFault(long maxDelayMillis, Runnable fault) {
+    long delayNanos = environment.getRandom().nextLong(Environment.toNanos(maxDelayMillis));
+    if (environment.getNowNanos() + delayNanos < endNanos) {
+      environment.schedule(delayNanos, fault);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One deployment of {@code guest.wat}. Thread-safe. */
+record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
+  private static final Map<String, byte[]> BINARIES_BY_TEXT = new ConcurrentHashMap<>();
+  private static final String TEMPLATE = readTemplate();
+
+  /** What the version's {@code on_upgrade} does. */
+  enum Upgrade {
+    CONVERTS,
+    NOT_EXPORTED,
+    TRAPS_ON_ODD_KEYS
+  }
+
+  byte[] getWasm() {
+    String text =
+        TEMPLATE
+            .replace("${version}", Integer.toString(number))
+            .replace(
+                "${upgrade_export}",
+                upgrade == Upgrade.NOT_EXPORTED ? "" : "(export \"on_upgrade\")")
+            .replace("${traps_on_odd_keys}", upgrade == Upgrade.TRAPS_ON_ODD_KEYS ? "1" : "0");
+    return BINARIES_BY_TEXT.computeIfAbsent(text, GuestVersion::compile);
+  }
+
+  boolean trapsOnUpgrade(String key) {
+    return upgrade == Upgrade.TRAPS_ON_ODD_KEYS && key.charAt(key.length() - 1) % 2 == 1;
+  }
+
+  private static byte[] compile(String text) {
+    try {
+      return WatCompiler.compile(text);
+    } catch (InvalidModuleException e) {
+      throw new IllegalStateException("guest.wat does not compile", e);
+    }
+  }
+
+  private static String readTemplate() {
+    try (InputStream stream = GuestVersion.class.getResourceAsStream("guest.wat")) {
+      return new String(Objects.requireNonNull(stream).readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

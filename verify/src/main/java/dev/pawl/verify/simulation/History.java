@@ -1,0 +1,146 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.OutputPage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the clients of one run sent and received. {@link HistoryChecker} reads it at the end. */
+final class History {
+  /** An output, and when a consumer first received it. */
+  record Delivery(InstanceId instance, Output output, GuestOutput content, long receivedAtNanos) {
+    @Override
+    public String toString() {
+      return "output %s of %s, generation %d, received %s: %s"
+          .formatted(
+              output.getId(),
+              instance,
+              output.generation(),
+              Environment.formatTime(receivedAtNanos),
+              content);
+    }
+  }
+
+  /**
+   * A read of outputs. A stored cursor is only known to be in [{@code minCursor}, {@code
+   * maxCursor}].
+   */
+  record Page(
+      int streamId,
+      int partition,
+      long minCursor,
+      long maxCursor,
+      boolean isLinearizable,
+      Interval interval,
+      OutputPage result) {}
+
+  /**
+   * A read of an instance. One that does not exist reads as an empty state.
+   *
+   * @param timers null if the read does not show them, and then it shows only the state
+   */
+  record Read(
+      Interval interval,
+      long stateHash,
+      @Nullable Map<Integer, Long> timers,
+      long generation,
+      int version) {}
+
+  /**
+   * A reset or delete of an instance, or a reset of its module, that did or may have taken effect.
+   *
+   * @param condition the read whose generation was the request's condition
+   */
+  record Clear(Interval interval, @Nullable Read condition) {}
+
+  record Deployment(String stream, String module, GuestVersion version, Interval interval) {}
+
+  final List<Message> messages = new ArrayList<>();
+  final Map<Integer, NavigableMap<Long, Delivery>> deliveriesByPartition = new TreeMap<>();
+  final List<Page> pages = new ArrayList<>();
+  final List<Deployment> deployments = new ArrayList<>();
+
+  /** The dead letters that remain at the end. */
+  final List<DeadLetter> deadLetters = new ArrayList<>();
+
+  private final Map<InstanceId, List<Read>> readsByInstance = new HashMap<>();
+  private final Map<InstanceId, List<Clear>> clearsByInstance = new HashMap<>();
+  private final Environment environment;
+  private final DurabilityMonitor durability;
+
+  History(Environment environment, DurabilityMonitor durability) {
+    this.environment = environment;
+    this.durability = durability;
+  }
+
+  long getNextMessageId() {
+    return messages.size() + 1L;
+  }
+
+  Message getMessage(long messageId) {
+    return messages.get((int) messageId - 1);
+  }
+
+  List<Read> getReads(InstanceId instance) {
+    return readsByInstance.computeIfAbsent(instance, _ -> new ArrayList<>());
+  }
+
+  List<Clear> getClears(InstanceId instance) {
+    return clearsByInstance.computeIfAbsent(instance, _ -> new ArrayList<>());
+  }
+
+  NavigableMap<Long, Delivery> getDeliveries(int partition) {
+    return deliveriesByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+
+  /** Returns a module's deployments, in which index 0 is version 1. */
+  List<Deployment> getDeployments(String stream, String module) {
+    return deployments.stream()
+        .filter(deployment -> deployment.stream().equals(stream))
+        .filter(deployment -> deployment.module().equals(module))
+        .toList();
+  }
+
+  void addAcknowledgement(Message message) {
+    durability.requireDurable(message.input.messageId(), message);
+    message.acknowledgedAtNanos = Math.min(message.acknowledgedAtNanos, environment.getNowNanos());
+  }
+
+  void addDelivery(int streamId, Output output) {
+    GuestOutput content = GuestOutput.decode(output.payload());
+    InstanceId instance = new InstanceId(streamId, output.module(), output.key());
+    Delivery delivery = new Delivery(instance, output, content, environment.getNowNanos());
+    durability.requireDurable(content.random(), delivery);
+    Delivery first =
+        getDeliveries(output.partition()).computeIfAbsent(output.sequence(), _ -> delivery);
+    Invariant.P4_STABLE_OUTPUT_IDS.require(
+        first.instance().equals(instance)
+            && first.content().equals(content)
+            && first.output().generation() == output.generation()
+            && output.timeMillis() == content.timeMillis(),
+        "%s differs from %s",
+        delivery,
+        first);
+  }
+
+  /** Records a read that ends now; {@code result} is null if the instance was not found. */
+  void addRead(InstanceId instance, long startNanos, @Nullable Instance result) {
+    Interval interval = new Interval(startNanos, environment.getNowNanos());
+    Map<Integer, Long> timers = new TreeMap<>();
+    Read read = new Read(interval, 0, timers, 0, 0);
+    if (result != null) {
+      result.timers().forEach(timer -> timers.put(timer.id(), timer.deadlineMillis()));
+      timers.remove(GuestModel.TRAPPING_TIMER);
+      long stateHash = GuestModel.hashState(result.state());
+      read = new Read(interval, stateHash, timers, result.generation(), result.moduleVersion());
+    }
+    getReads(instance).add(read);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.verify.simulation.History.Read;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Reads, lists and replays instances, and records what it sees. */
+final class InstanceReader {
+  private static final long MAX_READ_INTERVAL_MILLIS = 120;
+
+  private final Workload workload;
+  private final Environment environment;
+  private final Client client;
+
+  InstanceReader(Workload workload) {
+    this.workload = workload;
+    this.environment = workload.environment;
+    this.client = workload.createClient();
+  }
+
+  void start() {
+    workload.repeat(MAX_READ_INTERVAL_MILLIS, this::readRandomInstance);
+  }
+
+  /** Makes one attempt; {@code onResult} gets an empty value if there is no such instance. */
+  void getInstance(InstanceId id, Consumer<Optional<Instance>> onResult, Runnable onFailure) {
+    GetInstance request = new GetInstance(id.streamId(), id.module(), id.key());
+    long startNanos = environment.getNowNanos();
+    client.call(
+        workload.topology.getPartition(id),
+        request,
+        instance -> {
+          workload.history.addRead(id, startNanos, instance);
+          onResult.accept(Optional.of(instance));
+        },
+        failure -> {
+          Client.requireExpected(request, failure, ErrorCode.NOT_FOUND);
+          if (failure.code() == ErrorCode.NOT_FOUND) {
+            workload.history.addRead(id, startNanos, null);
+            onResult.accept(Optional.empty());
+          } else {
+            client.scheduleRetry(onFailure);
+          }
+        });
+  }
+
+  private void readRandomInstance() {
+    InstanceId id = workload.topology.drawInstance(environment);
+    switch (environment.getRandom().nextInt(10)) {
+      case 0 -> replayInstance(id);
+      case 1 -> listInstances(id, Bytes.EMPTY, new HashMap<>(), environment.getNowNanos());
+      default -> getInstance(id, _ -> {}, () -> {});
+    }
+  }
+
+  private void replayInstance(InstanceId id) {
+    ReplayInstance request = new ReplayInstance(id.streamId(), id.module(), id.key());
+    long startNanos = environment.getNowNanos();
+    client.call(
+        workload.topology.getPartition(id),
+        request,
+        replay -> {
+          Invariant.REPLAY_MATCHES.require(
+              replay.isMatch() && Arrays.equals(replay.replayedState(), replay.storedState()),
+              "the replay of %s differs from its history: %s",
+              id,
+              replay);
+          Interval interval = new Interval(startNanos, environment.getNowNanos());
+          long stateHash = GuestModel.hashState(replay.storedState());
+          workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
+        },
+        failure -> Client.requireExpected(request, failure, ErrorCode.NOT_FOUND));
+  }
+
+  /** Lists the module and partition of {@code id}, which reads each of their keys once. */
+  private void listInstances(
+      InstanceId id, byte[] pageToken, Map<String, Instance> instancesByKey, long startNanos) {
+    int partition = workload.topology.getPartition(id);
+    ListInstances request = new ListInstances(id.streamId(), id.module(), pageToken);
+    client.call(
+        partition,
+        request,
+        page -> {
+          page.instances().forEach(instance -> instancesByKey.put(instance.key(), instance));
+          if (page.nextPageToken().length > 0) {
+            listInstances(id, page.nextPageToken(), instancesByKey, startNanos);
+            return;
+          }
+          for (String key : workload.topology.keys()) {
+            InstanceId listed = new InstanceId(id.streamId(), id.module(), key);
+            if (workload.topology.getPartition(listed) == partition) {
+              workload.history.addRead(listed, startNanos, instancesByKey.get(key));
+            }
+          }
+        },
+        failure -> Client.requireExpected(request, failure));
+  }
+}

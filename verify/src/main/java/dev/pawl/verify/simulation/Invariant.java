@@ -1,0 +1,47 @@
+package dev.pawl.verify.simulation;
+
+import java.util.Locale;
+
+/** What the simulator checks. */
+public enum Invariant {
+  /** Each module applies an acknowledged message exactly once, and a rejected one never. */
+  P1_EXACTLY_ONCE,
+  /** Each state is the model's result for the preceding inputs, recorded time and randomness. */
+  P2_STATE_EQUALS_REPLAY,
+  /** Generations never decrease, and a new lifetime never reuses one. */
+  P3_GENERATIONS_FENCE,
+  /** All partitions change to a module's new version at once, and convert every instance. */
+  P3_ATOMIC_REPLACEMENT,
+  /** Consumers get every output, in input order, and repeat none before their cursor. */
+  P4_ORDERED_OUTPUTS,
+  /** An output id names the same content in every delivery. */
+  P4_STABLE_OUTPUT_IDS,
+  /** No acknowledgement or output leaves before two nodes have fsynced it. */
+  P5_DURABLE_BEFORE_RELEASE,
+  LINEARIZABLE_READS,
+  /** A timer fires once, and not before its deadline. */
+  TIMERS_FIRE_ONCE,
+  /** Recorded time never decreases in a partition, and ignores a jump of one node's clock. */
+  RECORDED_TIME,
+  REPLAY_MATCHES,
+  /** An open of a source fences its older epochs. */
+  SOURCES_FENCE,
+  /** The usage that quotas are enforced on equals what the partition holds. */
+  USAGE_MATCHES,
+  /** No node throws, and no client gets an error that its request cannot cause. */
+  NO_UNEXPECTED_ERROR,
+  /** Once the faults end, all work completes and every replica recovers. */
+  PROGRESS;
+
+  /** Returns the exception that ends the run. */
+  Violation createViolation(String format, Object... arguments) {
+    return new Violation(this, String.format(Locale.ROOT, format, arguments));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be one more dependency.
+  void require(boolean condition, String format, Object... arguments) {
+    if (!condition) {
+      throw createViolation(format, arguments);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A log that reports each appended entry. */
+record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupLog {
+  @Override
+  public void append(LogEntry entry) {
+    onAppend.accept(entry);
+    log.append(entry);
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return log.getBaseIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    return log.getTerm(index);
+  }
+
+  @Override
+  public byte[] getHardState() {
+    return log.getHardState();
+  }
+
+  @Override
+  public void saveHardState(byte[] hardState) {
+    log.saveHardState(hardState);
+  }
+
+  @Override
+  public void reset(long baseIndex, long baseTerm) {
+    log.reset(baseIndex, baseTerm);
+  }
+
+  @Override
+  public void release(long index) {
+    log.release(index);
+  }
+
+  @Override
+  public boolean isFlushNeeded() {
+    return log.isFlushNeeded();
+  }
+
+  @Override
+  public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    log.read(fromIndex, maxBytes, callback);
+  }
+
+  @Override
+  public void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone) {
+    log.readHistory(fromIndex, visitor, onDone);
+  }
+}

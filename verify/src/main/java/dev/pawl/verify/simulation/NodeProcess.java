@@ -1,0 +1,190 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.server.core.LoopResources;
+import dev.pawl.server.core.Node;
+import dev.pawl.server.core.NodeEnvironment;
+import dev.pawl.server.core.NodeLoop;
+import dev.pawl.server.core.NodeSettings;
+import dev.pawl.storage.Storage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One boot of a {@link Machine}: a production {@link Node} on simulated loops. */
+final class NodeProcess implements NodeEnvironment, Clock {
+  private static final GuestRuntime GUEST_RUNTIME = new WasmRuntime();
+  private static final long MAX_BACKGROUND_DELAY_MILLIS = 20;
+  private static final long MAX_IDLE_NANOS = Environment.toNanos(60_000);
+
+  private final Environment environment;
+  private final Machine machine;
+  private final long monotonicOriginNanos;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final BitSet addressedPeerIds = new BitSet();
+  private final Map<Integer, String> tracedStatuses = new HashMap<>();
+  private final Node node;
+  private boolean isRunning = true;
+
+  NodeProcess(Environment environment, Cluster cluster, Machine machine) {
+    this.environment = environment;
+    this.machine = machine;
+    RandomGenerator random = environment.getRandom();
+    this.monotonicOriginNanos = random.nextLong(-1L << 50, 1L << 50);
+    Scenario scenario = cluster.getScenario();
+    List<LoopResources> resources = new ArrayList<>();
+    for (int index = 0; index < scenario.loopCount(); index++) {
+      int loopIndex = index;
+      SimulatedLoop loop =
+          new SimulatedLoop(environment, scenario.turnDelayNanos(), () -> endTurn(loopIndex));
+      loops.add(loop);
+      Storage storage = machine.getDisk().createLoopStorage(loop);
+      resources.add(
+          new LoopResources(
+              loop,
+              cluster.getDurability().monitor(machine.getId(), storage),
+              (peerId, frame) -> sendFrame(cluster, loopIndex, peerId, frame),
+              new SplittableRandom(random.nextLong())));
+    }
+    NodeSettings settings =
+        new NodeSettings(
+            machine.getSpec(),
+            "operator-token",
+            scenario.memoryBudgetBytes(),
+            scenario.replication(),
+            scenario.control());
+    this.node = new Node(settings, random.nextLong(), this, resources);
+  }
+
+  Node getNode() {
+    return node;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  void setPaused(boolean isPaused) {
+    loops.forEach(loop -> loop.setPaused(isPaused || !isRunning));
+  }
+
+  void stop() {
+    isRunning = false;
+    setPaused(true);
+  }
+
+  void onPeerDisconnected(int peerId) {
+    for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+      node.onPeerDisconnected(loopIndex, peerId);
+    }
+  }
+
+  List<ReplicaStatus> getReplicaStatuses() {
+    return IntStream.range(0, loops.size())
+        .mapToObj(node::getLoop)
+        .flatMap(loop -> loop.getReplicaStatuses().stream())
+        .toList();
+  }
+
+  /** Adds each replica whose role, term, leader or membership has changed to the trace. */
+  void traceReplicas() {
+    for (ReplicaStatus status : getReplicaStatuses()) {
+      String text =
+          (status.isRecovering() ? "recovering " : "")
+              + status.role()
+              + " in term "
+              + status.term()
+              + ", leader "
+              + status.leaderId()
+              + ", "
+              + status.membership();
+      if (!text.equals(tracedStatuses.put(status.groupId(), text))) {
+        environment.addTrace(
+            "  node %d, group %d: %s, commit index %d of %d"
+                .formatted(
+                    machine.getId(),
+                    status.groupId(),
+                    text,
+                    status.commitIndex(),
+                    status.lastIndex()));
+      }
+    }
+  }
+
+  private long endTurn(int loopIndex) {
+    NodeLoop loop = node.getLoop(loopIndex);
+    loop.endTurn();
+    long nowNanos = getMonotonicNanos();
+    return Math.clamp(loop.getNextDeadlineNanos(), nowNanos, nowNanos + MAX_IDLE_NANOS) - nowNanos;
+  }
+
+  private void sendFrame(Cluster cluster, int loopIndex, int peerId, byte[] frame) {
+    NodeProcess peer =
+        addressedPeerIds.get(peerId) ? cluster.getMachine(peerId).findProcess() : null;
+    if (peer != null) {
+      int nodeId = machine.getId();
+      long clusterId = node.getClusterId();
+      cluster
+          .getNetwork()
+          .send(
+              nodeId,
+              peerId,
+              loopIndex,
+              () -> peer.node.onPeerFrame(loopIndex, nodeId, clusterId, frame));
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return monotonicOriginNanos + environment.getNowNanos();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return machine.getEpochMillis();
+  }
+
+  @Override
+  public Clock getClock() {
+    return this;
+  }
+
+  @Override
+  public GuestRuntime getGuestRuntime() {
+    return GUEST_RUNTIME;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return task -> environment.scheduleWithin(MAX_BACKGROUND_DELAY_MILLIS, task);
+  }
+
+  @Override
+  public ProcessUsage getProcessUsage() {
+    return ProcessUsage.NONE;
+  }
+
+  @Override
+  public void setPeerAddress(int nodeId, String address) {
+    addressedPeerIds.set(nodeId);
+  }
+
+  @Override
+  public void removePeer(int nodeId) {
+    addressedPeerIds.clear(nodeId);
+  }
+
+  /** Simulated clients use only the operator's token, which cannot be revoked. */
+  @Override
+  public void onTokensRevoked() {}
+}

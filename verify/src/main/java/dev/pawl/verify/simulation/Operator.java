@@ -1,0 +1,157 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Request.Done;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the cluster, changes its nodes, and watches its health. */
+final class Operator {
+  private static final long MAX_POLL_INTERVAL_MILLIS = 400;
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Client client;
+  private final List<Integer> activeNodeIds = new ArrayList<>();
+  private final List<Integer> drainingNodeIds = new ArrayList<>();
+  private final Set<Integer> removedNodeIds = new HashSet<>();
+  private int lastAddedNodeId;
+  private boolean isChanging = true;
+  private long normalAtNanos = -1;
+  private long settledAtNanos = -1;
+  private @Nullable ClusterStatus lastStatus;
+
+  Operator(Environment environment, Cluster cluster) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.client = new Client(environment, cluster);
+  }
+
+  void createCluster() {
+    lastAddedNodeId = cluster.getScenario().initialNodeCount();
+    IntStream.rangeClosed(1, lastAddedNodeId).forEach(activeNodeIds::add);
+    sendInit();
+  }
+
+  /** Returns whether every replica has been seen to be normal since {@code timeNanos}. */
+  boolean hasRecoveredSince(long timeNanos) {
+    return normalAtNanos > timeNanos;
+  }
+
+  /** Returns whether, moreover, every partition had a leader and no change was in progress. */
+  boolean hasSettledSince(long timeNanos) {
+    return !isChanging && settledAtNanos > timeNanos;
+  }
+
+  boolean isChanging() {
+    return isChanging;
+  }
+
+  /** Adds, drains, undrains or removes a node, unless a command is still in progress. */
+  void changeMembership() {
+    if (isChanging) {
+      return;
+    }
+    boolean canAdd = lastAddedNodeId < cluster.getMachines().size();
+    boolean canShrink = activeNodeIds.size() > Scenario.REPLICA_COUNT;
+    if (canAdd && (!canShrink || environment.drawBoolean(0.5))) {
+      activeNodeIds.add(++lastAddedNodeId);
+      sendChange(new AddNode(cluster.getMachine(lastAddedNodeId).getSpec()));
+    } else if (!drainingNodeIds.isEmpty() && (!canShrink || environment.drawBoolean(0.5))) {
+      activeNodeIds.add(drainingNodeIds.removeFirst());
+      sendChange(new DrainNode(activeNodeIds.getLast(), false));
+    } else if (canShrink) {
+      int nodeId = environment.drawElement(activeNodeIds);
+      activeNodeIds.remove(Integer.valueOf(nodeId));
+      boolean isRemoval = environment.drawBoolean(0.4);
+      (isRemoval ? removedNodeIds : drainingNodeIds).add(nodeId);
+      sendChange(isRemoval ? new RemoveNode(nodeId) : new DrainNode(nodeId, true));
+    }
+  }
+
+  private void sendInit() {
+    List<NodeSpec> specs =
+        activeNodeIds.stream().map(id -> cluster.getMachine(id).getSpec()).toList();
+    InitCluster request = new InitCluster(specs, cluster.getScenario().partitionCount());
+    client.setLeader(Frames.NO_GROUP, 1);
+    client.call(
+        Frames.NO_GROUP,
+        request,
+        _ -> onCreated(),
+        failure -> {
+          Client.requireExpected(request, failure, ErrorCode.ALREADY_EXISTS);
+          client.scheduleRetry(
+              failure.code() == ErrorCode.ALREADY_EXISTS ? this::onCreated : this::sendInit);
+        });
+  }
+
+  private void onCreated() {
+    isChanging = false;
+    pollStatus();
+  }
+
+  private void sendChange(CatalogRequest<Done> request) {
+    isChanging = true;
+    environment.addTrace("send " + request);
+    client.call(
+        Frames.CATALOG_GROUP,
+        request,
+        _ -> isChanging = false,
+        failure -> {
+          if (request instanceof RemoveNode && failure.code() == ErrorCode.NOT_FOUND) {
+            isChanging = false;
+          } else {
+            Client.requireExpected(request, failure);
+            client.scheduleRetry(() -> sendChange(request));
+          }
+        });
+  }
+
+  private void pollStatus() {
+    long startNanos = environment.getNowNanos();
+    Runnable pollAgain = () -> client.scheduleWithin(MAX_POLL_INTERVAL_MILLIS, this::pollStatus);
+    client.setLeader(Frames.NO_GROUP, environment.drawElement(activeNodeIds));
+    client.call(
+        Frames.NO_GROUP,
+        new GetClusterStatus(),
+        status -> {
+          onStatus(status, startNanos);
+          pollAgain.run();
+        },
+        failure -> {
+          Client.requireExpected("GetClusterStatus", failure);
+          pollAgain.run();
+        });
+  }
+
+  private void onStatus(ClusterStatus status, long startNanos) {
+    lastStatus = status;
+    if (status.isEveryReplicaNormal() && status.members().stream().allMatch(Member::isUp)) {
+      normalAtNanos = startNanos;
+      if (status.hasEveryPartitionLeader()
+          && status.movingPartitionCount() == 0
+          && status.members().stream().noneMatch(m -> removedNodeIds.contains(m.spec().id()))) {
+        settledAtNanos = startNanos;
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return (isChanging ? "a membership command is pending; " : "") + lastStatus;
+  }
+}

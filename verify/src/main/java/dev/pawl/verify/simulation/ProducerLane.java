@@ -1,0 +1,184 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * One producer's sends to one partition. It pipelines batches, and after any failure sends again
+ * from the first message that is not acknowledged.
+ */
+final class ProducerLane {
+  private static final int MAX_BATCH_SIZE = 16;
+  private static final int MAX_IN_FLIGHT_COUNT = 48;
+
+  private final Workload workload;
+  private final Client client;
+  private final int partition;
+  private final OpenSource identity;
+  private final SourceLog log;
+  private final BitSet acknowledged = new BitSet();
+  private int nextIndex;
+  private int retryCount;
+  private boolean canSend;
+
+  ProducerLane(
+      Workload workload, Client client, int partition, OpenSource identity, SourceLog log) {
+    this.workload = workload;
+    this.client = client;
+    this.partition = partition;
+    this.identity = identity;
+    this.log = log;
+  }
+
+  void open() {
+    if (Sources.isNamed(identity.sourceId())) {
+      long minSequence = log.getLastAcknowledgedSequence();
+      client.callUntilSuccess(partition, identity, mark -> onOpened(mark, minSequence));
+    } else {
+      resume();
+    }
+  }
+
+  Optional<Message> findPendingMessage() {
+    return log.messages.stream().skip(acknowledged.nextClearBit(0)).findFirst();
+  }
+
+  void sendPending() {
+    int endIndex =
+        Math.min(log.messages.size(), acknowledged.nextClearBit(0) + MAX_IN_FLIGHT_COUNT);
+    while (canSend && nextIndex < endIndex) {
+      int size = workload.environment.getRandom().nextInt(MAX_BATCH_SIZE) + 1;
+      Batch batch = new Batch(nextIndex, Math.min(size, endIndex - nextIndex));
+      nextIndex += batch.messages.size();
+      batch.messages.forEach(message -> message.possibleAttemptCount++);
+      client.send(partition, batch::encode, batch);
+    }
+  }
+
+  private void onOpened(SourceMark mark, long minSequence) {
+    Invariant.SOURCES_FENCE.require(
+        mark.epoch() >= identity.epoch(), "%s returned %s", identity, mark);
+    log.openedEpoch = Math.max(log.openedEpoch, mark.epoch());
+    List<Message> applied =
+        log.messages.stream().takeWhile(message -> message.sequence <= mark.sequence()).toList();
+    Invariant.P1_EXACTLY_ONCE.require(
+        mark.sequence() >= minSequence
+            && (applied.isEmpty() || applied.getLast().getChecksum() == mark.checksum()),
+        "partition %d returned %s after it acknowledged sequence %d",
+        partition,
+        mark,
+        minSequence);
+    applied.forEach(workload.history::addAcknowledgement);
+    acknowledged.set(0, applied.size());
+    if (mark.epoch() == identity.epoch()) {
+      resume();
+    }
+  }
+
+  private void resume() {
+    canSend = true;
+    nextIndex = acknowledged.nextClearBit(0);
+    sendPending();
+  }
+
+  /** One SEND frame. */
+  private final class Batch implements Client.Exchange {
+    private final int firstIndex;
+    private final List<Message> messages;
+    private final BitSet answered = new BitSet();
+    private final int retryCountAtSend = retryCount;
+    private final boolean isFencedAtSend = log.openedEpoch > identity.epoch();
+
+    Batch(int firstIndex, int size) {
+      this.firstIndex = firstIndex;
+      this.messages = List.copyOf(log.messages.subList(firstIndex, firstIndex + size));
+    }
+
+    byte[] encode(long requestId) {
+      WireWriter writer = Frames.writeHeader(new WireWriter(), Frames.SEND, requestId, partition);
+      for (Message message : messages) {
+        MessageCursor.writeHeader(
+                writer,
+                identity.streamId(),
+                identity.sourceId(),
+                identity.epoch(),
+                message.previousSequence,
+                message.sequence,
+                message.getChecksum())
+            .writeString(message.key)
+            .writeSized(message.input.encode());
+      }
+      return writer.toByteArray();
+    }
+
+    @Override
+    public boolean onFrame(byte[] frame) {
+      SendResults.read(
+          frame,
+          (firstOrdinal, count, outcome, rejection) -> {
+            for (int ordinal = firstOrdinal; ordinal < firstOrdinal + count; ordinal++) {
+              onResult(ordinal, outcome);
+            }
+            if (rejection != null) {
+              client.updateLeader(partition, rejection);
+              retry(rejection);
+            }
+          });
+      sendPending();
+      return answered.cardinality() == messages.size();
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
+        IntStream.range(0, messages.size())
+            .filter(ordinal -> !answered.get(ordinal))
+            .forEach(ordinal -> onResult(ordinal, Outcome.REJECTED));
+      }
+      retry(failure);
+    }
+
+    private void onResult(int ordinal, Outcome outcome) {
+      Message message = messages.get(ordinal);
+      Invariant.NO_UNEXPECTED_ERROR.require(
+          !answered.get(ordinal), "one send of %s got two answers", message);
+      answered.set(ordinal);
+      if (outcome == Outcome.REJECTED) {
+        message.possibleAttemptCount--;
+        return;
+      }
+      if (outcome == Outcome.APPLIED) {
+        Invariant.SOURCES_FENCE.require(!isFencedAtSend, "a fenced producer applied %s", message);
+        Invariant.P1_EXACTLY_ONCE.require(
+            !message.isReportedAsApplied, "%s was reported as applied twice", message);
+        message.isReportedAsApplied = true;
+      }
+      workload.history.addAcknowledgement(message);
+      acknowledged.set(firstIndex + ordinal);
+    }
+
+    private void retry(Failure failure) {
+      Client.requireExpected(
+          messages.getFirst(), failure, ErrorCode.OUT_OF_ORDER, ErrorCode.SOURCE_FENCED);
+      if (retryCountAtSend == retryCount) {
+        retryCount++;
+        canSend = false;
+        if (failure.code() != ErrorCode.SOURCE_FENCED) {
+          client.scheduleRetry(ProducerLane.this::resume);
+        }
+      }
+    }
+  }
+}

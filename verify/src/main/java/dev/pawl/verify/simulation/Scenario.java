@@ -1,0 +1,78 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.control.ControlConfig;
+import dev.pawl.replication.ReplicationConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The configuration that a seed selects. Budgets are tiny, so that eviction, flushes, trimming and
+ * snapshots happen all the time, and each seed enables its own subset of the faults.
+ *
+ * @param nodeCount including those that join after the first {@code initialNodeCount}
+ * @param faults a fault appears in proportion to its weight
+ */
+record Scenario(
+    int nodeCount,
+    int initialNodeCount,
+    int loopCount,
+    int partitionCount,
+    long memoryBudgetBytes,
+    ReplicationConfig replication,
+    ControlConfig control,
+    double trimProbability,
+    long networkDelayNanos,
+    long turnDelayNanos,
+    int keyCount,
+    int maxStateBytes,
+    long sendIntervalMillis,
+    long adminIntervalMillis,
+    boolean hasTightQuotas,
+    boolean hasFaultsDuringSetup,
+    long faultIntervalMillis,
+    List<Fault> faults) {
+  static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+  static final int REPLICA_COUNT = 3;
+
+  static Scenario draw(Environment environment) {
+    RandomGenerator random = environment.getRandom();
+    int nodeCount = environment.drawElement(List.of(3, 3, 4, 4, 5, 6));
+    long heartbeatIntervalMillis = random.nextInt(30, 80);
+    List<Fault> faults = new ArrayList<>(List.of(environment.drawElement(List.of(Fault.values()))));
+    for (Fault fault : Fault.values()) {
+      faults.addAll(Collections.nCopies(environment.drawElement(List.of(0, 0, 1, 3)), fault));
+    }
+    return new Scenario(
+        nodeCount,
+        random.nextInt(REPLICA_COUNT, nodeCount + 1),
+        random.nextInt(2, 4),
+        random.nextInt(1, 5),
+        environment.drawLogUniform(1 << 10, 1 << 20),
+        new ReplicationConfig(
+            heartbeatIntervalMillis,
+            heartbeatIntervalMillis * random.nextInt(3, 7),
+            environment.drawLogUniform(20, 10_000),
+            environment.drawLogUniform(1 << 10, 1 << 18),
+            (int) environment.drawLogUniform(1 << 12, 1 << 20),
+            environment.drawLogUniform(1 << 8, 1 << 20),
+            environment.drawLogUniform(1 << 20, 1 << 26),
+            MAX_CLOCK_SKEW_MILLIS),
+        new ControlConfig(
+            environment.drawLogUniform(1_000, 10_000),
+            environment.drawLogUniform(300, 5_000),
+            random.nextInt(1, 4)),
+        environment.drawElement(List.of(0.0, 0.2, 0.9)),
+        environment.drawLogUniform(50_000, 5_000_000),
+        environment.drawLogUniform(20_000, 2_000_000),
+        (int) environment.drawLogUniform(2, 40),
+        (int) environment.drawLogUniform(64, 16_000),
+        environment.drawLogUniform(30, 300),
+        environment.drawLogUniform(50, 1_000),
+        environment.drawBoolean(0.2),
+        environment.drawBoolean(0.2),
+        environment.drawLogUniform(200, 3_000),
+        List.copyOf(faults));
+  }
+}

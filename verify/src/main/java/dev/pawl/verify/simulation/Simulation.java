@@ -1,0 +1,219 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Subscription;
+import dev.pawl.verify.simulation.Topology.StreamLayout;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run: set up a cluster, load it under faults, heal it, demand progress, and check the history.
+ * A run stays on the calling thread, and runs on different threads are independent.
+ */
+public final class Simulation {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 60_000;
+  private static final long SETUP_FAULT_MILLIS = 1_000;
+  private static final long LOAD_MILLIS = 10_000;
+
+  /** Outlasts the requests of closed clients, which may still take effect. */
+  private static final long QUIET_PERIOD_MILLIS = 2_000;
+
+  private static final long TRACE_INTERVAL_MILLIS = 25;
+  private static final String SECOND_SUBSCRIPTION = "second";
+  private static final Map<String, List<String>> MODULES_BY_STREAM =
+      new TreeMap<>(Map.of("pair", List.of("first", "second"), "single", List.of("only")));
+
+  /** Refuses some messages in most seconds, and pauses timers behind a slow consumer. */
+  private static final Quotas TIGHT_QUOTAS =
+      new Quotas(40, 2_000_000, 10_000, 1 << 30, 10_000, 16_000, 1_000, 1 << 20);
+
+  private final Environment environment;
+  private final Scenario scenario;
+  private final Cluster cluster;
+  private final History history;
+  private final Operator operator;
+  private final FaultInjector faults;
+  private final Client setupClient;
+  private final List<Deployer> deployers = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
+  private final List<OutputConsumer> consumers = new ArrayList<>();
+
+  private Simulation(long seed) {
+    this.environment = new Environment(seed);
+    this.scenario = Scenario.draw(environment);
+    this.cluster = new Cluster(environment, scenario);
+    this.history = new History(environment, cluster.getDurability());
+    this.operator = new Operator(environment, cluster);
+    this.faults = new FaultInjector(environment, cluster, operator);
+    this.setupClient = new Client(environment, cluster);
+  }
+
+  public static SimulationResult runSeed(long seed) {
+    Simulation simulation = new Simulation(seed);
+    SimulationResult.Failure failure = simulation.findFailure();
+    return new SimulationResult(
+        seed,
+        simulation.history.messages.stream().filter(Message::isAcknowledged).count(),
+        simulation.faults.getFaultCount(),
+        simulation.environment.getFingerprint(),
+        simulation.environment.getTrace(),
+        failure);
+  }
+
+  private SimulationResult.@Nullable Failure findFailure() {
+    try {
+      runPhases();
+      return null;
+    } catch (Violation violation) {
+      environment.addTrace("violation");
+      return new SimulationResult.Failure(
+          violation.getInvariant(), String.valueOf(violation.getMessage()));
+    } catch (RuntimeException | StackOverflowError error) {
+      environment.addTrace("exception");
+      StringWriter stackTrace = new StringWriter();
+      error.printStackTrace(new PrintWriter(stackTrace));
+      return new SimulationResult.Failure(Invariant.NO_UNEXPECTED_ERROR, stackTrace.toString());
+    }
+  }
+
+  private void runPhases() {
+    environment.addTrace(scenario.toString());
+    cluster.getMachines().forEach(Machine::start);
+    traceReplicas();
+    operator.createCluster();
+    if (scenario.hasFaultsDuringSetup()) {
+      faults.injectFor(SETUP_FAULT_MILLIS);
+    }
+    waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
+    Workload workload = new Workload(environment, cluster, createStreams(), history);
+    startClients(workload);
+    faults.injectFor(LOAD_MILLIS);
+    workload.stop();
+    demandProgress(workload);
+    long maxClockErrorMillis = Scenario.MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;
+    new HistoryChecker(history, workload.topology, cluster.getDurability(), maxClockErrorMillis)
+        .checkHistory();
+  }
+
+  private Topology createStreams() {
+    List<StreamLayout> streams = new ArrayList<>();
+    boolean hasOneTenant = environment.drawBoolean(0.3);
+    MODULES_BY_STREAM.forEach(
+        (stream, modules) -> {
+          String tenant = hasOneTenant ? "tenant" : "tenant-" + stream;
+          callAndWait(Frames.CATALOG_GROUP, new CreateTenant(tenant));
+          if (scenario.hasTightQuotas()) {
+            callAndWait(Frames.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS));
+          }
+          for (String module : modules) {
+            Client client = new Client(environment, cluster);
+            Deployer deployer = new Deployer(environment, history, client, tenant, stream, module);
+            deployers.add(deployer);
+            deployer.deployNextVersion();
+          }
+          waitForDeployers();
+          int id = callAndWait(Frames.CATALOG_GROUP, new DescribeStream(tenant, stream)).id();
+          streams.add(new StreamLayout(id, tenant, stream, modules));
+        });
+    Partitioner partitioner = callAndWait(Frames.NO_GROUP, new GetRouting()).partitioner();
+    List<String> keys = IntStream.range(0, scenario.keyCount()).mapToObj(i -> "key-" + i).toList();
+    return new Topology(partitioner, streams, keys);
+  }
+
+  private void startClients(Workload workload) {
+    List<Integer> streamIds = workload.topology.streams().stream().map(StreamLayout::id).toList();
+    boolean isClusterWide = environment.drawBoolean(0.5);
+    for (int streamId : isClusterWide ? List.of(PartitionRequest.ALL_STREAMS) : streamIds) {
+      callAndWait(
+          Frames.CATALOG_GROUP, new CreateSubscription(streamId, SECOND_SUBSCRIPTION, false));
+      addConsumers(workload, streamId, SECOND_SUBSCRIPTION);
+    }
+    for (int streamId : streamIds) {
+      addConsumers(workload, streamId, Subscription.DEFAULT_NAME);
+      sources.add(new Source(workload, streamId, true));
+      sources.add(new Source(workload, streamId, false));
+      new InstanceReader(workload).start();
+    }
+    consumers.forEach(OutputConsumer::start);
+    sources.forEach(Source::start);
+    deployers.forEach(deployer -> deployer.start(workload));
+    new Administrator(workload).start();
+  }
+
+  private void addConsumers(Workload workload, int streamId, String subscription) {
+    for (int partition : workload.topology.getPartitions()) {
+      consumers.add(new OutputConsumer(workload, streamId, subscription, partition));
+    }
+  }
+
+  private void demandProgress(Workload workload) {
+    long healedAtNanos = environment.getNowNanos();
+    waitUntil(() -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
+    waitForDeployers();
+    for (Source source : sources) {
+      waitUntil(
+          () -> source.findPendingMessage().isEmpty(),
+          () -> "pending: " + source.findPendingMessage().orElseThrow());
+    }
+    environment.runFor(QUIET_PERIOD_MILLIS);
+    FinalAudit audit = new FinalAudit(workload);
+    audit.readInstances();
+    waitUntil(audit.getPending()::isEmpty, () -> "unread or with timers: " + audit.getPending());
+    audit.readPartitions();
+    waitUntil(audit.getPending()::isEmpty, () -> "unread: " + audit.getPending());
+    long quietAtNanos = environment.getNowNanos();
+    for (OutputConsumer consumer : consumers) {
+      waitUntil(() -> consumer.hasDrained(quietAtNanos), () -> "not drained: " + consumer);
+    }
+  }
+
+  private void waitForDeployers() {
+    for (Deployer deployer : deployers) {
+      waitUntil(() -> !deployer.isDeploying(), () -> "the deploy of " + deployer + " is pending");
+    }
+  }
+
+  private <R extends Record> R callAndWait(int groupId, Request<R> request) {
+    List<R> replies = new ArrayList<>();
+    setupClient.callUntilSuccess(groupId, request, replies::add);
+    waitUntil(() -> !replies.isEmpty(), () -> "no answer to " + request);
+    return replies.getFirst();
+  }
+
+  private void waitUntil(BooleanSupplier condition, Supplier<String> describeStall) {
+    if (!environment.runUntil(condition, PROGRESS_TIMEOUT_MILLIS)) {
+      StringBuilder replicas = new StringBuilder();
+      for (Machine machine : cluster.getMachines()) {
+        Objects.requireNonNull(machine.findProcess())
+            .getReplicaStatuses()
+            .forEach(status -> replicas.append('\n').append(machine).append(": ").append(status));
+      }
+      throw Invariant.PROGRESS.createViolation(
+          "after %d ms without a fault, %s%n%s%s",
+          PROGRESS_TIMEOUT_MILLIS, describeStall.get(), operator, replicas);
+    }
+  }
+
+  private void traceReplicas() {
+    cluster.getProcesses().forEach(NodeProcess::traceReplicas);
+    environment.schedule(Environment.toNanos(TRACE_INTERVAL_MILLIS), this::traceReplicas);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.pawl.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Output;
+import dev.pawl.verify.simulation.History.Clear;
+import dev.pawl.verify.simulation.History.Delivery;
+import dev.pawl.verify.simulation.History.Read;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Small histories, with times in arbitrary units, in which a state hash of 0 is empty. */
+class InstanceCheckerTest {
+  private static final InstanceId INSTANCE = new InstanceId(1, "module", "key");
+
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+  private final List<Clear> clears = new ArrayList<>();
+
+  @Test
+  void acceptsEitherStateFromAReadThatOverlapsACallback() {
+    addStep(0, 1, 0, 11, 1);
+    addStep(2, 9, 11, 22, 1);
+    addRead(3, 4, 11);
+    addRead(5, 6, 22);
+
+    assertThat(findViolation()).isNull();
+  }
+
+  @Test
+  void rejectsAReadThatIsOlderThanAnEarlierRead() {
+    addStep(0, 1, 0, 11, 1);
+    addStep(2, 9, 11, 22, 1);
+    addRead(3, 4, 22);
+    addRead(5, 6, 11);
+
+    assertThat(findViolation()).isEqualTo(Invariant.LINEARIZABLE_READS);
+  }
+
+  @Test
+  void rejectsAStateThatVanishesWithoutAReset() {
+    addStep(0, 1, 0, 11, 1);
+    addStep(2, 3, 0, 22, 2);
+
+    assertThat(findViolation()).isEqualTo(Invariant.P2_STATE_EQUALS_REPLAY);
+  }
+
+  @Test
+  void rejectsAStateThatSurvivesAReset() {
+    addStep(0, 1, 0, 11, 1);
+    clears.add(new Clear(new Interval(2, 3), null));
+    addStep(4, 5, 11, 22, 2);
+
+    assertThat(findViolation()).isEqualTo(Invariant.P2_STATE_EQUALS_REPLAY);
+  }
+
+  @Test
+  void letsAnUnansweredResetTakeEffectOnlyOnce() {
+    clears.add(new Clear(new Interval(0, Environment.NEVER), null));
+    addStep(1, 2, 0, 11, 1);
+    addStep(3, 4, 0, 22, 2);
+    assertThat(findViolation()).isNull();
+
+    addStep(5, 6, 0, 33, 3);
+    assertThat(findViolation()).isEqualTo(Invariant.P2_STATE_EQUALS_REPLAY);
+  }
+
+  @Test
+  void rejectsAGenerationThatANewLifetimeReuses() {
+    addStep(0, 1, 0, 11, 1);
+    clears.add(new Clear(new Interval(2, 3), null));
+    addStep(4, 5, 0, 22, 1);
+
+    assertThat(findViolation()).isEqualTo(Invariant.P3_GENERATIONS_FENCE);
+  }
+
+  private void addStep(long start, long end, long hashBefore, long hashAfter, long generation) {
+    GuestOutput content =
+        new GuestOutput(0, hashBefore, 0, 1, 0, GuestOutput.Kind.MESSAGE, 0, 1, 0);
+    Output output =
+        new Output(
+            1, steps.size(), "tenant", "stream", "module", "key", generation, 0, content.encode());
+    Delivery delivery = new Delivery(INSTANCE, output, content, end);
+    steps.add(new Step(delivery, new Interval(start, end), hashAfter, Map.of()));
+  }
+
+  private void addRead(long start, long end, long stateHash) {
+    reads.add(new Read(new Interval(start, end), stateHash, Map.of(), 1, 1));
+  }
+
+  private Invariant findViolation() {
+    try {
+      new InstanceChecker(INSTANCE, steps, reads, clears).checkInstance();
+      return null;
+    } catch (Violation violation) {
+      return violation.getInvariant();
+    }
+  }
+}
