@@ -60,21 +60,36 @@ public record Membership(
 
   /** Returns whether a majority of each half satisfies {@code predicate}. */
   boolean hasQuorum(IntPredicate predicate) {
-    return getQuorumValue(nodeId -> predicate.test(nodeId) ? 1 : 0) == 1;
+    return hasMajority(voters, predicate) && (!isJoint() || hasMajority(outgoingVoters, predicate));
   }
 
-  void writeTo(WireWriter writer) {
-    for (List<Integer> nodeIds : List.of(voters, outgoingVoters, learners)) {
-      writer.writeVarint(nodeIds.size());
-      nodeIds.forEach(writer::writeVarint);
+  static boolean hasMajority(List<Integer> nodeIds, IntPredicate predicate) {
+    int count = 0;
+    for (int i = 0; i < nodeIds.size(); i++) {
+      count += predicate.test(nodeIds.get(i)) ? 1 : 0;
     }
+    return count > nodeIds.size() / 2;
   }
 
-  static Membership readFrom(WireReader reader) {
+  byte[] encode() {
+    WireWriter writer = new WireWriter();
+    writeNodeIds(writer, voters);
+    writeNodeIds(writer, outgoingVoters);
+    writeNodeIds(writer, learners);
+    return writer.toByteArray();
+  }
+
+  static Membership decode(byte[] encoded) {
+    WireReader reader = new WireReader(encoded);
     return new Membership(readNodeIds(reader), readNodeIds(reader), readNodeIds(reader));
   }
 
-  private static List<Integer> readNodeIds(WireReader reader) {
+  static void writeNodeIds(WireWriter writer, List<Integer> nodeIds) {
+    writer.writeVarint(nodeIds.size());
+    nodeIds.forEach(writer::writeVarint);
+  }
+
+  static List<Integer> readNodeIds(WireReader reader) {
     List<Integer> nodeIds = new ArrayList<>();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       nodeIds.add(reader.readCount());
@@ -83,9 +98,6 @@ public record Membership(
   }
 
   private static long getMajorityValue(List<Integer> nodeIds, IntToLongFunction valueOfNode) {
-    if (nodeIds.isEmpty()) {
-      return 0;
-    }
     long[] values = new long[nodeIds.size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = valueOfNode.applyAsLong(nodeIds.get(i));

@@ -13,10 +13,20 @@ import java.util.random.RandomGenerator;
  * work, and then calls {@link #endTurn}. It may park until {@link #getNextDeadlineNanos}, or the
  * next event. State machines are created, and the listener is called, only inside {@link #endTurn}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ReplicaHost {
   /** The group whose followers learn each commit at once, instead of with the next message. */
   public static final int CATALOG_GROUP_ID = 0;
+
+  /** The committed entries that one turn applies, shared among its active groups. */
+  private static final int APPLY_BUDGET_BYTES = 1 << 20;
+
+  private static final int OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS = 60;
+
+  private final HostContext context;
+  private final Map<Integer, Group> groupsById = new TreeMap<>();
+
+  /** Changes when a group is removed: one that is opened again has lost its data, as in a restart. */
+  private long replicaBootId;
 
   /**
    * Creates a host with no open group.
@@ -32,7 +42,10 @@ public final class ReplicaHost {
       Storage storage,
       PeerTransport transport,
       StateMachine.Factory stateMachineFactory,
-      ReplicaListener listener) {}
+      ReplicaListener listener) {
+    context = new HostContext(nodeId, config, clock, random, storage, transport, stateMachineFactory, listener);
+    replicaBootId = bootId;
+  }
 
   /**
    * Opens a group of which this node is already a member: one recovered from the disk, one whose
@@ -40,7 +53,7 @@ public final class ReplicaHost {
    * if the group is open.
    */
   public void openGroup(int groupId) {
-    throw new UnsupportedOperationException();
+    getOrOpenGroup(groupId);
   }
 
   /**
@@ -50,7 +63,8 @@ public final class ReplicaHost {
    * nothing stops a sole initial voter with an empty disk from starting a second history.
    */
   public void bootstrapGroup(int groupId, List<Integer> initialVoters) {
-    throw new UnsupportedOperationException();
+    requireVoters(initialVoters);
+    getOrOpenGroup(groupId).log.saveInitialVoters(List.copyOf(initialVoters));
   }
 
   /**
@@ -58,21 +72,31 @@ public final class ReplicaHost {
    * takes no part in elections, so it cannot help a replica of a former membership to win one.
    */
   public void joinGroup(int groupId) {
-    throw new UnsupportedOperationException();
+    if (!hasGroup(groupId)) {
+      Group group = getOrOpenGroup(groupId);
+      if (group.log.getLastIndex() == 0) {
+        group.recovery.markJoining();
+      }
+    }
   }
 
   /** Closes a group and deletes its data. Call it once a membership without this node committed. */
   public void removeGroup(int groupId) {
-    throw new UnsupportedOperationException();
+    Group group = groupsById.remove(groupId);
+    if (group != null) {
+      group.close();
+    }
+    context.storage.deleteGroup(groupId);
+    replicaBootId++;
   }
 
   /** Returns the ids of the open groups, in ascending order. */
   public List<Integer> getGroupIds() {
-    throw new UnsupportedOperationException();
+    return List.copyOf(groupsById.keySet());
   }
 
   public boolean hasGroup(int groupId) {
-    throw new UnsupportedOperationException();
+    return groupsById.containsKey(groupId);
   }
 
   /**
@@ -83,7 +107,9 @@ public final class ReplicaHost {
    * @param voters in the order in which they campaign; not empty
    */
   public void setTargetMembership(int groupId, List<Integer> voters, Collection<Integer> learners) {
-    throw new UnsupportedOperationException();
+    requireVoters(voters);
+    List<Integer> sortedLearners = learners.stream().filter(id -> !voters.contains(id)).distinct().sorted().toList();
+    getGroup(groupId).setTargetMembership(new Membership(voters, List.of(), sortedLearners));
   }
 
   /**
@@ -92,21 +118,25 @@ public final class ReplicaHost {
    * @return false if this replica does not lead, or the target is not ready to
    */
   public boolean transferLeadership(int groupId, int targetNodeId) {
-    throw new UnsupportedOperationException();
+    context.scheduler.readClock();
+    Leader leader = getGroup(groupId).getLeader();
+    return leader != null && leader.getHandover().tryStart(targetNodeId);
   }
 
   /**
-   * The operator's override: the replicas that are recovering now stop waiting for {@code
-   * downNodeId}. Call it on every host of every running node. Entries that only that node holds are
+   * The operator's override: for 60 election timeouts, or until it is heard from, term polls and unanimous elections do not wait for {@code downNodeId}. Call it on every host of every running node. Entries that only that node holds are
    * lost, which can happen only if another replica has lost data too.
    */
   public void proceedWithout(int downNodeId) {
-    throw new UnsupportedOperationException();
+    if (downNodeId != context.nodeId) {
+      context.peers.get(downNodeId).excludedUntilNanos =
+          context.getNowNanos() + OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS * context.electionTimeoutNanos;
+    }
   }
 
   /** Returns the status of an open group. */
   public ReplicaStatus getStatus(int groupId) {
-    throw new UnsupportedOperationException();
+    return getGroup(groupId).getStatus();
   }
 
   /**
@@ -116,17 +146,37 @@ public final class ReplicaHost {
    *     remains usable
    */
   public void onFrame(int fromNodeId, byte[] frame) {
-    throw new UnsupportedOperationException();
+    FrameReader.Frame decoded = FrameReader.decode(fromNodeId, frame);
+    context.scheduler.readClock();
+    context.peers.onFrame(fromNodeId, decoded);
+    for (Envelope envelope : decoded.envelopes()) {
+      Group group = groupsById.get(envelope.groupId());
+      if (group != null) {
+        group.onMessage(envelope);
+      }
+    }
   }
 
   /** Reports that the connection with a peer has closed, which starts elections in its groups. */
   public void onPeerDisconnected(int peerNodeId) {
-    throw new UnsupportedOperationException();
+    context.scheduler.readClock();
+    groupsById.values().forEach(group -> group.onPeerDisconnected(peerNodeId));
   }
 
   /** Runs due timeouts, applies committed entries, syncs the log and sends this turn's frames. */
   public void endTurn() {
-    throw new UnsupportedOperationException();
+    Scheduler scheduler = context.scheduler;
+    scheduler.readClock();
+    if (scheduler.pollHeartbeat()) {
+      List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
+    }
+    context.hasFlushedInTurn = false;
+    int activeCount = scheduler.beginTurn();
+    for (int i = 0; i < activeCount; i++) {
+      scheduler.dequeue().process(Math.ceilDiv(APPLY_BUDGET_BYTES, activeCount));
+    }
+    context.walSyncer.sync();
+    context.peers.sendFrames();
   }
 
   /**
@@ -134,11 +184,30 @@ public final class ReplicaHost {
    * work is pending.
    */
   public long getNextDeadlineNanos() {
-    throw new UnsupportedOperationException();
+    return context.scheduler.getNextDeadlineNanos();
   }
 
   /** Closes every group, and keeps their data. */
   public void close() {
-    throw new UnsupportedOperationException();
+    List.copyOf(groupsById.values()).forEach(Group::close);
+    groupsById.clear();
+  }
+
+  private Group getOrOpenGroup(int groupId) {
+    return groupsById.computeIfAbsent(groupId, id -> new Group(context, id, replicaBootId));
+  }
+
+  private Group getGroup(int groupId) {
+    Group group = groupsById.get(groupId);
+    if (group == null) {
+      throw new IllegalArgumentException("group " + groupId + " is not open on node " + context.nodeId);
+    }
+    return group;
+  }
+
+  private static void requireVoters(List<Integer> voters) {
+    if (voters.isEmpty() || voters.stream().filter(id -> id > 0).distinct().count() != voters.size()) {
+      throw new IllegalArgumentException("voters must be one or more distinct positive node ids, not " + voters);
+    }
   }
 }

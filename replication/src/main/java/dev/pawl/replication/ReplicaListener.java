@@ -5,6 +5,6 @@ public interface ReplicaListener {
   /** The node believed to lead has changed; {@code leaderId} may be {@link Replica#NO_NODE}. */
   default void onLeaderChanged(int groupId, int leaderId, long term) {}
 
-  /** This replica has learned that {@code membership} is committed. It may be a joint one. */
+  /** This replica is normal, and its latest membership, which may be a joint one, is committed. */
   default void onMembershipCommitted(int groupId, Membership membership) {}
 }

@@ -1,0 +1,213 @@
+/**
+ * Drives one {@link StateMachine} for its whole life, and is the {@link Replica} that it sees. The
+ * applied index is ahead of the commit index while the state machine's own proposals are in flight,
+ * even after leadership is lost.
+ */
+final class Applier implements Replica {
+  private final Group group;
+  private final ReplicaLog log;
+  private final LogCursor cursor;
+  private final Flusher flusher;
+  private final CommitGate gate = new CommitGate();
+  private final StoreReader store = this::readStore;
+  private final StateMachine stateMachine;
+  private long appliedIndex;
+  private Membership appliedMembership;
+
+  /** Present between the calls to onLeadershipGained and onLeadershipLost. */
+  private @Nullable Leader leader;
+
+  /** Whether the state machine is in the middle of an entry, and waits for the store. */
+  private boolean isBlocked;
+
+  private boolean isClosed;
+
+  /** Creates a state machine from the store. */
+  Applier(Group group) {
+    this.group = group;
+    log = group.log;
+    cursor = new LogCursor(group, false);
+    flusher = new Flusher(group);
+    appliedIndex = log.getStoredCut().position().index();
+    appliedMembership = log.getStoredCut().membership();
+    stateMachine = group.host.stateMachineFactory.create(group.id, this);
+  }
+
+  boolean isLeading() {
+    return leader != null;
+  }
+
+  void onHeartbeatInterval() {
+    flusher.onHeartbeatInterval(appliedIndex);
+  }
+
+  /** Applies about {@code budgetBytes} of committed entries, opens the gate and flushes. */
+  void process(int budgetBytes) {
+    if (leader == null) {
+      gate.failAll();
+    }
+    if (!stateMachine.isLoaded()) {
+      return;
+    }
+    applyCommitted(budgetBytes);
+    Leader elected = group.getLeader();
+    if (leader == null && elected != null && elected.isEstablished() && appliedIndex == log.getLastIndex()) {
+      leader = elected;
+      stateMachine.onLeadershipGained();
+    }
+    if (leader != null) {
+      gate.release(log.getCommitIndex(), leader);
+    }
+    flushIfDue();
+  }
+
+  void proposePending() {
+    if (leader != null) {
+      stateMachine.proposePending();
+    }
+  }
+
+  void proposeMembership(Membership membership) {
+    proposePending();
+    markApplied(requireLeader().append(EntryTypes.MEMBERSHIP, membership.encode()));
+  }
+
+  void endLeadership() {
+    if (leader != null) {
+      gate.release(log.getCommitIndex(), leader);
+      stateMachine.proposePending();
+      leader = null;
+      gate.failAll();
+      stateMachine.onLeadershipLost();
+    }
+  }
+
+  void close() {
+    gate.failAll();
+    isClosed = true;
+    flusher.close();
+    stateMachine.close();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return group.getLeaderId();
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return leader != null && leader.hasCapacity();
+  }
+
+  @Override
+  public boolean isClockTrusted() {
+    return group.host.peers.isClockTrusted(group.host.nodeId, log.getMembership());
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    markApplied(requireLeader().append(LogEntry.COMMAND, payload));
+    return appliedIndex;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public void afterCommit(GatedAction action) {
+    gate.add(leader == null ? Long.MAX_VALUE : appliedIndex, action);
+    group.activate();
+  }
+
+  @Override
+  public void afterConfirmedCommit(GatedAction action) {
+    gate.addConfirmed(appliedIndex, leader == null ? Long.MAX_VALUE : leader.requestConfirmation(), action);
+    group.activate();
+  }
+
+  @Override
+  public void requestFlush() {
+    flusher.requestFlush();
+    group.activate();
+  }
+
+  @Override
+  public StoreReader getStore() {
+    return store;
+  }
+
+  @Override
+  public void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone) {
+    log.getWal().readHistory(fromIndex, visitor, () -> runIfOpen(onDone));
+  }
+
+  private <T> void readStore(Function<StoreReader.View, T> query, Consumer<T> callback) {
+    group.store.read(query, result -> runIfOpen(() -> callback.accept(result)));
+  }
+
+  private void runIfOpen(Runnable callback) {
+    if (!isClosed) {
+      callback.run();
+      group.activate();
+    }
+  }
+
+  private void applyCommitted(int budgetBytes) {
+    long remainingBytes = budgetBytes;
+    while (appliedIndex < log.getCommitIndex() && !isClosed) {
+      if (remainingBytes <= 0) {
+        group.activate();
+        return;
+      }
+      LogEntry entry = readNextEntry();
+      if (entry == null) {
+        return;
+      }
+      isBlocked = entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload());
+      if (isBlocked) {
+        return;
+      }
+      markApplied(entry);
+      remainingBytes -= EntryCache.getSizeBytes(entry);
+      // A state machine that misses its cache often is blocked at the end of most turns.
+      flushIfDue();
+    }
+  }
+
+  private @Nullable LogEntry readNextEntry() {
+    if (cursor.isMissing(appliedIndex + 1)) {
+      throw new IllegalStateException(
+          "group %d: committed entry %d is in neither the store nor the log".formatted(group.id, appliedIndex + 1));
+    }
+    return cursor.get(appliedIndex + 1);
+  }
+
+  private void markApplied(LogEntry entry) {
+    appliedIndex = entry.index();
+    if (entry.type() == EntryTypes.MEMBERSHIP) {
+      appliedMembership = Membership.decode(entry.payload());
+    }
+    flusher.onApplied(entry);
+  }
+
+  private void flushIfDue() {
+    if (isClosed) {
+      return;
+    }
+    if (!isBlocked && flusher.tryBegin()) {
+      proposePending();
+      flusher.collect(stateMachine, appliedIndex, appliedMembership);
+    }
+    flusher.writeIfCommitted(stateMachine);
+  }
+
+  private Leader requireLeader() {
+    if (leader == null) {
+      throw new IllegalStateException(
+          "group %d: node %d proposes but does not lead".formatted(group.id, group.host.nodeId));
+    }
+    return leader;
+  }
+}

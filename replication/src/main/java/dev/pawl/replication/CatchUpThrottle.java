@@ -1,0 +1,56 @@
+/** Limits a host's log reads and snapshots for lagging followers, so that they spare intake. */
+final class CatchUpThrottle {
+  private static final int MAX_SNAPSHOT_TRANSFERS = 4;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final double BURST_SECONDS = 0.1;
+
+  private final Scheduler scheduler;
+  private final long bytesPerSecond;
+  private double availableBytes;
+  private long refillNanos;
+  private int snapshotTransferCount;
+
+  CatchUpThrottle(Scheduler scheduler, long bytesPerSecond) {
+    this.scheduler = scheduler;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Takes {@code byteCount} from the budget, or schedules {@code group} to try again. */
+  boolean tryAcquireBytes(Group group, int byteCount) {
+    double elapsedSeconds = (scheduler.getNowNanos() - refillNanos) / 1e9;
+    refillNanos = scheduler.getNowNanos();
+    availableBytes =
+        Math.min(availableBytes + elapsedSeconds * bytesPerSecond, BURST_SECONDS * bytesPerSecond);
+    if (availableBytes < 0) {
+      return retryLater(group);
+    }
+    availableBytes -= byteCount;
+    return true;
+  }
+
+  /**
+   * Adds to the budget: the unused part of a read, or the size of a new entry, so that a follower
+   * gains on the leader at any intake rate.
+   */
+  void releaseBytes(long byteCount) {
+    availableBytes += byteCount;
+  }
+
+  /** Takes one of the few transfer permits, or schedules {@code group} to try again. */
+  boolean tryAcquireTransfer(Group group) {
+    if (snapshotTransferCount == MAX_SNAPSHOT_TRANSFERS) {
+      return retryLater(group);
+    }
+    snapshotTransferCount++;
+    return true;
+  }
+
+  void releaseTransfer() {
+    snapshotTransferCount--;
+  }
+
+  private boolean retryLater(Group group) {
+    scheduler.wakeAt(group, scheduler.getNowNanos() + RETRY_NANOS);
+    return false;
+  }
+}

@@ -1,0 +1,269 @@
+import dev.pawl.replication.Message.VotePhase;
+
+/**
+ * A replica's part in elections: when it campaigns, and for whom it votes.
+ *
+ * <p>A campaign starts with a pre-vote, which a replica that hears from a leader refuses. So a
+ * campaign is harmless, and can start as soon as a connection closes and be retried quickly.
+ */
+final class Election {
+  private static final int MAX_BACKOFF_DOUBLINGS = 4;
+
+  private final Group group;
+  private final HostContext host;
+  private int votedForId;
+  private @Nullable Ballot preVoteBallot;
+  private @Nullable Ballot ballot;
+
+  /** A granted vote whose response waits until the term is durable. */
+  private @Nullable Runnable pendingGrant;
+
+  /** When the most preferred voter campaigns; each of the others waits a little longer. */
+  private long deadlineNanos;
+
+  /** The last leader, or recipient of a vote. Others' pre-votes are refused for a while. */
+  private int incumbentId;
+
+  private long incumbentUntilNanos;
+  private int attemptCount;
+  private boolean hasDeferred;
+
+  /** Whether a candidate needs this replica's log, so that it campaigns even if it is no voter. */
+  private boolean hasRefusedOlderLog;
+
+  Election(Group group, HostContext host) {
+    this.group = group;
+    this.host = host;
+  }
+
+  boolean isCandidate() {
+    return ballot != null;
+  }
+
+  void onTermChanged() {
+    votedForId = Replica.NO_NODE;
+    pendingGrant = null;
+    cancelCampaign();
+  }
+
+  /** Restarts the election timeout in favor of {@code nodeId}, which leads or is about to. */
+  void supportIncumbent(int nodeId) {
+    cancelCampaign();
+    incumbentId = nodeId;
+    incumbentUntilNanos = host.getNowNanos() + host.electionTimeoutNanos / 2;
+    deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
+    attemptCount = 0;
+    hasDeferred = false;
+    hasRefusedOlderLog = false;
+  }
+
+  /** Starts an election at once if {@code nodeId}, which has failed or stepped down, was the leader. */
+  void onNodeLost(int nodeId) {
+    if (nodeId == incumbentId && host.getNowNanos() < deadlineNanos && attemptCount == 0) {
+      incumbentUntilNanos = 0;
+      deadlineNanos = host.getNowNanos();
+      group.forgetLeader();
+    }
+  }
+
+  void onPollCompleted() {
+    if (votedForId == Replica.NO_NODE) {
+      // An earlier boot may have voted in this term.
+      votedForId = host.nodeId;
+    }
+    if (!hasIncumbent() && ballot == null) {
+      deadlineNanos = host.getNowNanos();
+      attemptCount = 0;
+    }
+  }
+
+  void onVoteRequest(Envelope envelope, VoteRequest request) {
+    boolean isCurrentTerm = envelope.term() >= group.getTerm();
+    boolean mayVote = group.recovery.mayVote(request.voters());
+    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
+    if (request.phase() == VotePhase.PRE_VOTE) {
+      onPreVoteRequest(envelope, request, isEligible);
+    } else if (isEligible && (votedForId == Replica.NO_NODE || votedForId == envelope.senderId())) {
+      votedForId = envelope.senderId();
+      supportIncumbent(votedForId);
+      pendingGrant = () -> respond(envelope, request, true);
+    } else {
+      respond(envelope, request, false);
+    }
+  }
+
+  void onVoteResponse(Envelope envelope, VoteResponse response) {
+    Ballot current = response.phase() == VotePhase.PRE_VOTE ? preVoteBallot : ballot;
+    if (current == null || response.requestTerm() != group.getTerm()) {
+      return;
+    }
+    if (response.phase() == VotePhase.PRE_VOTE) {
+      current.removeVote(envelope.senderId());
+    }
+    if (response.isGranted() && response.phase() == VotePhase.CONFIRMATION) {
+      current.addConfirmation(envelope.senderId(), envelope.senderBootId());
+    } else if (response.isGranted()) {
+      current.addVote(envelope.senderId(), envelope.senderBootId(), response.isNormal());
+    }
+  }
+
+  void onTimeoutNow() {
+    if (group.recovery.isNormal() && group.log.getMembership().isVoter(host.nodeId)) {
+      startElection();
+    }
+  }
+
+  /** Runs while this replica does not lead. */
+  void process() {
+    if (pendingGrant != null && group.log.isTermDurable()) {
+      pendingGrant.run();
+      pendingGrant = null;
+    }
+    if (ballot != null && countVotes(ballot)) {
+      supportIncumbent(host.nodeId);
+      group.becomeLeader();
+      return;
+    }
+    if (host.getNowNanos() >= getCampaignTimeNanos()) {
+      group.forgetLeader();
+      scheduleRetry();
+      if (mayCampaign()) {
+        startPreVote();
+      }
+    }
+    if (preVoteBallot != null && preVoteBallot.hasQuorum()) {
+      startElection();
+    }
+    host.scheduler.wakeAt(group, getCampaignTimeNanos());
+  }
+
+  private void onPreVoteRequest(Envelope envelope, VoteRequest request, boolean isEligible) {
+    int candidateId = envelope.senderId();
+    if (candidateId == group.getLeaderId() && envelope.term() >= group.getTerm()) {
+      onNodeLost(candidateId);
+    }
+    if (!group.log.isTermDurable()) {
+      // A grant now could overtake the vote in this term, and start a needless election.
+      return;
+    }
+    boolean isVacant = group.getLeader() == null && (!hasIncumbent() || candidateId == incumbentId);
+    respond(envelope, request, isVacant && isEligible);
+    if (isVacant && isEligible) {
+      deferTo(candidateId);
+    } else if (isVacant && request.last().isBefore(group.log.getLastPosition())) {
+      hasRefusedOlderLog = true;
+      if (attemptCount == 0 && !hasIncumbent()) {
+        deadlineNanos = Math.min(deadlineNanos, host.getNowNanos());
+      }
+    }
+  }
+
+  /** Avoids a split vote. It defers once per attempt, since that candidate may be unable to win. */
+  private void deferTo(int candidateId) {
+    boolean isRivalPreferred = getRank(candidateId) < getRank(host.nodeId);
+    if (!hasDeferred && (preVoteBallot == null || isRivalPreferred)) {
+      hasDeferred = true;
+      preVoteBallot = null;
+      deadlineNanos = Math.max(deadlineNanos, host.getNowNanos() + host.heartbeatIntervalNanos / 2);
+    }
+  }
+
+  private boolean isAcceptableLog(VoteRequest request) {
+    HardState hardState = group.log.getHardState();
+    return !request.last().isBefore(group.log.getLastPosition())
+        && !request.last().isBefore(hardState.minCandidateLog())
+        && (request.last().index() > 0 || request.voters().equals(hardState.initialVoters()));
+  }
+
+  private boolean mayCampaign() {
+    Membership membership = group.log.getMembership();
+    return (membership.isVoter(host.nodeId) || hasRefusedOlderLog)
+        && !membership.voters().isEmpty()
+        && group.recovery.mayVote(membership.getAllVoters())
+        && !group.log.getLastPosition().isBefore(group.log.getHardState().minCandidateLog())
+        && group.log.isTermDurable()
+        && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
+  }
+
+  /** Starts or repeats a pre-vote. Votes in the current term still count meanwhile. */
+  private void startPreVote() {
+    hasDeferred = false;
+    hasRefusedOlderLog = false;
+    if (preVoteBallot == null) {
+      preVoteBallot = new Ballot(host, group.log.getMembership());
+      preVoteBallot.addVote(host.nodeId, group.bootId, group.recovery.isNormal());
+    }
+    requestVotes(VotePhase.PRE_VOTE);
+  }
+
+  private void startElection() {
+    group.adoptTerm(group.getTerm() + 1);
+    votedForId = host.nodeId;
+    incumbentUntilNanos = 0;
+    ballot = new Ballot(host, group.log.getMembership());
+    requestVotes(VotePhase.VOTE);
+    attemptCount = Math.max(attemptCount, MAX_BACKOFF_DOUBLINGS - 2);
+    scheduleRetry();
+  }
+
+  /** Returns whether the election is won. */
+  private boolean countVotes(Ballot current) {
+    if (group.log.isTermDurable()) {
+      current.addVote(host.nodeId, group.bootId, group.recovery.isNormal());
+    }
+    if (current.isWon()) {
+      return true;
+    }
+    if (current.tryStartConfirmation()) {
+      preVoteBallot = null;
+      deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
+      requestVotes(VotePhase.CONFIRMATION);
+    }
+    return false;
+  }
+
+  private void requestVotes(VotePhase phase) {
+    List<Integer> voters = group.log.getMembership().getAllVoters();
+    VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), voters);
+    for (int voterId : voters) {
+      if (voterId != host.nodeId) {
+        group.send(voterId, Envelope.UNKNOWN_BOOT, request);
+      }
+    }
+  }
+
+  private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
+    boolean isNormal = group.recovery.isNormal();
+    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, isNormal));
+  }
+
+  private void cancelCampaign() {
+    preVoteBallot = null;
+    ballot = null;
+  }
+
+  private boolean hasIncumbent() {
+    return host.getNowNanos() < incumbentUntilNanos;
+  }
+
+  /** Backs off exponentially with jitter, up to between one and two heartbeat intervals. */
+  private void scheduleRetry() {
+    long delayNanos = host.heartbeatIntervalNanos >> (MAX_BACKOFF_DOUBLINGS - attemptCount);
+    attemptCount = Math.min(attemptCount + 1, MAX_BACKOFF_DOUBLINGS);
+    deadlineNanos = host.getNowNanos() + delayNanos + host.random.nextLong(delayNanos);
+  }
+
+  private long getCampaignTimeNanos() {
+    return host.getNowNanos() < deadlineNanos
+        ? deadlineNanos
+        : deadlineNanos + getRank(host.nodeId) * (host.heartbeatIntervalNanos / 4);
+  }
+
+  /** Returns how many voters, apart from the last leader, are preferred to {@code nodeId}. */
+  private long getRank(int nodeId) {
+    return group.log.getMembership().getAllVoters().stream()
+        .takeWhile(voterId -> voterId != nodeId)
+        .filter(voterId -> voterId != incumbentId)
+        .count();
+  }
+}

@@ -1,0 +1,110 @@
+/**
+ * Writes one state machine's changes to the store: collects them as of one entry, holds them until
+ * that entry is committed, and releases the log once the store is durable.
+ */
+final class Flusher {
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Changes that wait until {@code position} is committed. */
+  private record Collected(WriteBatch batch, LogPosition position, Membership membership) {}
+
+  private final Group group;
+  private final HostContext host;
+  private @Nullable Collected collected;
+  private long unflushedBytes;
+  private long deadlineNanos = NO_DEADLINE;
+  private boolean isRequested;
+  private boolean isInProgress;
+
+  /** Whether the WAL needs space, so that the next write must become durable soon. */
+  private boolean isSyncNeeded;
+
+  private boolean isSyncInProgress;
+  private boolean isClosed;
+
+  Flusher(Group group) {
+    this.group = group;
+    host = group.host;
+  }
+
+  void requestFlush() {
+    isRequested = true;
+  }
+
+  void onApplied(LogEntry entry) {
+    unflushedBytes += EntryCache.getSizeBytes(entry);
+    if (deadlineNanos == NO_DEADLINE) {
+      // The jitter keeps groups that started together from flushing together.
+      long intervalNanos = TimeUnit.MILLISECONDS.toNanos(host.config.flushIntervalMillis());
+      deadlineNanos = host.getNowNanos() + intervalNanos - host.random.nextLong(intervalNanos / 2 + 1);
+    }
+  }
+
+  void onHeartbeatInterval(long appliedIndex) {
+    isRequested |= host.getNowNanos() >= deadlineNanos;
+    if (!isSyncNeeded && !isSyncInProgress && group.log.isFlushNeeded(appliedIndex)) {
+      isSyncNeeded = true;
+      isRequested = true;
+    }
+  }
+
+  /** Returns whether {@link #collect} should be called now. Only one group per turn gets to. */
+  boolean tryBegin() {
+    if (isInProgress || !(isRequested || unflushedBytes >= host.config.flushThresholdBytes())) {
+      return false;
+    }
+    if (host.hasFlushedInTurn) {
+      group.activate();
+      return false;
+    }
+    host.hasFlushedInTurn = true;
+    isInProgress = true;
+    return true;
+  }
+
+  void collect(StateMachine stateMachine, long appliedIndex, Membership membership) {
+    isRequested = false;
+    unflushedBytes = 0;
+    deadlineNanos = NO_DEADLINE;
+    WriteBatch batch = new WriteBatch();
+    stateMachine.collectChanges(batch);
+    collected = new Collected(batch, group.log.getPosition(appliedIndex), membership);
+  }
+
+  void writeIfCommitted(StateMachine stateMachine) {
+    if (collected == null || collected.position().index() > group.log.getCommitIndex()) {
+      return;
+    }
+    StoreCut cut = new StoreCut(collected.position(), group.getTerm(), collected.membership());
+    WriteBatch batch = collected.batch();
+    collected = null;
+    cut.writeTo(batch);
+    group.log.setStoredCut(cut);
+    boolean isSynced = isSyncNeeded && !isRequested;
+    group.store.write(batch, () -> onVisible(stateMachine), () -> onDurable(cut, isSynced));
+    if (isSynced) {
+      isSyncNeeded = false;
+      isSyncInProgress = true;
+      group.store.requestSync();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void onVisible(StateMachine stateMachine) {
+    if (!isClosed) {
+      isInProgress = false;
+      stateMachine.onChangesStored();
+      group.activate();
+    }
+  }
+
+  private void onDurable(StoreCut cut, boolean isSynced) {
+    if (!isClosed) {
+      isSyncInProgress &= !isSynced;
+      group.log.release(cut.position().index());
+    }
+  }
+}

@@ -1,0 +1,108 @@
+/** Appends the entries of one term's leader to the log, and reports how far they are durable. */
+final class Follower {
+  private final Group group;
+  private final ReplicaLog log;
+  private final int leaderId;
+  private final long leaderBootId;
+
+  /** The log is known to equal the leader's up to here. */
+  private long verifiedIndex;
+
+  private long confirmationRound;
+  private long reportedIndex;
+  private boolean hasReportedNormal;
+  private boolean isResponseDue;
+
+  Follower(Group group, int leaderId, long leaderBootId) {
+    this.group = group;
+    this.log = group.log;
+    this.leaderId = leaderId;
+    this.leaderBootId = leaderBootId;
+  }
+
+  /** Returns whether {@code envelope} comes from the leader's node after it has restarted. */
+  boolean isFromRestartedLeader(Envelope envelope) {
+    return envelope.senderId() == leaderId && envelope.senderBootId() != leaderBootId;
+  }
+
+  long getVerifiedIndex() {
+    return verifiedIndex;
+  }
+
+  /** Returns the end of the leader's entries that are durable here. */
+  long getMatchIndex() {
+    return Math.min(verifiedIndex, log.getDurableIndex());
+  }
+
+  void onAppend(Envelope envelope, Append append) {
+    RecoveryTarget target = append.recoveryTarget();
+    if (target != null && envelope.receiverBootId() == group.bootId) {
+      group.recovery.onTarget(target);
+    }
+    if (!log.contains(append.previous())) {
+      reject(append, findHint(append.previous()));
+      return;
+    }
+    markVerified(append.previous().index(), append);
+    for (LogEntry entry : append.entries()) {
+      if (!tryAppend(entry)) {
+        reject(append, LogPosition.ZERO);
+        return;
+      }
+      markVerified(entry.index(), append);
+    }
+    confirmationRound = Math.max(confirmationRound, append.confirmationRound());
+    isResponseDue |= append.isResponseRequested();
+  }
+
+  void process() {
+    long matchIndex = getMatchIndex();
+    boolean isNormal = group.recovery.isNormal();
+    if (isResponseDue || matchIndex > reportedIndex || (isNormal && !hasReportedNormal)) {
+      send(new AppendAccepted(verifiedIndex, matchIndex, confirmationRound, isNormal));
+      isResponseDue = false;
+      reportedIndex = matchIndex;
+      hasReportedNormal = isNormal;
+    }
+  }
+
+  /** Returns false if {@code entry} conflicts with a committed one. */
+  private boolean tryAppend(LogEntry entry) {
+    if (entry.index() <= log.getLastIndex()) {
+      if (log.getPosition(entry.index()).term() == entry.term()) {
+        return true;
+      }
+      if (entry.index() <= log.getCommitIndex()) {
+        return false;
+      }
+      group.onOverwrite(entry.index());
+    }
+    log.append(entry);
+    return true;
+  }
+
+  private void markVerified(long index, Append append) {
+    verifiedIndex = Math.max(verifiedIndex, index);
+    log.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+  }
+
+  /**
+   * Returns the last entry that may match the leader's log. It is before the commit index only if
+   * an operator's override has discarded committed entries; the leader then forces a snapshot.
+   */
+  private LogPosition findHint(LogPosition previous) {
+    if (previous.index() < log.getBaseIndex()) {
+      return log.getPosition(log.getCommitIndex());
+    }
+    long index = log.findPossibleMatch(new LogPosition(previous.term(), previous.index() - 1));
+    return index < log.getCommitIndex() ? LogPosition.ZERO : log.getPosition(index);
+  }
+
+  private void reject(Append append, LogPosition hint) {
+    send(new AppendRejected(append.probeId(), hint, log.getCommitIndex()));
+  }
+
+  private void send(Message message) {
+    group.send(leaderId, leaderBootId, message);
+  }
+}

@@ -1,0 +1,140 @@
+/** Decodes what {@link FrameWriter} wrote, all of it before any message is handled. */
+final class FrameReader {
+  /** A decoded frame, with the sender's wall clock and WAL sync delay at the time of sending. */
+  record Frame(long epochMillis, int syncDelayMillis, List<Envelope> envelopes) {}
+
+  private final WireReader fields;
+  private final WireReader payloads;
+
+  private FrameReader(WireReader fields, WireReader payloads) {
+    this.fields = fields;
+    this.payloads = payloads;
+  }
+
+  /** Throws {@link MalformedDataException} if {@code frame} does not follow the format. */
+  static Frame decode(int senderId, byte[] frame) {
+    WireReader reader = new WireReader(frame);
+    int version = reader.readByte();
+    if (version != FrameWriter.FORMAT_VERSION) {
+      throw new MalformedDataException("replication frame has unknown format version " + version);
+    }
+    int payloadOffset = reader.readInt();
+    long epochMillis = reader.readLong();
+    int syncDelayMillis = reader.readInt();
+    int fieldOffset = reader.skip(payloadOffset - reader.getPosition());
+    WireReader fields = new WireReader(frame, fieldOffset, payloadOffset);
+    List<Envelope> envelopes = new FrameReader(fields, reader).readEnvelopes(senderId);
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException(
+          "replication frame has " + reader.getRemaining() + " trailing bytes");
+    }
+    return new Frame(epochMillis, syncDelayMillis, envelopes);
+  }
+
+  private List<Envelope> readEnvelopes(int senderId) {
+    List<Envelope> envelopes = new ArrayList<>();
+    long senderBootId = 0;
+    long receiverBootId = 0;
+    while (fields.hasRemaining()) {
+      int groupId = fields.readCount();
+      long term = readNonNegative();
+      senderBootId ^= fields.readVarint();
+      receiverBootId ^= fields.readVarint();
+      Message message = readMessage(term);
+      envelopes.add(new Envelope(senderId, groupId, term, senderBootId, receiverBootId, message));
+    }
+    return envelopes;
+  }
+
+  private Message readMessage(long term) {
+    int type = fields.readByte();
+    return switch (type) {
+      case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative());
+      case FrameWriter.POLL_RESPONSE -> new PollResponse(readNonNegative());
+      case FrameWriter.VOTE_REQUEST ->
+          new VoteRequest(readPhase(), readPosition(), Membership.readNodeIds(fields));
+      case FrameWriter.VOTE_RESPONSE ->
+          new VoteResponse(readPhase(), readNonNegative(), fields.readBoolean(), fields.readBoolean());
+      case FrameWriter.APPEND -> readAppend(term);
+      case FrameWriter.APPEND_ACCEPTED ->
+          new AppendAccepted(readNonNegative(), readNonNegative(), readNonNegative(), fields.readBoolean());
+      case FrameWriter.APPEND_REJECTED ->
+          new AppendRejected(readNonNegative(), readPosition(), readNonNegative());
+      case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
+      case FrameWriter.SNAPSHOT_CHUNK ->
+          new SnapshotChunk(readNonNegative(), readNonNegative(), readPosition(), fields.readBoolean(), readRows());
+      case FrameWriter.SNAPSHOT_RESPONSE ->
+          new SnapshotResponse(readNonNegative(), readNonNegative(), fields.readBoolean());
+      default -> throw new MalformedDataException("unknown replication message type " + type);
+    };
+  }
+
+  private Append readAppend(long term) {
+    long probeId = readNonNegative();
+    LogPosition previous = readPosition();
+    long commitIndex = readNonNegative();
+    long confirmationRound = readNonNegative();
+    boolean isResponseRequested = fields.readBoolean();
+    RecoveryTarget target =
+        fields.readBoolean()
+            ? new RecoveryTarget(Membership.readNodeIds(fields), readNonNegative(), readPosition())
+            : null;
+    List<LogEntry> entries = readEntries(previous, term);
+    return new Append(probeId, previous, commitIndex, confirmationRound, isResponseRequested, target, entries);
+  }
+
+  private List<LogEntry> readEntries(LogPosition previous, long maxTerm) {
+    List<LogEntry> entries = new ArrayList<>();
+    long minTerm = previous.term();
+    for (int remaining = fields.readCount(); remaining > 0; remaining--) {
+      long index = previous.index() + entries.size() + 1;
+      long term = fields.readVarint();
+      int type = fields.readByte();
+      if (term < minTerm || term > maxTerm || type > EntryTypes.MEMBERSHIP) {
+        throw new MalformedDataException(
+            "entry %d has type %d and term %d; expected a known type and a term in [%d, %d]"
+                .formatted(index, type, term, minTerm, maxTerm));
+      }
+      byte[] payload = readPayload();
+      if (type == EntryTypes.MEMBERSHIP && Membership.decode(payload).voters().isEmpty()) {
+        throw new MalformedDataException("membership entry " + index + " has no voters");
+      }
+      entries.add(new LogEntry(index, term, (byte) type, payload));
+      minTerm = term;
+    }
+    return entries;
+  }
+
+  private List<KeyValue> readRows() {
+    List<KeyValue> rows = new ArrayList<>();
+    for (int remaining = fields.readCount(); remaining > 0; remaining--) {
+      rows.add(new KeyValue(readPayload(), readPayload()));
+    }
+    return rows;
+  }
+
+  private byte[] readPayload() {
+    int offset = payloads.skip(fields.readCount());
+    return Arrays.copyOfRange(payloads.getArray(), offset, payloads.getPosition());
+  }
+
+  private Message.VotePhase readPhase() {
+    int code = fields.readByte();
+    if (code >= Message.VotePhase.ALL.size()) {
+      throw new MalformedDataException("unknown vote phase " + code);
+    }
+    return Message.VotePhase.ALL.get(code);
+  }
+
+  private LogPosition readPosition() {
+    return new LogPosition(readNonNegative(), readNonNegative());
+  }
+
+  private long readNonNegative() {
+    long value = fields.readVarint();
+    if (value < 0) {
+      throw new MalformedDataException("expected a term, index or counter, found " + value);
+    }
+    return value;
+  }
+}

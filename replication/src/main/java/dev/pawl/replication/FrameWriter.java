@@ -1,0 +1,134 @@
+/**
+ * Collects the messages for one peer into a frame.
+ *
+ * <pre>
+ * version:u8  payloadOffset:i32  epochMillis:i64  syncDelayMillis:i32  message...  payload...
+ * message = groupId  term  senderBootId^previous  receiverBootId^previous  type:u8  fields
+ * </pre>
+ *
+ * <p>Other integers are varints. A boot id is XORed with that of the previous message, so it
+ * usually takes one byte. Payloads follow the messages, so each is copied once, into an array of
+ * the exact size.
+ */
+final class FrameWriter {
+  static final int FORMAT_VERSION = 1;
+  static final int POLL_REQUEST = 0;
+  static final int POLL_RESPONSE = 1;
+  static final int VOTE_REQUEST = 2;
+  static final int VOTE_RESPONSE = 3;
+  static final int APPEND = 4;
+  static final int APPEND_ACCEPTED = 5;
+  static final int APPEND_REJECTED = 6;
+  static final int TIMEOUT_NOW = 7;
+  static final int SNAPSHOT_CHUNK = 8;
+  static final int SNAPSHOT_RESPONSE = 9;
+
+  private static final int HEADER_BYTES = 17;
+
+  private final WireWriter fields = new WireWriter();
+  private final List<byte[]> payloads = new ArrayList<>();
+  private int payloadBytes;
+  private long senderBootId;
+  private long receiverBootId;
+
+  /** Returns the size of the messages added so far. */
+  int getSizeBytes() {
+    return fields.getSize() + payloadBytes;
+  }
+
+  void add(Envelope envelope) {
+    fields.writeVarint(envelope.groupId()).writeVarint(envelope.term());
+    fields.writeVarint(envelope.senderBootId() ^ senderBootId);
+    fields.writeVarint(envelope.receiverBootId() ^ receiverBootId);
+    senderBootId = envelope.senderBootId();
+    receiverBootId = envelope.receiverBootId();
+    writeMessage(envelope.message());
+  }
+
+  /** Returns the frame, and starts the next one. */
+  byte[] finish(long epochMillis, int syncDelayMillis) {
+    WireWriter header = new WireWriter(HEADER_BYTES);
+    header.writeByte(FORMAT_VERSION).writeInt(HEADER_BYTES + fields.getSize());
+    header.writeLong(epochMillis).writeInt(syncDelayMillis);
+    WireWriter frame = new WireWriter(HEADER_BYTES + getSizeBytes());
+    frame.writeRaw(header.getArray(), 0, HEADER_BYTES);
+    frame.writeRaw(fields.getArray(), 0, fields.getSize());
+    for (byte[] payload : payloads) {
+      frame.writeRaw(payload, 0, payload.length);
+    }
+    fields.truncate(0);
+    payloads.clear();
+    payloadBytes = 0;
+    senderBootId = 0;
+    receiverBootId = 0;
+    return frame.getArray();
+  }
+
+  private void writeMessage(Message message) {
+    switch (message) {
+      case PollRequest request -> fields.writeByte(POLL_REQUEST).writeVarint(request.round());
+      case PollResponse response -> fields.writeByte(POLL_RESPONSE).writeVarint(response.round());
+      case VoteRequest request -> {
+        fields.writeByte(VOTE_REQUEST).writeByte(Message.VotePhase.ALL.indexOf(request.phase()));
+        request.last().writeTo(fields);
+        Membership.writeNodeIds(fields, request.voters());
+      }
+      case VoteResponse response -> {
+        fields.writeByte(VOTE_RESPONSE).writeByte(Message.VotePhase.ALL.indexOf(response.phase()));
+        fields.writeVarint(response.requestTerm());
+        fields.writeBoolean(response.isGranted()).writeBoolean(response.isNormal());
+      }
+      case Append append -> writeAppend(append);
+      case AppendAccepted accepted -> {
+        fields.writeByte(APPEND_ACCEPTED).writeVarint(accepted.verifiedIndex());
+        fields.writeVarint(accepted.durableIndex()).writeVarint(accepted.confirmationRound());
+        fields.writeBoolean(accepted.isNormal());
+      }
+      case AppendRejected rejected -> {
+        fields.writeByte(APPEND_REJECTED).writeVarint(rejected.probeId());
+        rejected.hint().writeTo(fields);
+        fields.writeVarint(rejected.commitIndex());
+      }
+      case TimeoutNow _ -> fields.writeByte(TIMEOUT_NOW);
+      case SnapshotChunk chunk -> writeSnapshotChunk(chunk);
+      case SnapshotResponse response -> {
+        fields.writeByte(SNAPSHOT_RESPONSE).writeVarint(response.transferId());
+        fields.writeVarint(response.sequence()).writeBoolean(response.isFinished());
+      }
+    }
+  }
+
+  private void writeAppend(Append append) {
+    fields.writeByte(APPEND).writeVarint(append.probeId());
+    append.previous().writeTo(fields);
+    fields.writeVarint(append.commitIndex()).writeVarint(append.confirmationRound());
+    RecoveryTarget target = append.recoveryTarget();
+    fields.writeBoolean(append.isResponseRequested()).writeBoolean(target != null);
+    if (target != null) {
+      Membership.writeNodeIds(fields, target.voters());
+      fields.writeVarint(target.lastIndex());
+      target.committed().writeTo(fields);
+    }
+    fields.writeVarint(append.entries().size());
+    for (LogEntry entry : append.entries()) {
+      fields.writeVarint(entry.term()).writeByte(entry.type());
+      writePayload(entry.payload());
+    }
+  }
+
+  private void writeSnapshotChunk(SnapshotChunk chunk) {
+    fields.writeByte(SNAPSHOT_CHUNK).writeVarint(chunk.transferId()).writeVarint(chunk.sequence());
+    chunk.position().writeTo(fields);
+    fields.writeBoolean(chunk.isForced()).writeVarint(chunk.rows().size());
+    for (KeyValue row : chunk.rows()) {
+      writePayload(row.key());
+      writePayload(row.value());
+    }
+  }
+
+  private void writePayload(byte[] payload) {
+    fields.writeVarint(payload.length);
+    payloads.add(payload);
+    payloadBytes += payload.length;
+  }
+}

@@ -1,0 +1,370 @@
+/**
+ * One replica of one group. It owns the term and the role, and routes events to the parts that
+ * implement the protocol. Events only record what happened; {@link #process} acts on it, once per
+ * turn.
+ *
+ * <pre>
+ * follower  -> candidate  a pre-vote succeeds, or the leader hands over
+ * candidate -> leader     the {@link Ballot} is won
+ * any       -> follower   a higher term is seen
+ * candidate -> follower   this term's leader is heard from
+ * leader    -> follower   a quorum has been silent for the election timeout
+ * </pre>
+ */
+final class Group {
+  final int id;
+
+  /** Identifies this replica from its opening to its closing. */
+  final long bootId;
+
+  final HostContext host;
+  final SnapshotStore store;
+  final ReplicaLog log;
+  final Recovery recovery;
+  final Election election;
+  private final SnapshotReceiver snapshotReceiver;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+  private @Nullable Applier applier;
+  private @Nullable Membership targetMembership;
+  private int leaderId = Replica.NO_NODE;
+  private int announcedLeaderId = Replica.NO_NODE;
+  private long announcedTerm;
+  private Membership announcedMembership = Membership.EMPTY;
+
+  /** False while the store is read or replaced, and once closed. Messages are then dropped. */
+  private boolean isRunning;
+
+  private boolean isClosed;
+  private boolean isQueued;
+  private boolean isSyncQueued;
+
+  Group(HostContext host, int id, long bootId) {
+    this.host = host;
+    this.id = id;
+    this.bootId = bootId;
+    store = host.storage.openStore(id);
+    log = new ReplicaLog(host, host.storage.openLog(id), this::onLogWrite);
+    recovery = new Recovery(this);
+    election = new Election(this, host);
+    snapshotReceiver = new SnapshotReceiver(this);
+    load(false, () -> {});
+  }
+
+  long getTerm() {
+    return log.getHardState().term();
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  /** Returns whether the state machine has been told that it leads. */
+  boolean isServing() {
+    return applier != null && applier.isLeading();
+  }
+
+  @Nullable Membership getTargetMembership() {
+    return targetMembership;
+  }
+
+  void setTargetMembership(Membership membership) {
+    if (!membership.equals(targetMembership)) {
+      targetMembership = membership;
+      activate();
+    }
+  }
+
+  /** Has {@link #process} called in the next turn. */
+  void activate() {
+    if (!isQueued) {
+      isQueued = true;
+      host.scheduler.enqueue(this);
+    }
+  }
+
+  void send(int nodeId, long receiverBootId, Message message) {
+    host.peers.send(nodeId, new Envelope(host.nodeId, id, getTerm(), bootId, receiverBootId, message));
+  }
+
+  void reply(Envelope request, Message response) {
+    send(request.senderId(), request.senderBootId(), response);
+  }
+
+  void onMessage(Envelope envelope) {
+    Message message = envelope.message();
+    if (!isRunning || (message.isBoundToReceiverBoot() && envelope.receiverBootId() != bootId)) {
+      return;
+    }
+    activate();
+    if (envelope.term() > getTerm() && carriesTerm(message)) {
+      adoptTerm(envelope.term());
+    }
+    switch (message) {
+      case PollRequest request -> onPollRequest(envelope, request);
+      case PollResponse response -> recovery.onPollResponse(envelope, response);
+      case VoteRequest request -> election.onVoteRequest(envelope, request);
+      case VoteResponse response -> election.onVoteResponse(envelope, response);
+      case Append _, SnapshotChunk _, TimeoutNow _ -> onLeaderMessage(envelope);
+      case AppendAccepted _, AppendRejected _, SnapshotResponse _ -> {
+        if (leader != null && envelope.term() == getTerm()) {
+          leader.onResponse(envelope);
+        }
+      }
+    }
+  }
+
+  void onPeerDisconnected(int nodeId) {
+    if (leader == null) {
+      election.onNodeLost(nodeId);
+    } else if (leader.getReplicator(nodeId) instanceof Replicator replicator) {
+      replicator.onDisconnected();
+    }
+    activate();
+  }
+
+  void onHeartbeatInterval() {
+    if (!isRunning) {
+      return;
+    }
+    activate();
+    recovery.onHeartbeatInterval();
+    if (applier != null) {
+      applier.onHeartbeatInterval();
+    }
+    if (leader == null) {
+      return;
+    }
+    if (log.getMembership().hasQuorum(leader::isResponsive)) {
+      leader.onHeartbeatInterval();
+    } else {
+      stepDown();
+      election.onNodeLost(host.nodeId);
+    }
+  }
+
+  /** Does this turn's work, and applies about {@code applyBudgetBytes} of committed entries. */
+  void process(int applyBudgetBytes) {
+    isQueued = false;
+    if (!isRunning) {
+      return;
+    }
+    recovery.process(getMatchIndex());
+    if (leader == null) {
+      election.process();
+    }
+    if (leader != null) {
+      leader.advanceCommitIndex();
+    }
+    if (applier == null) {
+      applier = new Applier(this);
+    }
+    Applier current = applier;
+    current.process(applyBudgetBytes);
+    if (isClosed) {
+      return;
+    }
+    long unneededIndex = current.getAppliedIndex();
+    if (leader != null) {
+      leader.process();
+      unneededIndex = Math.min(unneededIndex, leader.getUnneededIndex());
+    } else if (follower != null) {
+      follower.process();
+    }
+    log.getCache().evict(unneededIndex, log.getCommitIndex());
+    announceChanges();
+  }
+
+  /** Becomes a follower, with no leader, in a higher term. */
+  void adoptTerm(long term) {
+    stepDown();
+    log.saveHardState(log.getHardState().withTerm(term));
+    follower = null;
+    leaderId = Replica.NO_NODE;
+    election.onTermChanged();
+    recovery.onTermChanged();
+    snapshotReceiver.onTermChanged();
+  }
+
+  void becomeLeader() {
+    leaderId = host.nodeId;
+    leader = new Leader(this);
+    recovery.onTarget(createRecoveryTarget());
+  }
+
+  void forgetLeader() {
+    leaderId = Replica.NO_NODE;
+  }
+
+  RecoveryTarget createRecoveryTarget() {
+    LogPosition committed = log.getPosition(log.getCommitIndex());
+    return new RecoveryTarget(log.getMembership().getAllVoters(), log.getLastIndex(), committed);
+  }
+
+  void proposePending() {
+    if (applier != null) {
+      applier.proposePending();
+    }
+  }
+
+  void proposeMembership(Membership membership) {
+    Objects.requireNonNull(applier).proposeMembership(membership);
+  }
+
+  /** Discards the state machine if it reflects entries from {@code index}, which are replaced. */
+  void onOverwrite(long index) {
+    if (applier != null && applier.getAppliedIndex() >= index) {
+      closeApplier();
+    }
+  }
+
+  /** Replaces the store, the log and the state machine with a fully staged snapshot. */
+  void installSnapshot(SnapshotStore.SnapshotSink sink, Runnable onInstalled) {
+    isRunning = false;
+    follower = null;
+    closeApplier();
+    sink.commit(() -> load(true, onInstalled));
+  }
+
+  /** Returns the callback for the sync that covers this group's log writes so far. */
+  Runnable prepareSync() {
+    isSyncQueued = false;
+    if (isClosed) {
+      return () -> {};
+    }
+    Runnable markDurable = log.prepareSync();
+    return () -> {
+      markDurable.run();
+      activate();
+    };
+  }
+
+  ReplicaStatus getStatus() {
+    Role role = leader != null ? Role.LEADER : election.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER;
+    return new ReplicaStatus(
+        id, role, getTerm(), leaderId, !recovery.isNormal(), log.getMembership(), log.isMembershipCommitted(),
+        applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),
+        log.getCommitIndex(), log.getLastIndex(),
+        leader == null ? List.of() : leader.getFollowerStatuses(),
+        recovery.getAwaitedNodeIds());
+  }
+
+  void close() {
+    stepDown();
+    closeApplier();
+    snapshotReceiver.abort();
+    log.getCache().clear();
+    isRunning = false;
+    isClosed = true;
+  }
+
+  /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */
+  private static boolean carriesTerm(Message message) {
+    return !(message instanceof PollRequest
+        || (message instanceof VoteRequest request && request.phase() == Message.VotePhase.PRE_VOTE));
+  }
+
+  private void load(boolean isSnapshot, Runnable onLoaded) {
+    if (isClosed) {
+      return;
+    }
+    store.read(
+        StoreCut::readFrom,
+        cut -> {
+          if (isClosed) {
+            return;
+          }
+          log.load(cut, isSnapshot);
+          if (cut.currentTerm() > getTerm()) {
+            adoptTerm(cut.currentTerm());
+          }
+          isRunning = true;
+          activate();
+          onLoaded.run();
+        });
+  }
+
+  private void onPollRequest(Envelope envelope, PollRequest request) {
+    if (follower != null && follower.isFromRestartedLeader(envelope)) {
+      election.onNodeLost(envelope.senderId());
+    }
+    recovery.onPollRequest(envelope, request);
+  }
+
+  private void onLeaderMessage(Envelope envelope) {
+    if (envelope.term() < getTerm()) {
+      reply(envelope, new AppendRejected(Long.MAX_VALUE, LogPosition.ZERO, 0));
+      return;
+    }
+    if (leader != null) {
+      throw new IllegalStateException(
+          "group %d: nodes %d and %d both lead term %d".formatted(id, host.nodeId, envelope.senderId(), getTerm()));
+    }
+    if (follower == null) {
+      follower = new Follower(this, envelope.senderId(), envelope.senderBootId());
+    }
+    leaderId = envelope.senderId();
+    election.supportIncumbent(leaderId);
+    if (envelope.message() instanceof Append append) {
+      follower.onAppend(envelope, append);
+    } else if (envelope.message() instanceof SnapshotChunk chunk) {
+      snapshotReceiver.onChunk(envelope, chunk, follower.getVerifiedIndex());
+    } else {
+      election.onTimeoutNow();
+    }
+  }
+
+  private long getMatchIndex() {
+    if (leader != null) {
+      return log.getDurableIndex();
+    }
+    return follower == null ? 0 : follower.getMatchIndex();
+  }
+
+  private void stepDown() {
+    Leader deposed = leader;
+    if (deposed == null) {
+      return;
+    }
+    deposed.advanceCommitIndex();
+    leaderId = Replica.NO_NODE;
+    if (applier != null) {
+      applier.endLeadership();
+    }
+    deposed.close();
+    leader = null;
+    election.supportIncumbent(host.nodeId);
+  }
+
+  private void closeApplier() {
+    if (applier != null) {
+      applier.close();
+      applier = null;
+    }
+  }
+
+  private void onLogWrite() {
+    if (!isSyncQueued) {
+      isSyncQueued = true;
+      host.walSyncer.add(this);
+    }
+    activate();
+  }
+
+  private void announceChanges() {
+    if (leaderId != announcedLeaderId || (leaderId != Replica.NO_NODE && getTerm() != announcedTerm)) {
+      announcedLeaderId = leaderId;
+      announcedTerm = getTerm();
+      host.listener.onLeaderChanged(id, leaderId, announcedTerm);
+    }
+    Membership membership = log.getMembership();
+    if (!isClosed && recovery.isNormal() && log.isMembershipCommitted() && !membership.equals(announcedMembership)) {
+      announcedMembership = membership;
+      host.listener.onMembershipCommitted(id, membership);
+    }
+  }
+}

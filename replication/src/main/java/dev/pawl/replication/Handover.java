@@ -1,0 +1,100 @@
+/**
+ * Transfers leadership: on request, and when this node's disk or clock is unfit. Intake pauses until
+ * everything is committed and the target holds it, so nothing at the commit gate fails.
+ */
+final class Handover {
+  /** A disk is slow if its syncs take this many times as long as another's. */
+  private static final int SLOW_DISK_FACTOR = 8;
+
+  private final Group group;
+  private final HostContext host;
+  private final Leader leader;
+  private @Nullable Replicator target;
+  private boolean hasSentTimeout;
+  private long deadlineNanos;
+  private long retryNanos;
+  private long lastFitNanos;
+
+  Handover(Group group, Leader leader) {
+    this.group = group;
+    this.leader = leader;
+    host = group.host;
+    lastFitNanos = host.getNowNanos();
+  }
+
+  boolean isInProgress() {
+    return target != null;
+  }
+
+  /** Returns whether a transfer to {@code nodeId} is now in progress. */
+  boolean tryStart(int nodeId) {
+    if (target == null && host.getNowNanos() >= retryNanos && isReadyToLead(nodeId)) {
+      target = leader.getReplicator(nodeId);
+      hasSentTimeout = false;
+      // The target has at most two syncs ahead of it before it holds the log, and one to campaign.
+      long syncNanos = host.peers.get(nodeId).syncDelayNanos;
+      deadlineNanos = host.getNowNanos() + host.heartbeatIntervalNanos + 3 * syncNanos;
+      group.activate();
+    }
+    return target != null && target.nodeId == nodeId;
+  }
+
+  /** Starts a transfer to the most preferred voter that is ready and passes {@code filter}. */
+  void startToPreferred(IntPredicate filter) {
+    for (int voterId : group.log.getMembership().voters()) {
+      if (filter.test(voterId) && tryStart(voterId)) {
+        return;
+      }
+    }
+  }
+
+  void onHeartbeatInterval() {
+    Membership membership = group.log.getMembership();
+    boolean isClockTrusted = host.peers.isClockTrusted(host.nodeId, membership);
+    IntPredicate isFitter =
+        voterId ->
+            voterId != host.nodeId
+                && leader.isCaughtUp(voterId)
+                && (!isClockTrusted
+                    || isSlower(host.walSyncer.getDelayNanos(), host.peers.get(voterId).syncDelayNanos));
+    if (membership.voters().stream().noneMatch(isFitter::test)) {
+      lastFitNanos = host.getNowNanos();
+    } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
+      startToPreferred(isFitter);
+    }
+  }
+
+  void process() {
+    if (target == null) {
+      return;
+    }
+    if (host.getNowNanos() >= deadlineNanos) {
+      target = null;
+      retryNanos = host.getNowNanos() + host.electionTimeoutNanos;
+      return;
+    }
+    group.proposePending();
+    long lastIndex = group.log.getLastIndex();
+    if (!hasSentTimeout && target.getMatchIndex() == lastIndex && group.log.getCommitIndex() == lastIndex) {
+      hasSentTimeout = true;
+      target.send(new TimeoutNow());
+    }
+    host.scheduler.wakeAt(group, deadlineNanos);
+  }
+
+  /** A target that would itself have to hand over is refused, so leadership does not flap. */
+  private boolean isReadyToLead(int nodeId) {
+    Membership membership = group.log.getMembership();
+    return nodeId != host.nodeId
+        && membership.voters().contains(nodeId)
+        && leader.isNormal(nodeId)
+        && leader.isCaughtUp(nodeId)
+        && host.peers.isClockTrusted(nodeId, membership)
+        && (!membership.voters().contains(host.nodeId)
+            || !isSlower(host.peers.get(nodeId).syncDelayNanos, host.walSyncer.getDelayNanos()));
+  }
+
+  private boolean isSlower(long delayNanos, long otherDelayNanos) {
+    return delayNanos > host.heartbeatIntervalNanos / 2 && delayNanos > SLOW_DISK_FACTOR * otherDelayNanos;
+  }
+}

@@ -1,0 +1,65 @@
+/**
+ * A replica's small durable state. The vote is not part of it: after a restart, a replica never
+ * votes in a term that it may have seen before.
+ *
+ * @param initialVoters the voters with which a group with an empty log may start, or empty
+ * @param minCandidateLog a committed position, learned on joining, that a candidate must have
+ * @param membershipEntries the recent membership entries, so that a restart need not read the log
+ *     for them. Each is saved before it is appended, so some may not be in the log.
+ */
+record HardState(
+    long term,
+    List<Integer> initialVoters,
+    LogPosition minCandidateLog,
+    List<MembershipEntry> membershipEntries) {
+  private static final int FORMAT_VERSION = 1;
+
+  record MembershipEntry(LogPosition position, Membership membership) {}
+
+  HardState withTerm(long term) {
+    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+  }
+
+  HardState withInitialVoters(List<Integer> initialVoters) {
+    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+  }
+
+  HardState withMinCandidateLog(LogPosition minCandidateLog) {
+    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+  }
+
+  HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
+    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+  }
+
+  byte[] encode() {
+    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(term);
+    Membership.writeNodeIds(writer, initialVoters);
+    minCandidateLog.writeTo(writer);
+    for (MembershipEntry entry : membershipEntries) {
+      entry.position().writeTo(writer);
+      writer.writeSized(entry.membership().encode());
+    }
+    return writer.toByteArray();
+  }
+
+  static HardState decode(byte[] encoded) {
+    if (encoded.length == 0) {
+      return new HardState(0, List.of(), LogPosition.ZERO, List.of());
+    }
+    WireReader reader = new WireReader(encoded);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("hard state has unknown format version " + version);
+    }
+    long term = reader.readVarint();
+    List<Integer> initialVoters = Membership.readNodeIds(reader);
+    LogPosition minCandidateLog = LogPosition.readFrom(reader);
+    List<MembershipEntry> entries = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      LogPosition position = LogPosition.readFrom(reader);
+      entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
+    }
+    return new HardState(term, initialVoters, minCandidateLog, entries);
+  }
+}

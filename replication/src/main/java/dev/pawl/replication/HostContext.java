@@ -1,0 +1,58 @@
+/** The settings, services and budgets that the groups of one host share. */
+final class HostContext {
+  final int nodeId;
+  final ReplicationConfig config;
+  final long heartbeatIntervalNanos;
+  final long electionTimeoutNanos;
+
+  /** The size of one append message, log read or snapshot chunk. */
+  final int chunkBytes;
+
+  final RandomGenerator random;
+  final Storage storage;
+  final StateMachine.Factory stateMachineFactory;
+  final ReplicaListener listener;
+  final Scheduler scheduler;
+  final WalSyncer walSyncer;
+  final Peers peers;
+  final CatchUpThrottle catchUpThrottle;
+
+  /** The total size of the groups' {@link EntryCache}s. */
+  long cachedBytes;
+
+  /** Whether a group has collected its changes in this turn, which only one may. */
+  boolean hasFlushedInTurn;
+
+  HostContext(
+      int nodeId,
+      ReplicationConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Storage storage,
+      PeerTransport transport,
+      StateMachine.Factory stateMachineFactory,
+      ReplicaListener listener) {
+    this.nodeId = nodeId;
+    this.config = config;
+    this.random = random;
+    this.storage = storage;
+    this.stateMachineFactory = stateMachineFactory;
+    this.listener = listener;
+    heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(config.heartbeatIntervalMillis());
+    electionTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(config.electionTimeoutMillis());
+    chunkBytes = Math.clamp(config.windowBytes() / 4, 1, PeerTransport.MAX_FRAME_BYTES / 4);
+    scheduler = new Scheduler(clock, heartbeatIntervalNanos);
+    walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
+    peers = new Peers(nodeId, clock, transport, walSyncer, config.maxClockSkewMillis());
+    catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
+  }
+
+  long getNowNanos() {
+    return scheduler.getNowNanos();
+  }
+
+  /** Returns whether an operator has said to proceed without {@code peerId}. */
+  boolean isExcluded(int peerId) {
+    return getNowNanos() < peers.get(peerId).excludedUntilNanos;
+  }
+}

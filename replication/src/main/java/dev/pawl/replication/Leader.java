@@ -1,0 +1,193 @@
+import java.util.function.ToLongFunction;
+/** A replica's leadership of one term: appends entries, and counts the followers' responses. */
+final class Leader {
+  private final Group group;
+  private final HostContext host;
+  private final ReplicaLog log;
+  private final Map<Integer, Replicator> replicatorsByNodeId = new LinkedHashMap<>();
+  private final Handover handover;
+  private final MembershipChange membershipChange;
+  private final long firstIndex;
+  private long uncommittedBytes;
+  private long confirmationRound;
+  private boolean isConfirmationDue;
+
+  /** The commit index at the last heartbeat, and at the one before. */
+  private long recentCommitIndex;
+
+  private long caughtUpIndex;
+
+  /** Appends the term's first entry, which for a new group is its membership. */
+  Leader(Group group) {
+    this.group = group;
+    host = group.host;
+    log = group.log;
+    firstIndex = log.getLastIndex() + 1;
+    recentCommitIndex = firstIndex;
+    caughtUpIndex = firstIndex;
+    handover = new Handover(group, this);
+    membershipChange = new MembershipChange(group, this);
+    updateReplicators();
+    if (firstIndex == 1) {
+      append(EntryTypes.MEMBERSHIP, log.getMembership().encode());
+    } else {
+      append(EntryTypes.TERM_START, new byte[0]);
+    }
+  }
+
+  /** Returns whether this term's first entry is committed, and this replica has recovered. */
+  boolean isEstablished() {
+    return log.getCommitIndex() >= firstIndex && group.recovery.isNormal();
+  }
+
+  boolean hasCapacity() {
+    return uncommittedBytes < host.config.windowBytes() && !handover.isInProgress() && host.storage.hasFreeSpace();
+  }
+
+  Handover getHandover() {
+    return handover;
+  }
+
+  @Nullable Replicator getReplicator(int nodeId) {
+    return replicatorsByNodeId.get(nodeId);
+  }
+
+  LogEntry append(byte type, byte[] payload) {
+    LogEntry entry = new LogEntry(log.getLastIndex() + 1, group.getTerm(), type, payload);
+    log.append(entry);
+    uncommittedBytes += EntryCache.getSizeBytes(entry);
+    host.catchUpThrottle.releaseBytes(payload.length);
+    if (type == EntryTypes.MEMBERSHIP) {
+      updateReplicators();
+    }
+    return entry;
+  }
+
+  /** Returns a round of heartbeats that has not been sent yet, and sends it in this turn. */
+  long requestConfirmation() {
+    isConfirmationDue = true;
+    return confirmationRound + 1;
+  }
+
+  /** Returns the latest round in which a quorum of normal voters has followed this leader. */
+  long getConfirmedRound() {
+    return getQuorumValue(confirmationRound, Replicator::getConfirmedRound);
+  }
+
+  /** Commits what a quorum holds durably, which need not include this replica. */
+  void advanceCommitIndex() {
+    long index = getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    if (index < firstIndex) {
+      return;
+    }
+    for (long i = Math.max(firstIndex, log.getCommitIndex() + 1); i <= index; i++) {
+      uncommittedBytes -= EntryCache.getSizeBytes(Objects.requireNonNull(log.getCache().get(i)));
+    }
+    log.advanceCommitIndex(index);
+  }
+
+  /** Returns whether {@code nodeId} receives new entries, and lags by less than two heartbeats. */
+  boolean isCaughtUp(int nodeId) {
+    return matches(nodeId, it -> it.isStreaming() && it.isResponsive() && it.getMatchIndex() >= caughtUpIndex);
+  }
+
+  boolean isNormal(int nodeId) {
+    return matches(nodeId, Replicator::isNormal);
+  }
+
+  boolean isResponsive(int nodeId) {
+    return matches(nodeId, Replicator::isResponsive);
+  }
+
+  void onResponse(Envelope envelope) {
+    Replicator replicator = replicatorsByNodeId.get(envelope.senderId());
+    if (replicator != null) {
+      replicator.onResponse(envelope);
+    }
+  }
+
+  void onHeartbeatInterval() {
+    caughtUpIndex = recentCommitIndex;
+    recentCommitIndex = Math.max(firstIndex, log.getCommitIndex());
+    replicatorsByNodeId.values().forEach(Replicator::onHeartbeatInterval);
+    handover.onHeartbeatInterval();
+  }
+
+  void process() {
+    if (group.isServing() && !handover.isInProgress()) {
+      membershipChange.process();
+    }
+    handover.process();
+    if (isConfirmationDue) {
+      isConfirmationDue = false;
+      confirmationRound++;
+      requestVoterHeartbeats();
+    }
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      replicator.process(confirmationRound);
+    }
+  }
+
+  /** Returns the last entry that no follower needs from the cache. */
+  long getUnneededIndex() {
+    long index = Long.MAX_VALUE;
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      index = Math.min(index, replicator.getUnneededIndex());
+    }
+    return index;
+  }
+
+  List<ReplicaStatus.Follower> getFollowerStatuses() {
+    return replicatorsByNodeId.values().stream()
+        .map(it -> new ReplicaStatus.Follower(it.nodeId, log.getLastIndex() - it.getMatchIndex(), it.isNormal(), it.isResponsive()))
+        .toList();
+  }
+
+  void close() {
+    replicatorsByNodeId.values().forEach(Replicator::cancelInFlight);
+  }
+
+  private void requestVoterHeartbeats() {
+    for (int voterId : log.getMembership().getAllVoters()) {
+      Replicator replicator = replicatorsByNodeId.get(voterId);
+      if (replicator != null && replicator.isResponsive()) {
+        replicator.requestHeartbeat();
+      }
+    }
+    if (getConfirmedRound() == confirmationRound) {
+      group.activate();
+    }
+  }
+
+  /** Tests a follower; this replica itself always passes. */
+  private boolean matches(int nodeId, Predicate<Replicator> predicate) {
+    Replicator replicator = replicatorsByNodeId.get(nodeId);
+    return replicator == null ? nodeId == host.nodeId : predicate.test(replicator);
+  }
+
+  private long getQuorumValue(long localValue, ToLongFunction<Replicator> valueOfFollower) {
+    return log.getMembership()
+        .getQuorumValue(
+            nodeId -> {
+              Replicator replicator = replicatorsByNodeId.get(nodeId);
+              if (replicator == null) {
+                return group.recovery.isNormal() ? localValue : 0;
+              }
+              return replicator.isNormal() ? valueOfFollower.applyAsLong(replicator) : 0;
+            });
+  }
+
+  private void updateReplicators() {
+    Set<Integer> followerIds = new LinkedHashSet<>(log.getMembership().getAllMembers());
+    followerIds.remove(host.nodeId);
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      if (!followerIds.contains(replicator.nodeId)) {
+        replicator.cancelInFlight();
+      }
+    }
+    replicatorsByNodeId.keySet().retainAll(followerIds);
+    for (int followerId : followerIds) {
+      replicatorsByNodeId.computeIfAbsent(followerId, id -> new Replicator(group, id, log.getLastIndex() + 1));
+    }
+  }
+}

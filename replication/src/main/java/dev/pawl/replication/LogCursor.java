@@ -1,0 +1,63 @@
+/** Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. */
+final class LogCursor {
+  private final Group group;
+  private final boolean isThrottled;
+  private List<LogEntry> chunk = List.of();
+  private long chunkTruncationCount;
+  private long missingIndex;
+  private boolean isReading;
+
+  /** If {@code isThrottled}, reads of the WAL count toward the {@link CatchUpThrottle}. */
+  LogCursor(Group group, boolean isThrottled) {
+    this.group = group;
+    this.isThrottled = isThrottled;
+  }
+
+  /** Returns the entry at {@code index}, or null and activates the group when it is worth retrying. */
+  @Nullable LogEntry get(long index) {
+    LogEntry cached = group.log.getCache().get(index);
+    if (cached != null) {
+      chunk = List.of();
+      return cached;
+    }
+    if (!chunk.isEmpty() && chunkTruncationCount == group.log.getTruncationCount()) {
+      long offset = index - chunk.getFirst().index();
+      if (offset >= 0 && offset < chunk.size()) {
+        return chunk.get((int) offset);
+      }
+    }
+    if (!isReading && !isMissing(index)) {
+      readChunk(index);
+    }
+    return null;
+  }
+
+  /** Returns whether a read has found that the WAL no longer holds {@code index}. */
+  boolean isMissing(long index) {
+    return index == missingIndex;
+  }
+
+  private void readChunk(long fromIndex) {
+    HostContext host = group.host;
+    if (isThrottled && !host.catchUpThrottle.tryAcquireBytes(group, host.chunkBytes)) {
+      return;
+    }
+    isReading = true;
+    chunk = List.of();
+    chunkTruncationCount = group.log.getTruncationCount();
+    group.log.getWal().read(fromIndex, host.chunkBytes, entries -> onChunk(fromIndex, entries));
+  }
+
+  private void onChunk(long fromIndex, List<LogEntry> entries) {
+    isReading = false;
+    chunk = entries;
+    if (entries.isEmpty() && chunkTruncationCount == group.log.getTruncationCount()) {
+      missingIndex = fromIndex;
+    }
+    if (isThrottled) {
+      long readBytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
+      group.host.catchUpThrottle.releaseBytes(group.host.chunkBytes - readBytes);
+    }
+    group.activate();
+  }
+}

@@ -1,0 +1,16 @@
+/** The term and index of an entry, ordered as elections order logs. */
+record LogPosition(long term, long index) {
+  static final LogPosition ZERO = new LogPosition(0, 0);
+
+  boolean isBefore(LogPosition other) {
+    return term != other.term ? term < other.term : index < other.index;
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarint(term).writeVarint(index);
+  }
+
+  static LogPosition readFrom(WireReader reader) {
+    return new LogPosition(reader.readVarint(), reader.readVarint());
+  }
+}

@@ -1,0 +1,62 @@
+/**
+ * Moves a group toward its target membership, one committed entry at a time: add learners, wait
+ * until they have caught up, enter joint consensus, leave it. Each step follows from the log alone,
+ * so any later leader continues the change.
+ */
+final class MembershipChange {
+  private final Group group;
+  private final Leader leader;
+
+  MembershipChange(Group group, Leader leader) {
+    this.group = group;
+    this.leader = leader;
+  }
+
+  void process() {
+    if (!group.log.isMembershipCommitted()) {
+      return;
+    }
+    Membership current = group.log.getMembership();
+    Membership target = group.getTargetMembership();
+    if (!current.voters().contains(group.host.nodeId)) {
+      leader.getHandover().startToPreferred(voterId -> true);
+    } else if (current.isJoint()) {
+      group.proposeMembership(new Membership(current.voters(), List.of(), current.learners()));
+    } else if (target != null && !target.equals(current)) {
+      Membership next = findNextStep(current, target);
+      if (!next.equals(current)) {
+        group.proposeMembership(next);
+      }
+    }
+  }
+
+  private Membership findNextStep(Membership current, Membership target) {
+    if (Set.copyOf(current.voters()).equals(Set.copyOf(target.voters()))) {
+      return target;
+    }
+    List<Integer> learners = subtract(target.getAllMembers(), current.voters());
+    if (!learners.equals(current.learners())) {
+      return new Membership(current.voters(), List.of(), learners);
+    }
+    if (!subtract(target.voters(), current.voters()).stream().allMatch(leader::isCaughtUp)) {
+      return current;
+    }
+    if (canCommit(target.voters())) {
+      return new Membership(target.voters(), current.voters(), target.learners());
+    }
+    // A new voter cannot finish its term poll while a current one is down, so that one goes first.
+    List<Integer> remainingVoters =
+        current.voters().stream().filter(id -> target.isVoter(id) || leader.isResponsive(id)).toList();
+    return remainingVoters.size() < current.voters().size() && canCommit(remainingVoters)
+        ? new Membership(remainingVoters, current.voters(), learners)
+        : current;
+  }
+
+  private boolean canCommit(List<Integer> voters) {
+    return Membership.hasMajority(voters, id -> leader.isNormal(id) && leader.isCaughtUp(id));
+  }
+
+  private static List<Integer> subtract(List<Integer> nodeIds, List<Integer> removedIds) {
+    return nodeIds.stream().filter(nodeId -> !removedIds.contains(nodeId)).toList();
+  }
+}

@@ -1,0 +1,77 @@
+/** What one replica tells another. The group, term and boot ids are in the {@link Envelope}. */
+sealed interface Message {
+  /** Returns whether this is valid only for the boot of the receiver that the envelope names. */
+  default boolean isBoundToReceiverBoot() {
+    return !(this instanceof PollRequest || this instanceof VoteRequest || this instanceof Append);
+  }
+
+  /** A recovering replica asks for the receiver's term. */
+  record PollRequest(long round) implements Message {}
+
+  record PollResponse(long round) implements Message {}
+
+  /** The phases of an election, in order. */
+  enum VotePhase {
+    /** Would the receiver vote in the term after the sender's? Changes no term. */
+    PRE_VOTE,
+    VOTE,
+    /** Is the receiver still in the boot that voted? See {@link Ballot}. */
+    CONFIRMATION;
+
+    /** The phases, indexed by their code in a frame. */
+    static final List<VotePhase> ALL = List.of(PRE_VOTE, VOTE, CONFIRMATION);
+  }
+
+  record VoteRequest(VotePhase phase, LogPosition last, List<Integer> voters) implements Message {}
+
+  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, boolean isNormal)
+      implements Message {}
+
+  /**
+   * Entries that follow {@code previous}; a heartbeat if there are none.
+   *
+   * @param probeId echoed by a rejection, so that the leader can ignore outdated ones
+   * @param confirmationRound the leader's latest round of confirming its leadership for reads
+   * @param isResponseRequested whether to answer at once, and not only when entries are durable
+   * @param recoveryTarget present while the receiver is known to be recovering
+   */
+  record Append(
+      long probeId,
+      LogPosition previous,
+      long commitIndex,
+      long confirmationRound,
+      boolean isResponseRequested,
+      @Nullable RecoveryTarget recoveryTarget,
+      List<LogEntry> entries)
+      implements Message {}
+
+  /**
+   * What a recovering follower needs to become normal: a term poll of {@code voters}, and the
+   * leader's log up to {@code lastIndex}.
+   */
+  record RecoveryTarget(List<Integer> voters, long lastIndex, LogPosition committed) {}
+
+  /** The follower's log equals the leader's up to {@code verifiedIndex}. */
+  record AppendAccepted(
+      long verifiedIndex, long durableIndex, long confirmationRound, boolean isNormal)
+      implements Message {}
+
+  /** The logs do not match at {@code previous}; {@code hint} is the last entry that may. */
+  record AppendRejected(long probeId, LogPosition hint, long commitIndex) implements Message {}
+
+  /** The leader hands over: the receiver campaigns at once, without a pre-vote. */
+  record TimeoutNow() implements Message {}
+
+  /**
+   * Rows of a snapshot as of {@code position}. The last chunk has none.
+   *
+   * @param isForced whether to replace entries that the receiver regards as committed, which an
+   *     operator's override has discarded
+   */
+  record SnapshotChunk(
+      long transferId, long sequence, LogPosition position, boolean isForced, List<KeyValue> rows)
+      implements Message {}
+
+  /** Chunk {@code sequence} is stored, or the receiver needs no more chunks of this transfer. */
+  record SnapshotResponse(long transferId, long sequence, boolean isFinished) implements Message {}
+}

@@ -1,0 +1,21 @@
+/** What a host knows about another node, across all groups. */
+final class Peer {
+  final int nodeId;
+  final FrameWriter outbox = new FrameWriter();
+
+  /** The bytes of entries that were sent to this node and are not yet durable there. */
+  long inFlightBytes;
+
+  /** The node's {@link WalSyncer#getDelayNanos} as of its last frame. */
+  long syncDelayNanos;
+
+  /** The node's wall clock minus the local monotonic clock; null before its first frame. */
+  @Nullable Long clockOffsetMillis;
+
+  /** The {@link Scheduler} time until which an operator's override excludes this node. */
+  long excludedUntilNanos;
+
+  Peer(int nodeId) {
+    this.nodeId = nodeId;
+  }
+}

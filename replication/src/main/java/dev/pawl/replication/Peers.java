@@ -1,0 +1,78 @@
+/** A host's peers: batches the messages to each into frames, and tracks their clocks and disks. */
+final class Peers {
+  /** Leaves room in a frame for one more message of the largest chunk size. */
+  private static final int FULL_FRAME_BYTES = PeerTransport.MAX_FRAME_BYTES / 2;
+
+  private final int localNodeId;
+  private final Clock clock;
+  private final PeerTransport transport;
+  private final WalSyncer walSyncer;
+  private final long maxClockSkewMillis;
+  private final Map<Integer, Peer> peersById = new HashMap<>();
+  private final List<Peer> peersWithMessages = new ArrayList<>();
+
+  Peers(int localNodeId, Clock clock, PeerTransport transport, WalSyncer walSyncer, long maxClockSkewMillis) {
+    this.localNodeId = localNodeId;
+    this.clock = clock;
+    this.transport = transport;
+    this.walSyncer = walSyncer;
+    this.maxClockSkewMillis = maxClockSkewMillis;
+  }
+
+  Peer get(int nodeId) {
+    return peersById.computeIfAbsent(nodeId, Peer::new);
+  }
+
+  void send(int nodeId, Envelope envelope) {
+    Peer peer = get(nodeId);
+    if (peer.outbox.getSizeBytes() == 0) {
+      peersWithMessages.add(peer);
+    } else if (peer.outbox.getSizeBytes() >= FULL_FRAME_BYTES) {
+      sendFrame(peer);
+    }
+    peer.outbox.add(envelope);
+  }
+
+  void sendFrames() {
+    peersWithMessages.forEach(this::sendFrame);
+    peersWithMessages.clear();
+  }
+
+  void onFrame(int senderId, FrameReader.Frame frame) {
+    Peer peer = get(senderId);
+    peer.clockOffsetMillis = frame.epochMillis() - getMonotonicMillis();
+    peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
+    peer.excludedUntilNanos = 0;
+  }
+
+  /**
+   * Returns whether the wall clock of {@code nodeId}, which may be the local node, is close to those
+   * of a quorum. Peers' clocks are extrapolated on the monotonic clock, so a local jump shows at
+   * once.
+   */
+  boolean isClockTrusted(int nodeId, Membership membership) {
+    long localOffsetMillis = clock.getEpochMillis() - getMonotonicMillis();
+    Long offsetMillis = getClockOffsetMillis(nodeId, localOffsetMillis);
+    return offsetMillis != null
+        && membership.hasQuorum(
+            voterId -> {
+              Long voterOffsetMillis = getClockOffsetMillis(voterId, localOffsetMillis);
+              return voterOffsetMillis != null
+                  && Math.abs(voterOffsetMillis - offsetMillis) <= maxClockSkewMillis;
+            });
+  }
+
+  private @Nullable Long getClockOffsetMillis(int nodeId, long localOffsetMillis) {
+    return nodeId == localNodeId ? Long.valueOf(localOffsetMillis) : get(nodeId).clockOffsetMillis;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+  }
+
+  private void sendFrame(Peer peer) {
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(walSyncer.getDelayNanos());
+    int clampedDelayMillis = Math.clamp(delayMillis, 0, Integer.MAX_VALUE);
+    transport.send(peer.nodeId, peer.outbox.finish(clock.getEpochMillis(), clampedDelayMillis));
+  }
+}

@@ -1,0 +1,221 @@
+import dev.pawl.replication.HardState.MembershipEntry;
+
+/** A replica's log and hard state: what is written, durable and committed, and who the members are. */
+final class ReplicaLog {
+  private final GroupLog wal;
+  private final EntryCache cache;
+  private final Runnable onWrite;
+  private HardState hardState;
+  private StoreCut storedCut = StoreCut.EMPTY;
+  private MembershipEntry latestMembership = new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
+  private long durableTerm;
+  private long durableIndex;
+  private long commitIndex;
+  private long releasedIndex;
+  private long truncationCount;
+
+  /** Creates a log that is unusable until {@link #load}; {@code onWrite} must schedule a sync. */
+  ReplicaLog(HostContext host, GroupLog wal, Runnable onWrite) {
+    this.wal = wal;
+    this.onWrite = onWrite;
+    cache = new EntryCache(host);
+    hardState = HardState.decode(wal.getHardState());
+    durableTerm = hardState.term();
+  }
+
+  /**
+   * Aligns the log with a durable store. A store that the log does not lead up to is a snapshot:
+   * one that was installed, or a flush of entries that committed without this disk.
+   */
+  void load(StoreCut cut, boolean isSnapshot) {
+    LogPosition position = cut.position();
+    if (isSnapshot || !contains(position)) {
+      wal.reset(position.index(), position.term());
+      onWrite.run();
+    }
+    cache.clear();
+    truncationCount++;
+    storedCut = cut;
+    commitIndex = position.index();
+    durableIndex = wal.getLastIndex();
+    releasedIndex = 0;
+    release(position.index());
+    findLatestMembership();
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  void saveHardState(HardState newHardState) {
+    hardState = newHardState;
+    wal.saveHardState(newHardState.encode());
+    onWrite.run();
+  }
+
+  /** Lets a group that has no membership yet start with {@code voters}. */
+  void saveInitialVoters(List<Integer> voters) {
+    if (wal.getLastIndex() == 0 && hardState.initialVoters().isEmpty()) {
+      saveHardState(hardState.withInitialVoters(voters));
+      findLatestMembership();
+    }
+  }
+
+  boolean isTermDurable() {
+    return durableTerm == hardState.term();
+  }
+
+  long getBaseIndex() {
+    return wal.getBaseIndex();
+  }
+
+  long getLastIndex() {
+    return wal.getLastIndex();
+  }
+
+  LogPosition getLastPosition() {
+    return getPosition(wal.getLastIndex());
+  }
+
+  /** Returns the position of {@code index}, which is in [base index, last index]. */
+  LogPosition getPosition(long index) {
+    return new LogPosition(wal.getTerm(index), index);
+  }
+
+  boolean contains(LogPosition position) {
+    long index = position.index();
+    return index >= wal.getBaseIndex() && index <= wal.getLastIndex() && wal.getTerm(index) == position.term();
+  }
+
+  /**
+   * Returns the highest index up to {@code limit}'s at which a log that holds {@code limit} may
+   * match this one. It is below the base index if none of the held entries may.
+   */
+  long findPossibleMatch(LogPosition limit) {
+    long index = Math.min(limit.index(), wal.getLastIndex());
+    while (index >= wal.getBaseIndex() && wal.getTerm(index) > limit.term()) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Appends {@code entry}, replacing the uncommitted entries from its index. */
+  void append(LogEntry entry) {
+    if (entry.index() <= commitIndex) {
+      throw new IllegalStateException(
+          "entry %d would overwrite commit index %d".formatted(entry.index(), commitIndex));
+    }
+    boolean isTruncation = entry.index() <= wal.getLastIndex();
+    if (isTruncation) {
+      truncationCount++;
+      durableIndex = Math.min(durableIndex, entry.index() - 1);
+    }
+    if (entry.type() == EntryTypes.MEMBERSHIP) {
+      saveMembershipEntry(entry);
+    }
+    wal.append(entry);
+    cache.add(entry);
+    onWrite.run();
+    if (isTruncation || entry.type() == EntryTypes.MEMBERSHIP) {
+      findLatestMembership();
+    }
+  }
+
+  /** Returns the callback that marks everything written so far as durable. */
+  Runnable prepareSync() {
+    long term = hardState.term();
+    long lastIndex = wal.getLastIndex();
+    long expectedTruncationCount = truncationCount;
+    return () -> {
+      durableTerm = term;
+      if (truncationCount == expectedTruncationCount) {
+        durableIndex = lastIndex;
+      }
+    };
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  void advanceCommitIndex(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** Returns a number that changes whenever entries are replaced, which invalidates earlier reads. */
+  long getTruncationCount() {
+    return truncationCount;
+  }
+
+  Membership getMembership() {
+    return latestMembership.membership();
+  }
+
+  boolean isMembershipCommitted() {
+    return commitIndex > 0 && latestMembership.position().index() <= commitIndex;
+  }
+
+  /** Returns the last cut that was handed to the store, which every later read of it sees. */
+  StoreCut getStoredCut() {
+    return storedCut;
+  }
+
+  void setStoredCut(StoreCut cut) {
+    storedCut = cut;
+  }
+
+  /** Lets the WAL reclaim the entries up to {@code index}, which the store durably covers. */
+  void release(long index) {
+    if (index > releasedIndex) {
+      releasedIndex = index;
+      wal.release(index);
+    }
+  }
+
+  /** Returns whether a durable flush as of {@code appliedIndex} would help to free old segments. */
+  boolean isFlushNeeded(long appliedIndex) {
+    return appliedIndex > releasedIndex && wal.isFlushNeeded();
+  }
+
+  EntryCache getCache() {
+    return cache;
+  }
+
+  /** Returns the underlying log, for reading only. */
+  GroupLog getWal() {
+    return wal;
+  }
+
+  private void saveMembershipEntry(LogEntry entry) {
+    // Entries that are not in the log stay listed: the truncation may not survive a crash.
+    long committedIndex = findMembershipEntry(commitIndex).position().index();
+    List<MembershipEntry> entries = new ArrayList<>(hardState.membershipEntries());
+    entries.removeIf(listed -> listed.position().index() < committedIndex);
+    LogPosition position = new LogPosition(entry.term(), entry.index());
+    entries.add(new MembershipEntry(position, Membership.decode(entry.payload())));
+    saveHardState(hardState.withMembershipEntries(entries));
+  }
+
+  private void findLatestMembership() {
+    latestMembership = findMembershipEntry(Long.MAX_VALUE);
+    if (latestMembership.position().index() == 0) {
+      Membership initial = new Membership(hardState.initialVoters(), List.of(), List.of());
+      latestMembership = new MembershipEntry(LogPosition.ZERO, initial);
+    }
+  }
+
+  private MembershipEntry findMembershipEntry(long maxIndex) {
+    MembershipEntry latest = new MembershipEntry(storedCut.position(), storedCut.membership());
+    for (MembershipEntry entry : hardState.membershipEntries()) {
+      long index = entry.position().index();
+      if (index > latest.position().index() && index <= maxIndex && contains(entry.position())) {
+        latest = entry;
+      }
+    }
+    return latest;
+  }
+}

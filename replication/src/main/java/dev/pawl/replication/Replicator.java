@@ -1,0 +1,227 @@
+/**
+ * A leader's replication to one follower. It is in one of three states:
+ *
+ * <ul>
+ *   <li>streaming: sends entries without waiting, within the {@link InFlightWindow};
+ *   <li>probing: sends only heartbeats, until one shows where the logs match;
+ *   <li>sending a snapshot, because the log no longer holds what the follower needs.
+ * </ul>
+ */
+final class Replicator {
+  private static final System.Logger LOGGER = System.getLogger(Replicator.class.getName());
+
+  final int nodeId;
+  private final Group group;
+  private final HostContext host;
+  private final ReplicaLog log;
+  private final InFlightWindow window;
+  private LogCursor cursor;
+  private @Nullable SnapshotSender snapshotSender;
+  private boolean isProbing;
+  private long probeId;
+  private long nextIndex;
+  private long sentCommitIndex;
+  private boolean isHeartbeatDue = true;
+  private long lastResponseNanos;
+
+  // These describe one boot of the follower.
+  private long bootId = Envelope.UNKNOWN_BOOT;
+  private long matchIndex;
+  private long confirmedRound;
+  private boolean isNormal;
+
+  Replicator(Group group, int nodeId, long nextIndex) {
+    this.group = group;
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+    host = group.host;
+    log = group.log;
+    window = new InFlightWindow(host.peers.get(nodeId), host.config.windowBytes());
+    cursor = new LogCursor(group, true);
+    lastResponseNanos = host.getNowNanos();
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getConfirmedRound() {
+    return confirmedRound;
+  }
+
+  /** Returns whether this follower's responses count toward commits and reads. */
+  boolean isNormal() {
+    return isNormal;
+  }
+
+  boolean isResponsive() {
+    return host.getNowNanos() - lastResponseNanos < host.electionTimeoutNanos;
+  }
+
+  boolean isStreaming() {
+    return !isProbing && snapshotSender == null;
+  }
+
+  /** Returns the last entry that need not stay in the cache for this follower. */
+  long getUnneededIndex() {
+    return snapshotSender == null && isResponsive() ? nextIndex - 1 : Long.MAX_VALUE;
+  }
+
+  void requestHeartbeat() {
+    isHeartbeatDue = true;
+  }
+
+  void onHeartbeatInterval() {
+    isHeartbeatDue = true;
+    if (!isProbing && !isResponsive()) {
+      startProbe(nextIndex);
+    }
+  }
+
+  /** Stops streaming into a connection that has lost frames. */
+  void onDisconnected() {
+    if (isStreaming()) {
+      startProbe(nextIndex);
+    }
+  }
+
+  void onResponse(Envelope envelope) {
+    lastResponseNanos = host.getNowNanos();
+    if (envelope.senderBootId() != bootId) {
+      onNewBoot(envelope.senderBootId());
+    }
+    if (envelope.message() instanceof AppendAccepted accepted) {
+      onAccepted(accepted);
+    } else if (envelope.message() instanceof AppendRejected rejected) {
+      onRejected(rejected);
+    } else if (envelope.message() instanceof SnapshotResponse response && snapshotSender != null) {
+      snapshotSender.onResponse(response);
+    }
+  }
+
+  /** Sends what is due; {@code confirmationRound} is the leader's latest. */
+  void process(long confirmationRound) {
+    if (snapshotSender != null) {
+      snapshotSender.process();
+      if (snapshotSender.isFinished()) {
+        startProbe(log.getLastIndex() + 1);
+      }
+    }
+    boolean hasMore = isStreaming();
+    while (hasMore && nextIndex <= log.getLastIndex() && window.hasRoom()) {
+      hasMore = trySendEntries(confirmationRound);
+    }
+    boolean isCommitDue =
+        group.id == ReplicaHost.CATALOG_GROUP_ID && isStreaming() && sentCommitIndex < log.getCommitIndex();
+    if (isHeartbeatDue || isCommitDue) {
+      sendAppend(List.of(), confirmationRound);
+    }
+  }
+
+  void send(Message message) {
+    group.send(nodeId, bootId, message);
+  }
+
+  /** Releases the window and any snapshot transfer. */
+  void cancelInFlight() {
+    window.clear();
+    if (snapshotSender != null) {
+      snapshotSender.close();
+      snapshotSender = null;
+    }
+  }
+
+  private void onNewBoot(long newBootId) {
+    if (bootId != Envelope.UNKNOWN_BOOT) {
+      startProbe(nextIndex);
+    }
+    bootId = newBootId;
+    matchIndex = 0;
+    confirmedRound = 0;
+    isNormal = false;
+    isHeartbeatDue = true;
+  }
+
+  private void onAccepted(AppendAccepted accepted) {
+    if (accepted.verifiedIndex() > log.getLastIndex()) {
+      return;
+    }
+    matchIndex = Math.max(matchIndex, Math.min(accepted.durableIndex(), accepted.verifiedIndex()));
+    confirmedRound = Math.max(confirmedRound, accepted.confirmationRound());
+    isNormal |= accepted.isNormal();
+    window.removeThrough(matchIndex);
+    if (isProbing && accepted.verifiedIndex() >= nextIndex - 1) {
+      isProbing = false;
+      nextIndex = accepted.verifiedIndex() + 1;
+    }
+  }
+
+  private void onRejected(AppendRejected rejected) {
+    if (rejected.probeId() != probeId || snapshotSender != null) {
+      return;
+    }
+    long index = log.findPossibleMatch(rejected.hint());
+    if (index < rejected.commitIndex()) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "group %d: node %d has entries up to commit index %d that an override has discarded"
+              .formatted(group.id, nodeId, rejected.commitIndex()));
+      matchIndex = 0;
+      startSnapshot(true);
+    } else if (index < log.getBaseIndex()) {
+      startSnapshot(false);
+    } else {
+      startProbe(index + 1);
+    }
+  }
+
+  private void startProbe(long newNextIndex) {
+    cancelInFlight();
+    cursor = new LogCursor(group, true);
+    isProbing = true;
+    isHeartbeatDue = true;
+    probeId++;
+    nextIndex = newNextIndex;
+  }
+
+  private void startSnapshot(boolean isForced) {
+    cancelInFlight();
+    isProbing = false;
+    snapshotSender = new SnapshotSender(group, this::send, ++probeId, isForced);
+    group.activate();
+  }
+
+  /** Returns false if the next entry is not in memory. */
+  private boolean trySendEntries(long confirmationRound) {
+    if (nextIndex <= log.getBaseIndex() || cursor.isMissing(nextIndex)) {
+      startSnapshot(false);
+      return false;
+    }
+    List<LogEntry> entries = new ArrayList<>();
+    int sizeBytes = 0;
+    long lastIndex = log.getLastIndex();
+    for (long index = nextIndex; index <= lastIndex && sizeBytes < host.chunkBytes; index++) {
+      LogEntry entry = cursor.get(index);
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      sizeBytes += EntryCache.getSizeBytes(entry);
+    }
+    if (entries.isEmpty()) {
+      return false;
+    }
+    sendAppend(entries, confirmationRound);
+    nextIndex += entries.size();
+    window.add(nextIndex - 1, sizeBytes);
+    return true;
+  }
+
+  private void sendAppend(List<LogEntry> entries, long confirmationRound) {
+    LogPosition previous = log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex()));
+    RecoveryTarget target = isNormal ? null : group.createRecoveryTarget();
+    sentCommitIndex = log.getCommitIndex();
+    send(new Append(probeId, previous, sentCommitIndex, confirmationRound, isHeartbeatDue, target, entries));
+    isHeartbeatDue = false;
+  }
+}

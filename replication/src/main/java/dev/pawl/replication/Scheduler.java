@@ -1,0 +1,76 @@
+/**
+ * A host's time, and the groups that have work to do in the next turn.
+ *
+ * <p>Time here runs only while the process does: a longer gap between two readings counts as one
+ * and a half heartbeat intervals. So a node that was itself paused does not suspect its peers.
+ */
+final class Scheduler {
+  private final Clock clock;
+  private final long heartbeatIntervalNanos;
+  private final ArrayDeque<Group> activeGroups = new ArrayDeque<>();
+  private final Set<Group> sleepingGroups = new LinkedHashSet<>();
+  private long monotonicNanos;
+  private long nowNanos;
+  private long nextHeartbeatNanos;
+  private long nextWakeNanos = Long.MAX_VALUE;
+
+  Scheduler(Clock clock, long heartbeatIntervalNanos) {
+    this.clock = clock;
+    this.heartbeatIntervalNanos = heartbeatIntervalNanos;
+    monotonicNanos = clock.getMonotonicNanos();
+  }
+
+  void readClock() {
+    long previousNanos = monotonicNanos;
+    monotonicNanos = clock.getMonotonicNanos();
+    nowNanos += Math.min(monotonicNanos - previousNanos, heartbeatIntervalNanos * 3 / 2);
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns true once per heartbeat interval. */
+  boolean pollHeartbeat() {
+    if (nowNanos < nextHeartbeatNanos) {
+      return false;
+    }
+    nextHeartbeatNanos = nowNanos + heartbeatIntervalNanos;
+    return true;
+  }
+
+  /** Adds a group that is not queued yet to the next turn. */
+  void enqueue(Group group) {
+    activeGroups.add(group);
+  }
+
+  /** Activates {@code group} no later than {@code timeNanos}. It may be earlier, and only once. */
+  void wakeAt(Group group, long timeNanos) {
+    // A heartbeat activates every group.
+    if (timeNanos < nextHeartbeatNanos) {
+      sleepingGroups.add(group);
+      nextWakeNanos = Math.min(nextWakeNanos, timeNanos);
+    }
+  }
+
+  /** Activates the groups whose time has come, and returns the number of active groups. */
+  int beginTurn() {
+    if (nowNanos >= nextWakeNanos) {
+      sleepingGroups.forEach(Group::activate);
+      sleepingGroups.clear();
+      nextWakeNanos = Long.MAX_VALUE;
+    }
+    return activeGroups.size();
+  }
+
+  Group dequeue() {
+    return activeGroups.remove();
+  }
+
+  /** Returns the time of the next turn, as a value of {@link Clock#getMonotonicNanos}. */
+  long getNextDeadlineNanos() {
+    return activeGroups.isEmpty()
+        ? monotonicNanos + (Math.min(nextHeartbeatNanos, nextWakeNanos) - nowNanos)
+        : monotonicNanos;
+  }
+}

@@ -1,0 +1,34 @@
+/**
+ * The log position that a group's store reflects. It is a row of every flush, and so of every
+ * snapshot.
+ *
+ * @param currentTerm the writer's term, which is at least the one in which the position committed
+ * @param membership as of the position
+ */
+record StoreCut(LogPosition position, long currentTerm, Membership membership) {
+  static final StoreCut EMPTY = new StoreCut(LogPosition.ZERO, 0, Membership.EMPTY);
+
+  private static final byte[] KEY = {0};
+  private static final int FORMAT_VERSION = 1;
+
+  void writeTo(WriteBatch batch) {
+    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    position.writeTo(writer);
+    writer.writeVarint(currentTerm).writeSized(membership.encode());
+    batch.put(KEY, writer.toByteArray());
+  }
+
+  static StoreCut readFrom(StoreReader.View view) {
+    byte[] value = view.get(KEY);
+    if (value == null) {
+      return EMPTY;
+    }
+    WireReader reader = new WireReader(value);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("store cut has unknown format version " + version);
+    }
+    return new StoreCut(
+        LogPosition.readFrom(reader), reader.readVarint(), Membership.decode(reader.readSized()));
+  }
+}

@@ -1,0 +1,52 @@
+/** Syncs the log writes of all of a host's groups once per turn, and measures how long it takes. */
+final class WalSyncer {
+  private final Storage storage;
+  private final Scheduler scheduler;
+  private final long sampleLifetimeNanos;
+  private final Set<Group> writtenGroups = new LinkedHashSet<>();
+  private final ArrayDeque<Long> pendingStartNanos = new ArrayDeque<>();
+  private long lastLatencyNanos;
+  private long lastCompletionNanos;
+
+  /** A completed sync stops counting toward the delay after {@code sampleLifetimeNanos}. */
+  WalSyncer(Storage storage, Scheduler scheduler, long sampleLifetimeNanos) {
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.sampleLifetimeNanos = sampleLifetimeNanos;
+  }
+
+  void add(Group group) {
+    writtenGroups.add(group);
+  }
+
+  void sync() {
+    if (writtenGroups.isEmpty()) {
+      return;
+    }
+    List<Runnable> callbacks = new ArrayList<>(writtenGroups.size());
+    for (Group group : writtenGroups) {
+      callbacks.add(group.prepareSync());
+    }
+    writtenGroups.clear();
+    pendingStartNanos.add(scheduler.getNowNanos());
+    storage.sync(
+        () -> {
+          scheduler.readClock();
+          lastCompletionNanos = scheduler.getNowNanos();
+          lastLatencyNanos = lastCompletionNanos - pendingStartNanos.remove();
+          callbacks.forEach(Runnable::run);
+        });
+  }
+
+  /** Returns the age of the oldest sync that has not completed, or 0. */
+  long getPendingNanos() {
+    Long startNanos = pendingStartNanos.peek();
+    return startNanos == null ? 0 : scheduler.getNowNanos() - startNanos;
+  }
+
+  /** Returns how long a sync takes at present, which keeps rising on a hung disk. */
+  long getDelayNanos() {
+    boolean isRecent = scheduler.getNowNanos() - lastCompletionNanos < sampleLifetimeNanos;
+    return Math.max(getPendingNanos(), isRecent ? lastLatencyNanos : 0);
+  }
+}
