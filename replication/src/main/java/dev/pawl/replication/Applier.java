@@ -1,3 +1,12 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.StoreReader;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Drives one {@link StateMachine} for its whole life, and is the {@link Replica} that it sees. The
  * applied index is ahead of the commit index while the state machine's own proposals are in flight,
@@ -51,7 +60,10 @@ final class Applier implements Replica {
     }
     applyCommitted(budgetBytes);
     Leader elected = group.getLeader();
-    if (leader == null && elected != null && elected.isEstablished() && appliedIndex == log.getLastIndex()) {
+    if (leader == null
+        && elected != null
+        && elected.isEstablished()
+        && appliedIndex == log.getLastIndex()) {
       leader = elected;
       stateMachine.onLeadershipGained();
     }
@@ -123,7 +135,8 @@ final class Applier implements Replica {
 
   @Override
   public void afterConfirmedCommit(GatedAction action) {
-    gate.addConfirmed(appliedIndex, leader == null ? Long.MAX_VALUE : leader.requestConfirmation(), action);
+    gate.addConfirmed(
+        appliedIndex, leader == null ? Long.MAX_VALUE : leader.requestConfirmation(), action);
     group.activate();
   }
 
@@ -165,7 +178,8 @@ final class Applier implements Replica {
       if (entry == null) {
         return;
       }
-      isBlocked = entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload());
+      isBlocked =
+          entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload());
       if (isBlocked) {
         return;
       }
@@ -179,7 +193,8 @@ final class Applier implements Replica {
   private @Nullable LogEntry readNextEntry() {
     if (cursor.isMissing(appliedIndex + 1)) {
       throw new IllegalStateException(
-          "group %d: committed entry %d is in neither the store nor the log".formatted(group.id, appliedIndex + 1));
+          "group %d: committed entry %d is in neither the store nor the log"
+              .formatted(group.id, appliedIndex + 1));
     }
     return cursor.get(appliedIndex + 1);
   }

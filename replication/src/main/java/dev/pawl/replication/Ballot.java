@@ -1,10 +1,18 @@
+package dev.pawl.replication;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
 /**
  * The votes of one pre-vote or election. A quorum is a majority of normal voters, or all voters.
  *
- * <p>A voter may lose its disk after voting, and learns the term again only from voters that have it
- * by then. So the votes of a quorum must all have been in force at one moment. That holds for the
- * candidate and any single other voter. Several others must first confirm, after all have voted,
- * that they are still in the same boot.
+ * <p>A voter may lose its disk after voting, and learns the term again only from voters that have
+ * it by then. So the votes of a quorum must all have been in force at one moment. That holds for
+ * the candidate and any single other voter. Several others must first confirm, after all have
+ * voted, that they are still in the same boot.
  */
 final class Ballot {
   private record Vote(long bootId, boolean isNormal) {}
@@ -34,7 +42,9 @@ final class Ballot {
 
   /** Returns true once, when there is a quorum of votes that can be asked to confirm. */
   boolean tryStartConfirmation() {
-    return askedToConfirmIds.isEmpty() && hasQuorum() && askedToConfirmIds.addAll(votesByNodeId.keySet());
+    return askedToConfirmIds.isEmpty()
+        && hasQuorum()
+        && askedToConfirmIds.addAll(votesByNodeId.keySet());
   }
 
   void addConfirmation(int nodeId, long bootId) {

@@ -1,3 +1,7 @@
+package dev.pawl.replication;
+
+import java.util.concurrent.TimeUnit;
+
 /** Limits a host's log reads and snapshots for lagging followers, so that they spare intake. */
 final class CatchUpThrottle {
   private static final int MAX_SNAPSHOT_TRANSFERS = 4;

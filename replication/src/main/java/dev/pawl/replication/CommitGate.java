@@ -1,3 +1,7 @@
+package dev.pawl.replication;
+
+import java.util.ArrayDeque;
+
 /** Holds actions until what they observed is committed. Each of its two queues keeps its order. */
 final class CommitGate {
   private record Waiter(long index, long confirmationRound, GatedAction action) {}

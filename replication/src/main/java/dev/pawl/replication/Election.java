@@ -1,4 +1,9 @@
+package dev.pawl.replication;
+
 import dev.pawl.replication.Message.VotePhase;
+import dev.pawl.replication.Message.VoteRequest;
+import dev.pawl.replication.Message.VoteResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's part in elections: when it campaigns, and for whom it votes.
@@ -57,13 +62,21 @@ final class Election {
     hasRefusedOlderLog = false;
   }
 
-  /** Starts an election at once if {@code nodeId}, which has failed or stepped down, was the leader. */
+  /**
+   * Starts an election at once if {@code nodeId}, which has failed or stepped down, was the leader.
+   */
   void onNodeLost(int nodeId) {
     if (nodeId == incumbentId && host.getNowNanos() < deadlineNanos && attemptCount == 0) {
       incumbentUntilNanos = 0;
       deadlineNanos = host.getNowNanos();
       group.forgetLeader();
     }
+  }
+
+  /** Campaigns at once: if another leader exists, the pre-vote fails. */
+  void onSteppedDown() {
+    incumbentUntilNanos = 0;
+    deadlineNanos = host.getNowNanos();
   }
 
   void onPollCompleted() {
@@ -79,7 +92,7 @@ final class Election {
 
   void onVoteRequest(Envelope envelope, VoteRequest request) {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
-    boolean mayVote = group.recovery.mayVote(request.voters());
+    boolean mayVote = group.recovery.mayVote(request.electorate());
     boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
@@ -171,16 +184,16 @@ final class Election {
   private boolean isAcceptableLog(VoteRequest request) {
     HardState hardState = group.log.getHardState();
     return !request.last().isBefore(group.log.getLastPosition())
-        && !request.last().isBefore(hardState.minCandidateLog())
-        && (request.last().index() > 0 || request.voters().equals(hardState.initialVoters()));
+        && (request.last().index() > 0
+            || request.electorate().voters().equals(hardState.initialVoters()));
   }
 
   private boolean mayCampaign() {
     Membership membership = group.log.getMembership();
     return (membership.isVoter(host.nodeId) || hasRefusedOlderLog)
         && !membership.voters().isEmpty()
-        && group.recovery.mayVote(membership.getAllVoters())
-        && !group.log.getLastPosition().isBefore(group.log.getHardState().minCandidateLog())
+        && membership.version() >= group.log.getHardState().joinVersion()
+        && group.recovery.mayVote(membership.getElectorate())
         && group.log.isTermDurable()
         && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
   }
@@ -223,9 +236,9 @@ final class Election {
   }
 
   private void requestVotes(VotePhase phase) {
-    List<Integer> voters = group.log.getMembership().getAllVoters();
-    VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), voters);
-    for (int voterId : voters) {
+    Electorate electorate = group.log.getMembership().getElectorate();
+    VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
+    for (int voterId : electorate.voters()) {
       if (voterId != host.nodeId) {
         group.send(voterId, Envelope.UNKNOWN_BOOT, request);
       }

@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.LogEntry;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The newest entries of one log, in a ring buffer indexed by log index. */
 final class EntryCache {
   /** What an entry costs in memory and in a frame, apart from its payload. */
@@ -60,7 +67,8 @@ final class EntryCache {
   }
 
   private void grow() {
-    // Each half of the doubled ring starts as a copy; the slot that an index does not use is cleared.
+    // Each half of the doubled ring starts as a copy; the slot that an index does not use is
+    // cleared.
     int oldLength = ring.length;
     ring = Arrays.copyOf(ring, oldLength * 2);
     System.arraycopy(ring, 0, ring, oldLength, oldLength);

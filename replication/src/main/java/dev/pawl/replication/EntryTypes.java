@@ -1,3 +1,5 @@
+package dev.pawl.replication;
+
 /** The values of {@link LogEntry#type} other than {@link LogEntry#COMMAND}. */
 final class EntryTypes {
   /** A leader's first entry, whose commit also commits every earlier entry. */

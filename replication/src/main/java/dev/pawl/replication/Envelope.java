@@ -1,3 +1,5 @@
+package dev.pawl.replication;
+
 /**
  * A message with its sender's identity and current term.
  *

@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.WriteBatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes one state machine's changes to the store: collects them as of one entry, holds them until
  * that entry is committed, and releases the log once the store is durable.
@@ -36,7 +43,8 @@ final class Flusher {
     if (deadlineNanos == NO_DEADLINE) {
       // The jitter keeps groups that started together from flushing together.
       long intervalNanos = TimeUnit.MILLISECONDS.toNanos(host.config.flushIntervalMillis());
-      deadlineNanos = host.getNowNanos() + intervalNanos - host.random.nextLong(intervalNanos / 2 + 1);
+      deadlineNanos =
+          host.getNowNanos() + intervalNanos - host.random.nextLong(intervalNanos / 2 + 1);
     }
   }
 

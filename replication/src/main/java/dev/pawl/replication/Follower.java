@@ -1,3 +1,11 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.storage.LogEntry;
+
 /** Appends the entries of one term's leader to the log, and reports how far they are durable. */
 final class Follower {
   private final Group group;

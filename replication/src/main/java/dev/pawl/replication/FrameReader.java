@@ -1,3 +1,24 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.PollRequest;
+import dev.pawl.replication.Message.PollResponse;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VoteRequest;
+import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Decodes what {@link FrameWriter} wrote, all of it before any message is handled. */
 final class FrameReader {
   /** A decoded frame, with the sender's wall clock and WAL sync delay at the time of sending. */
@@ -49,20 +70,27 @@ final class FrameReader {
   private Message readMessage(long term) {
     int type = fields.readByte();
     return switch (type) {
-      case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative());
+      case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative(), readNonNegative());
       case FrameWriter.POLL_RESPONSE -> new PollResponse(readNonNegative());
       case FrameWriter.VOTE_REQUEST ->
-          new VoteRequest(readPhase(), readPosition(), Membership.readNodeIds(fields));
+          new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
       case FrameWriter.VOTE_RESPONSE ->
-          new VoteResponse(readPhase(), readNonNegative(), fields.readBoolean(), fields.readBoolean());
+          new VoteResponse(
+              readPhase(), readNonNegative(), fields.readBoolean(), fields.readBoolean());
       case FrameWriter.APPEND -> readAppend(term);
       case FrameWriter.APPEND_ACCEPTED ->
-          new AppendAccepted(readNonNegative(), readNonNegative(), readNonNegative(), fields.readBoolean());
+          new AppendAccepted(
+              readNonNegative(), readNonNegative(), readNonNegative(), fields.readBoolean());
       case FrameWriter.APPEND_REJECTED ->
           new AppendRejected(readNonNegative(), readPosition(), readNonNegative());
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
       case FrameWriter.SNAPSHOT_CHUNK ->
-          new SnapshotChunk(readNonNegative(), readNonNegative(), readPosition(), fields.readBoolean(), readRows());
+          new SnapshotChunk(
+              readNonNegative(),
+              readNonNegative(),
+              readPosition(),
+              fields.readBoolean(),
+              readRows());
       case FrameWriter.SNAPSHOT_RESPONSE ->
           new SnapshotResponse(readNonNegative(), readNonNegative(), fields.readBoolean());
       default -> throw new MalformedDataException("unknown replication message type " + type);
@@ -77,10 +105,11 @@ final class FrameReader {
     boolean isResponseRequested = fields.readBoolean();
     RecoveryTarget target =
         fields.readBoolean()
-            ? new RecoveryTarget(Membership.readNodeIds(fields), readNonNegative(), readPosition())
+            ? new RecoveryTarget(Electorate.readFrom(fields), readNonNegative())
             : null;
     List<LogEntry> entries = readEntries(previous, term);
-    return new Append(probeId, previous, commitIndex, confirmationRound, isResponseRequested, target, entries);
+    return new Append(
+        probeId, previous, commitIndex, confirmationRound, isResponseRequested, target, entries);
   }
 
   private List<LogEntry> readEntries(LogPosition previous, long maxTerm) {

@@ -1,3 +1,22 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.PollRequest;
+import dev.pawl.replication.Message.PollResponse;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VoteRequest;
+import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Collects the messages for one peer into a frame.
  *
@@ -66,12 +85,16 @@ final class FrameWriter {
 
   private void writeMessage(Message message) {
     switch (message) {
-      case PollRequest request -> fields.writeByte(POLL_REQUEST).writeVarint(request.round());
+      case PollRequest request ->
+          fields
+              .writeByte(POLL_REQUEST)
+              .writeVarint(request.round())
+              .writeVarint(request.membershipVersion());
       case PollResponse response -> fields.writeByte(POLL_RESPONSE).writeVarint(response.round());
       case VoteRequest request -> {
         fields.writeByte(VOTE_REQUEST).writeByte(Message.VotePhase.ALL.indexOf(request.phase()));
         request.last().writeTo(fields);
-        Membership.writeNodeIds(fields, request.voters());
+        request.electorate().writeTo(fields);
       }
       case VoteResponse response -> {
         fields.writeByte(VOTE_RESPONSE).writeByte(Message.VotePhase.ALL.indexOf(response.phase()));
@@ -105,9 +128,8 @@ final class FrameWriter {
     RecoveryTarget target = append.recoveryTarget();
     fields.writeBoolean(append.isResponseRequested()).writeBoolean(target != null);
     if (target != null) {
-      Membership.writeNodeIds(fields, target.voters());
+      target.electorate().writeTo(fields);
       fields.writeVarint(target.lastIndex());
-      target.committed().writeTo(fields);
     }
     fields.writeVarint(append.entries().size());
     for (LogEntry entry : append.entries()) {

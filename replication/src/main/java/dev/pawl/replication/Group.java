@@ -1,3 +1,21 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.PollRequest;
+import dev.pawl.replication.Message.PollResponse;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VoteRequest;
+import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.SnapshotStore;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One replica of one group. It owns the term and the role, and routes events to the parts that
  * implement the protocol. Events only record what happened; {@link #process} acts on it, once per
@@ -88,7 +106,8 @@ final class Group {
   }
 
   void send(int nodeId, long receiverBootId, Message message) {
-    host.peers.send(nodeId, new Envelope(host.nodeId, id, getTerm(), bootId, receiverBootId, message));
+    host.peers.send(
+        nodeId, new Envelope(host.nodeId, id, getTerm(), bootId, receiverBootId, message));
   }
 
   void reply(Envelope request, Message response) {
@@ -97,7 +116,9 @@ final class Group {
 
   void onMessage(Envelope envelope) {
     Message message = envelope.message();
-    if (!isRunning || (message.isBoundToReceiverBoot() && envelope.receiverBootId() != bootId)) {
+    if (!isRunning
+        || message.predatesMembership(log.getHardState().joinVersion())
+        || (message.isBoundToReceiverBoot() && envelope.receiverBootId() != bootId)) {
       return;
     }
     activate();
@@ -121,8 +142,8 @@ final class Group {
   void onPeerDisconnected(int nodeId) {
     if (leader == null) {
       election.onNodeLost(nodeId);
-    } else if (leader.getReplicator(nodeId) instanceof Replicator replicator) {
-      replicator.onDisconnected();
+    } else {
+      leader.onPeerDisconnected(nodeId);
     }
     activate();
   }
@@ -143,7 +164,6 @@ final class Group {
       leader.onHeartbeatInterval();
     } else {
       stepDown();
-      election.onNodeLost(host.nodeId);
     }
   }
 
@@ -201,8 +221,8 @@ final class Group {
   }
 
   RecoveryTarget createRecoveryTarget() {
-    LogPosition committed = log.getPosition(log.getCommitIndex());
-    return new RecoveryTarget(log.getMembership().getAllVoters(), log.getLastIndex(), committed);
+
+    return new RecoveryTarget(log.getMembership().getElectorate(), log.getLastIndex());
   }
 
   void proposePending() {
@@ -244,11 +264,19 @@ final class Group {
   }
 
   ReplicaStatus getStatus() {
-    Role role = leader != null ? Role.LEADER : election.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER;
+    Role role =
+        leader != null ? Role.LEADER : election.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER;
     return new ReplicaStatus(
-        id, role, getTerm(), leaderId, !recovery.isNormal(), log.getMembership(), log.isMembershipCommitted(),
+        id,
+        role,
+        getTerm(),
+        leaderId,
+        !recovery.isNormal(),
+        log.getMembership(),
+        log.isMembershipCommitted(),
         applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),
-        log.getCommitIndex(), log.getLastIndex(),
+        log.getCommitIndex(),
+        log.getLastIndex(),
         leader == null ? List.of() : leader.getFollowerStatuses(),
         recovery.getAwaitedNodeIds());
   }
@@ -265,7 +293,8 @@ final class Group {
   /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */
   private static boolean carriesTerm(Message message) {
     return !(message instanceof PollRequest
-        || (message instanceof VoteRequest request && request.phase() == Message.VotePhase.PRE_VOTE));
+        || (message instanceof VoteRequest request
+            && request.phase() == Message.VotePhase.PRE_VOTE));
   }
 
   private void load(boolean isSnapshot, Runnable onLoaded) {
@@ -302,7 +331,8 @@ final class Group {
     }
     if (leader != null) {
       throw new IllegalStateException(
-          "group %d: nodes %d and %d both lead term %d".formatted(id, host.nodeId, envelope.senderId(), getTerm()));
+          "group %d: nodes %d and %d both lead term %d"
+              .formatted(id, host.nodeId, envelope.senderId(), getTerm()));
     }
     if (follower == null) {
       follower = new Follower(this, envelope.senderId(), envelope.senderBootId());
@@ -337,7 +367,7 @@ final class Group {
     }
     deposed.close();
     leader = null;
-    election.supportIncumbent(host.nodeId);
+    election.onSteppedDown();
   }
 
   private void closeApplier() {
@@ -356,13 +386,17 @@ final class Group {
   }
 
   private void announceChanges() {
-    if (leaderId != announcedLeaderId || (leaderId != Replica.NO_NODE && getTerm() != announcedTerm)) {
+    if (leaderId != announcedLeaderId
+        || (leaderId != Replica.NO_NODE && getTerm() != announcedTerm)) {
       announcedLeaderId = leaderId;
       announcedTerm = getTerm();
       host.listener.onLeaderChanged(id, leaderId, announcedTerm);
     }
     Membership membership = log.getMembership();
-    if (!isClosed && recovery.isNormal() && log.isMembershipCommitted() && !membership.equals(announcedMembership)) {
+    if (!isClosed
+        && recovery.isNormal()
+        && log.isMembershipCommitted()
+        && !membership.equals(announcedMembership)) {
       announcedMembership = membership;
       host.listener.onMembershipCommitted(id, membership);
     }

@@ -1,6 +1,12 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.TimeoutNow;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Transfers leadership: on request, and when this node's disk or clock is unfit. Intake pauses until
- * everything is committed and the target holds it, so nothing at the commit gate fails.
+ * Transfers leadership: on request, and when this node's disk or clock is unfit. Intake pauses
+ * until everything is committed and the target holds it, so nothing at the commit gate fails.
  */
 final class Handover {
   /** A disk is slow if its syncs take this many times as long as another's. */
@@ -56,7 +62,8 @@ final class Handover {
             voterId != host.nodeId
                 && leader.isCaughtUp(voterId)
                 && (!isClockTrusted
-                    || isSlower(host.walSyncer.getDelayNanos(), host.peers.get(voterId).syncDelayNanos));
+                    || isSlower(
+                        host.walSyncer.getDelayNanos(), host.peers.get(voterId).syncDelayNanos));
     if (membership.voters().stream().noneMatch(isFitter::test)) {
       lastFitNanos = host.getNowNanos();
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
@@ -75,7 +82,9 @@ final class Handover {
     }
     group.proposePending();
     long lastIndex = group.log.getLastIndex();
-    if (!hasSentTimeout && target.getMatchIndex() == lastIndex && group.log.getCommitIndex() == lastIndex) {
+    if (!hasSentTimeout
+        && target.getMatchIndex() == lastIndex
+        && group.log.getCommitIndex() == lastIndex) {
       hasSentTimeout = true;
       target.send(new TimeoutNow());
     }
@@ -95,6 +104,7 @@ final class Handover {
   }
 
   private boolean isSlower(long delayNanos, long otherDelayNanos) {
-    return delayNanos > host.heartbeatIntervalNanos / 2 && delayNanos > SLOW_DISK_FACTOR * otherDelayNanos;
+    return delayNanos > host.heartbeatIntervalNanos / 2
+        && delayNanos > SLOW_DISK_FACTOR * otherDelayNanos;
   }
 }

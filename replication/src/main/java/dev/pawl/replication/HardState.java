@@ -1,41 +1,49 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A replica's small durable state. The vote is not part of it: after a restart, a replica never
  * votes in a term that it may have seen before.
  *
  * @param initialVoters the voters with which a group with an empty log may start, or empty
- * @param minCandidateLog a committed position, learned on joining, that a candidate must have
+ * @param joinVersion the membership version for which this replica was created empty
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  */
 record HardState(
     long term,
     List<Integer> initialVoters,
-    LogPosition minCandidateLog,
+    long joinVersion,
     List<MembershipEntry> membershipEntries) {
   private static final int FORMAT_VERSION = 1;
 
   record MembershipEntry(LogPosition position, Membership membership) {}
 
   HardState withTerm(long term) {
-    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+    return new HardState(term, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {
-    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+    return new HardState(term, initialVoters, joinVersion, membershipEntries);
   }
 
-  HardState withMinCandidateLog(LogPosition minCandidateLog) {
-    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+  HardState withJoinVersion(long joinVersion) {
+    return new HardState(term, initialVoters, joinVersion, membershipEntries);
   }
 
   HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
-    return new HardState(term, initialVoters, minCandidateLog, membershipEntries);
+    return new HardState(term, initialVoters, joinVersion, membershipEntries);
   }
 
   byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(term);
     Membership.writeNodeIds(writer, initialVoters);
-    minCandidateLog.writeTo(writer);
+    writer.writeVarint(joinVersion);
     for (MembershipEntry entry : membershipEntries) {
       entry.position().writeTo(writer);
       writer.writeSized(entry.membership().encode());
@@ -45,7 +53,7 @@ record HardState(
 
   static HardState decode(byte[] encoded) {
     if (encoded.length == 0) {
-      return new HardState(0, List.of(), LogPosition.ZERO, List.of());
+      return new HardState(0, List.of(), 0, List.of());
     }
     WireReader reader = new WireReader(encoded);
     int version = reader.readByte();
@@ -54,12 +62,12 @@ record HardState(
     }
     long term = reader.readVarint();
     List<Integer> initialVoters = Membership.readNodeIds(reader);
-    LogPosition minCandidateLog = LogPosition.readFrom(reader);
+    long joinVersion = reader.readVarint();
     List<MembershipEntry> entries = new ArrayList<>();
     while (reader.hasRemaining()) {
       LogPosition position = LogPosition.readFrom(reader);
       entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
     }
-    return new HardState(term, initialVoters, minCandidateLog, entries);
+    return new HardState(term, initialVoters, joinVersion, entries);
   }
 }

@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.storage.Storage;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
 /** The settings, services and budgets that the groups of one host share. */
 final class HostContext {
   final int nodeId;

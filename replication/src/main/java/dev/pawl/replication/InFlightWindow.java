@@ -1,3 +1,7 @@
+package dev.pawl.replication;
+
+import java.util.ArrayDeque;
+
 /** The append messages that one follower has not yet made durable, bounded in count and bytes. */
 final class InFlightWindow {
   private static final int MAX_MESSAGE_COUNT = 1024;

@@ -1,4 +1,16 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.LogEntry;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /** A replica's leadership of one term: appends entries, and counts the followers' responses. */
 final class Leader {
   private final Group group;
@@ -41,7 +53,9 @@ final class Leader {
   }
 
   boolean hasCapacity() {
-    return uncommittedBytes < host.config.windowBytes() && !handover.isInProgress() && host.storage.hasFreeSpace();
+    return uncommittedBytes < host.config.windowBytes()
+        && !handover.isInProgress()
+        && host.storage.hasFreeSpace();
   }
 
   Handover getHandover() {
@@ -88,7 +102,8 @@ final class Leader {
 
   /** Returns whether {@code nodeId} receives new entries, and lags by less than two heartbeats. */
   boolean isCaughtUp(int nodeId) {
-    return matches(nodeId, it -> it.isStreaming() && it.isResponsive() && it.getMatchIndex() >= caughtUpIndex);
+    return matches(
+        nodeId, it -> it.isStreaming() && it.isResponsive() && it.getMatchIndex() >= caughtUpIndex);
   }
 
   boolean isNormal(int nodeId) {
@@ -103,6 +118,13 @@ final class Leader {
     Replicator replicator = replicatorsByNodeId.get(envelope.senderId());
     if (replicator != null) {
       replicator.onResponse(envelope);
+    }
+  }
+
+  void onPeerDisconnected(int nodeId) {
+    Replicator replicator = replicatorsByNodeId.get(nodeId);
+    if (replicator != null) {
+      replicator.onDisconnected();
     }
   }
 
@@ -139,7 +161,13 @@ final class Leader {
 
   List<ReplicaStatus.Follower> getFollowerStatuses() {
     return replicatorsByNodeId.values().stream()
-        .map(it -> new ReplicaStatus.Follower(it.nodeId, log.getLastIndex() - it.getMatchIndex(), it.isNormal(), it.isResponsive()))
+        .map(
+            it ->
+                new ReplicaStatus.Follower(
+                    it.nodeId,
+                    log.getLastIndex() - it.getMatchIndex(),
+                    it.isNormal(),
+                    it.isResponsive()))
         .toList();
   }
 
@@ -187,7 +215,8 @@ final class Leader {
     }
     replicatorsByNodeId.keySet().retainAll(followerIds);
     for (int followerId : followerIds) {
-      replicatorsByNodeId.computeIfAbsent(followerId, id -> new Replicator(group, id, log.getLastIndex() + 1));
+      replicatorsByNodeId.computeIfAbsent(
+          followerId, id -> new Replicator(group, id, log.getLastIndex() + 1));
     }
   }
 }

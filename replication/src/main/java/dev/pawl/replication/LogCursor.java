@@ -1,3 +1,9 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. */
 final class LogCursor {
   private final Group group;
@@ -13,7 +19,9 @@ final class LogCursor {
     this.isThrottled = isThrottled;
   }
 
-  /** Returns the entry at {@code index}, or null and activates the group when it is worth retrying. */
+  /**
+   * Returns the entry at {@code index}, or null and activates the group when it is worth retrying.
+   */
   @Nullable LogEntry get(long index) {
     LogEntry cached = group.log.getCache().get(index);
     if (cached != null) {

@@ -1,3 +1,8 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+
 /** The term and index of an entry, ordered as elections order logs. */
 record LogPosition(long term, long index) {
   static final LogPosition ZERO = new LogPosition(0, 0);

@@ -15,11 +15,12 @@ import java.util.stream.Stream;
  * @param voters in the order in which they campaign
  * @param outgoingVoters the previous voters during joint consensus, otherwise empty
  * @param learners nodes that receive the log and do not vote
+ * @param version that of the target toward which this is a step
  */
 public record Membership(
-    List<Integer> voters, List<Integer> outgoingVoters, List<Integer> learners) {
+    List<Integer> voters, List<Integer> outgoingVoters, List<Integer> learners, long version) {
   /** The membership of a replica that has not received one yet. */
-  public static final Membership EMPTY = new Membership(List.of(), List.of(), List.of());
+  public static final Membership EMPTY = new Membership(List.of(), List.of(), List.of(), 0);
 
   public Membership {
     voters = List.copyOf(voters);
@@ -52,6 +53,10 @@ public record Membership(
     return Stream.concat(getAllVoters().stream(), learners.stream()).distinct().toList();
   }
 
+  Electorate getElectorate() {
+    return new Electorate(getAllVoters(), version);
+  }
+
   /** Returns the highest value that a majority of each half has reached. */
   long getQuorumValue(IntToLongFunction valueOfNode) {
     long value = getMajorityValue(voters, valueOfNode);
@@ -76,12 +81,13 @@ public record Membership(
     writeNodeIds(writer, voters);
     writeNodeIds(writer, outgoingVoters);
     writeNodeIds(writer, learners);
-    return writer.toByteArray();
+    return writer.writeVarint(version).toByteArray();
   }
 
   static Membership decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
-    return new Membership(readNodeIds(reader), readNodeIds(reader), readNodeIds(reader));
+    return new Membership(
+        readNodeIds(reader), readNodeIds(reader), readNodeIds(reader), reader.readVarint());
   }
 
   static void writeNodeIds(WireWriter writer, List<Integer> nodeIds) {

@@ -1,3 +1,8 @@
+package dev.pawl.replication;
+
+import java.util.List;
+import java.util.Set;
+
 /**
  * Moves a group toward its target membership, one committed entry at a time: add learners, wait
  * until they have caught up, enter joint consensus, leave it. Each step follows from the log alone,
@@ -21,8 +26,9 @@ final class MembershipChange {
     if (!current.voters().contains(group.host.nodeId)) {
       leader.getHandover().startToPreferred(voterId -> true);
     } else if (current.isJoint()) {
-      group.proposeMembership(new Membership(current.voters(), List.of(), current.learners()));
-    } else if (target != null && !target.equals(current)) {
+      group.proposeMembership(
+          new Membership(current.voters(), List.of(), current.learners(), current.version()));
+    } else if (target != null && target.version() >= current.version() && !target.equals(current)) {
       Membership next = findNextStep(current, target);
       if (!next.equals(current)) {
         group.proposeMembership(next);
@@ -36,19 +42,21 @@ final class MembershipChange {
     }
     List<Integer> learners = subtract(target.getAllMembers(), current.voters());
     if (!learners.equals(current.learners())) {
-      return new Membership(current.voters(), List.of(), learners);
+      return new Membership(current.voters(), List.of(), learners, target.version());
     }
     if (!subtract(target.voters(), current.voters()).stream().allMatch(leader::isCaughtUp)) {
       return current;
     }
     if (canCommit(target.voters())) {
-      return new Membership(target.voters(), current.voters(), target.learners());
+      return new Membership(target.voters(), current.voters(), target.learners(), target.version());
     }
     // A new voter cannot finish its term poll while a current one is down, so that one goes first.
     List<Integer> remainingVoters =
-        current.voters().stream().filter(id -> target.isVoter(id) || leader.isResponsive(id)).toList();
+        current.voters().stream()
+            .filter(id -> target.isVoter(id) || leader.isResponsive(id))
+            .toList();
     return remainingVoters.size() < current.voters().size() && canCommit(remainingVoters)
-        ? new Membership(remainingVoters, current.voters(), learners)
+        ? new Membership(remainingVoters, current.voters(), learners, target.version())
         : current;
   }
 

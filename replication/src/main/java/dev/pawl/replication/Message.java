@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What one replica tells another. The group, term and boot ids are in the {@link Envelope}. */
 sealed interface Message {
   /** Returns whether this is valid only for the boot of the receiver that the envelope names. */
@@ -5,8 +12,20 @@ sealed interface Message {
     return !(this instanceof PollRequest || this instanceof VoteRequest || this instanceof Append);
   }
 
+  /** Returns whether this is sent on behalf of a membership older than {@code version}. */
+  default boolean predatesMembership(long version) {
+    return switch (this) {
+      case PollRequest request -> request.membershipVersion() < version;
+      case VoteRequest request -> request.electorate().version() < version;
+      case Append append ->
+          append.recoveryTarget() != null
+              && append.recoveryTarget().electorate().version() < version;
+      default -> false;
+    };
+  }
+
   /** A recovering replica asks for the receiver's term. */
-  record PollRequest(long round) implements Message {}
+  record PollRequest(long round, long membershipVersion) implements Message {}
 
   record PollResponse(long round) implements Message {}
 
@@ -22,7 +41,7 @@ sealed interface Message {
     static final List<VotePhase> ALL = List.of(PRE_VOTE, VOTE, CONFIRMATION);
   }
 
-  record VoteRequest(VotePhase phase, LogPosition last, List<Integer> voters) implements Message {}
+  record VoteRequest(VotePhase phase, LogPosition last, Electorate electorate) implements Message {}
 
   record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, boolean isNormal)
       implements Message {}
@@ -46,10 +65,10 @@ sealed interface Message {
       implements Message {}
 
   /**
-   * What a recovering follower needs to become normal: a term poll of {@code voters}, and the
+   * What a recovering follower needs to become normal: a term poll of {@code electorate}, and the
    * leader's log up to {@code lastIndex}.
    */
-  record RecoveryTarget(List<Integer> voters, long lastIndex, LogPosition committed) {}
+  record RecoveryTarget(Electorate electorate, long lastIndex) {}
 
   /** The follower's log equals the leader's up to {@code verifiedIndex}. */
   record AppendAccepted(

@@ -1,3 +1,13 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.Clock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** A host's peers: batches the messages to each into frames, and tracks their clocks and disks. */
 final class Peers {
   /** Leaves room in a frame for one more message of the largest chunk size. */
@@ -11,7 +21,12 @@ final class Peers {
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private final List<Peer> peersWithMessages = new ArrayList<>();
 
-  Peers(int localNodeId, Clock clock, PeerTransport transport, WalSyncer walSyncer, long maxClockSkewMillis) {
+  Peers(
+      int localNodeId,
+      Clock clock,
+      PeerTransport transport,
+      WalSyncer walSyncer,
+      long maxClockSkewMillis) {
     this.localNodeId = localNodeId;
     this.clock = clock;
     this.transport = transport;
@@ -46,9 +61,9 @@ final class Peers {
   }
 
   /**
-   * Returns whether the wall clock of {@code nodeId}, which may be the local node, is close to those
-   * of a quorum. Peers' clocks are extrapolated on the monotonic clock, so a local jump shows at
-   * once.
+   * Returns whether the wall clock of {@code nodeId}, which may be the local node, is close to
+   * those of a quorum. Peers' clocks are extrapolated on the monotonic clock, so a local jump shows
+   * at once.
    */
   boolean isClockTrusted(int nodeId, Membership membership) {
     long localOffsetMillis = clock.getEpochMillis() - getMonotonicMillis();

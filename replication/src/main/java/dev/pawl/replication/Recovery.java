@@ -1,3 +1,15 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.PollRequest;
+import dev.pawl.replication.Message.PollResponse;
+import dev.pawl.replication.Message.RecoveryTarget;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a replica from recovering to normal. Every start counts as a return with an old disk, which
  * may have forgotten terms, votes and acknowledged entries.
@@ -5,8 +17,8 @@
  * <ol>
  *   <li>It may vote, and only in a unanimous election, after a {@link TermPoll} of the candidate's
  *       voters. It never votes in the term that it has when a poll completes.
- *   <li>It is normal after a poll of its leader's voters, once it durably holds that leader's log up
- *       to where it ended at some moment after this boot.
+ *   <li>It is normal after a poll of its leader's voters, once it durably holds that leader's log
+ *       up to where it ended at some moment after this boot.
  * </ol>
  */
 final class Recovery {
@@ -18,11 +30,11 @@ final class Recovery {
 
   private final Group group;
   private final TermPoll poll = new TermPoll();
-  private final Set<List<Integer>> pendingPolls = new LinkedHashSet<>();
-  private final Set<List<Integer>> completedPolls = new HashSet<>();
+  private final Set<Electorate> pendingPolls = new LinkedHashSet<>();
+  private final Set<Electorate> completedPolls = new HashSet<>();
   private @Nullable RecoveryTarget target;
   private boolean isNormal;
-  private boolean isJoining;
+
   private boolean isRoundDue;
 
   Recovery(Group group) {
@@ -33,30 +45,15 @@ final class Recovery {
     return isNormal;
   }
 
-  /**
-   * Keeps an empty replica out of polls and elections until a leader has contacted it. If it was a
-   * member before, it has deleted what it knew, and must not vouch for a former membership.
-   */
-  void markJoining() {
-    isJoining = true;
-  }
-
-  /** Returns whether this replica may vote among {@code voters}; if not, it starts to poll them. */
-  boolean mayVote(List<Integer> voters) {
-    return isNormal || (!isJoining && requirePoll(voters));
+  /** Returns whether this replica may vote in {@code electorate}; if not, it starts to poll it. */
+  boolean mayVote(Electorate electorate) {
+    return isNormal || requirePoll(electorate);
   }
 
   /** Accepts a target that the current term's leader set after it learned of this boot. */
   void onTarget(RecoveryTarget newTarget) {
-    if (isNormal) {
-      return;
-    }
-    if (target == null || !target.voters().equals(newTarget.voters())) {
+    if (target == null || !target.electorate().equals(newTarget.electorate())) {
       target = newTarget;
-    }
-    if (isJoining && newTarget.committed().term() == group.getTerm()) {
-      isJoining = false;
-      group.log.saveHardState(group.log.getHardState().withMinCandidateLog(newTarget.committed()));
     }
   }
 
@@ -65,11 +62,10 @@ final class Recovery {
   }
 
   void onPollRequest(Envelope envelope, PollRequest request) {
-    if (!isJoining) {
-      group.reply(envelope, new PollResponse(request.round()));
-      // The sender may have been down, or still loading, when this replica last asked it.
-      isRoundDue |= !poll.hasAnswered(envelope.senderId()) && isAwaited(envelope.senderId());
-    }
+
+    group.reply(envelope, new PollResponse(request.round()));
+    // The sender may have been down, or still loading, when this replica last asked it.
+    isRoundDue |= !poll.hasAnswered(envelope.senderId()) && isAwaited(envelope.senderId());
   }
 
   void onPollResponse(Envelope envelope, PollResponse response) {
@@ -86,12 +82,14 @@ final class Recovery {
       return;
     }
     if (target != null) {
-      requirePoll(target.voters());
+      requirePoll(target.electorate());
     }
     completePolls();
-    if (target != null && completedPolls.contains(target.voters()) && matchIndex >= target.lastIndex()) {
+    if (target != null
+        && completedPolls.contains(target.electorate())
+        && matchIndex >= target.lastIndex()) {
       isNormal = true;
-      isJoining = false;
+
       pendingPolls.clear();
     } else if (isRoundDue) {
       sendRound();
@@ -100,19 +98,23 @@ final class Recovery {
 
   /** Returns the nodes that have not answered the poll for the current leader, or else any poll. */
   List<Integer> getAwaitedNodeIds() {
-    Collection<List<Integer>> polls = target == null ? pendingPolls : List.of(target.voters());
-    return polls.stream().filter(pendingPolls::contains).flatMap(voters -> getMissingNodeIds(voters).stream()).distinct().toList();
+    Collection<Electorate> polls = target == null ? pendingPolls : List.of(target.electorate());
+    return polls.stream()
+        .filter(pendingPolls::contains)
+        .flatMap(electorate -> getMissingNodeIds(electorate).stream())
+        .distinct()
+        .toList();
   }
 
   private boolean isAwaited(int nodeId) {
-    return pendingPolls.stream().anyMatch(voters -> voters.contains(nodeId));
+    return pendingPolls.stream().anyMatch(electorate -> electorate.voters().contains(nodeId));
   }
 
-  private boolean requirePoll(List<Integer> voters) {
-    if (completedPolls.contains(voters)) {
+  private boolean requirePoll(Electorate electorate) {
+    if (completedPolls.contains(electorate)) {
       return true;
     }
-    if (pendingPolls.add(voters)) {
+    if (pendingPolls.add(electorate)) {
       isRoundDue = true;
       group.activate();
     }
@@ -120,11 +122,11 @@ final class Recovery {
   }
 
   private void completePolls() {
-    for (List<Integer> voters : List.copyOf(pendingPolls)) {
-      if (getMissingNodeIds(voters).isEmpty()) {
-        pendingPolls.remove(voters);
-        completedPolls.add(voters);
-        if (voters.stream().anyMatch(group.host::isExcluded)) {
+    for (Electorate electorate : List.copyOf(pendingPolls)) {
+      if (getMissingNodeIds(electorate).isEmpty()) {
+        pendingPolls.remove(electorate);
+        completedPolls.add(electorate);
+        if (electorate.voters().stream().anyMatch(group.host::isExcluded)) {
           group.adoptTerm(group.getTerm() + OVERRIDE_TERM_INCREMENT);
         }
         group.election.onPollCompleted();
@@ -132,17 +134,20 @@ final class Recovery {
     }
   }
 
-  private List<Integer> getMissingNodeIds(List<Integer> voters) {
+  private List<Integer> getMissingNodeIds(Electorate electorate) {
     HostContext host = group.host;
     return poll.getMissingNodeIds(
-        voters.stream().filter(id -> id != host.nodeId && !host.isExcluded(id)).toList());
+        electorate.voters().stream()
+            .filter(id -> id != host.nodeId && !host.isExcluded(id))
+            .toList());
   }
 
   private void sendRound() {
     isRoundDue = false;
-    PollRequest request = new PollRequest(poll.startRound());
+    long version = pendingPolls.stream().mapToLong(Electorate::version).max().orElse(0);
+    PollRequest request = new PollRequest(poll.startRound(), version);
     pendingPolls.stream()
-        .flatMap(voters -> getMissingNodeIds(voters).stream())
+        .flatMap(electorate -> getMissingNodeIds(electorate).stream())
         .distinct()
         .forEach(nodeId -> group.send(nodeId, Envelope.UNKNOWN_BOOT, request));
   }

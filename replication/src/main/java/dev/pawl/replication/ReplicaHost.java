@@ -4,6 +4,8 @@ import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,7 +27,9 @@ public final class ReplicaHost {
   private final HostContext context;
   private final Map<Integer, Group> groupsById = new TreeMap<>();
 
-  /** Changes when a group is removed: one that is opened again has lost its data, as in a restart. */
+  /**
+   * Changes when a group is removed: one that is opened again has lost its data, as in a restart.
+   */
   private long replicaBootId;
 
   /**
@@ -43,7 +47,9 @@ public final class ReplicaHost {
       PeerTransport transport,
       StateMachine.Factory stateMachineFactory,
       ReplicaListener listener) {
-    context = new HostContext(nodeId, config, clock, random, storage, transport, stateMachineFactory, listener);
+    context =
+        new HostContext(
+            nodeId, config, clock, random, storage, transport, stateMachineFactory, listener);
     replicaBootId = bootId;
   }
 
@@ -68,16 +74,19 @@ public final class ReplicaHost {
   }
 
   /**
-   * Opens a group to which this node is being added. Unlike {@link #openGroup}, an empty replica
-   * takes no part in elections, so it cannot help a replica of a former membership to win one.
+   * Opens a group to which the target with {@code version} adds this node. If the node was a member
+   * before, it has deleted what it knew. So the replica ignores every older membership, which could
+   * otherwise use it to win an election or a commit. Does nothing if the group is open.
    */
-  public void joinGroup(int groupId) {
+  public void joinGroup(int groupId, long version) {
     if (!hasGroup(groupId)) {
-      Group group = getOrOpenGroup(groupId);
-      if (group.log.getLastIndex() == 0) {
-        group.recovery.markJoining();
-      }
+      getOrOpenGroup(groupId).log.saveJoinVersion(version);
     }
+  }
+
+  /** Joins a group whose targets have no version. */
+  public void joinGroup(int groupId) {
+    joinGroup(groupId, 0);
   }
 
   /** Closes a group and deletes its data. Call it once a membership without this node committed. */
@@ -105,11 +114,21 @@ public final class ReplicaHost {
    * on every member, since only the replica that leads acts on it.
    *
    * @param voters in the order in which they campaign; not empty
+   * @param version rises with each new target. A leader ignores a target older than the one behind
+   *     its current membership, so a node with an outdated catalog cannot undo a move.
    */
-  public void setTargetMembership(int groupId, List<Integer> voters, Collection<Integer> learners) {
+  public void setTargetMembership(
+      int groupId, List<Integer> voters, Collection<Integer> learners, long version) {
     requireVoters(voters);
-    List<Integer> sortedLearners = learners.stream().filter(id -> !voters.contains(id)).distinct().sorted().toList();
-    getGroup(groupId).setTargetMembership(new Membership(voters, List.of(), sortedLearners));
+    List<Integer> sortedLearners =
+        learners.stream().filter(id -> !voters.contains(id)).distinct().sorted().toList();
+    getGroup(groupId)
+        .setTargetMembership(new Membership(voters, List.of(), sortedLearners, version));
+  }
+
+  /** Sets a target that needs no version, because it follows from the group's own state. */
+  public void setTargetMembership(int groupId, List<Integer> voters, Collection<Integer> learners) {
+    setTargetMembership(groupId, voters, learners, 0);
   }
 
   /**
@@ -124,13 +143,16 @@ public final class ReplicaHost {
   }
 
   /**
-   * The operator's override: for 60 election timeouts, or until it is heard from, term polls and unanimous elections do not wait for {@code downNodeId}. Call it on every host of every running node. Entries that only that node holds are
-   * lost, which can happen only if another replica has lost data too.
+   * The operator's override: for 60 election timeouts, or until it is heard from, term polls and
+   * unanimous elections do not wait for {@code downNodeId}. Call it on every host of every running
+   * node. Entries that only that node holds are lost, which can happen only if another replica has
+   * lost data too.
    */
   public void proceedWithout(int downNodeId) {
     if (downNodeId != context.nodeId) {
       context.peers.get(downNodeId).excludedUntilNanos =
-          context.getNowNanos() + OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS * context.electionTimeoutNanos;
+          context.getNowNanos()
+              + OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS * context.electionTimeoutNanos;
     }
   }
 
@@ -200,14 +222,17 @@ public final class ReplicaHost {
   private Group getGroup(int groupId) {
     Group group = groupsById.get(groupId);
     if (group == null) {
-      throw new IllegalArgumentException("group " + groupId + " is not open on node " + context.nodeId);
+      throw new IllegalArgumentException(
+          "group " + groupId + " is not open on node " + context.nodeId);
     }
     return group;
   }
 
   private static void requireVoters(List<Integer> voters) {
-    if (voters.isEmpty() || voters.stream().filter(id -> id > 0).distinct().count() != voters.size()) {
-      throw new IllegalArgumentException("voters must be one or more distinct positive node ids, not " + voters);
+    if (voters.isEmpty()
+        || voters.stream().filter(id -> id > 0).distinct().count() != voters.size()) {
+      throw new IllegalArgumentException(
+          "voters must be one or more distinct positive node ids, not " + voters);
     }
   }
 }

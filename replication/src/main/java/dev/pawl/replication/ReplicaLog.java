@@ -1,13 +1,22 @@
-import dev.pawl.replication.HardState.MembershipEntry;
+package dev.pawl.replication;
 
-/** A replica's log and hard state: what is written, durable and committed, and who the members are. */
+import dev.pawl.replication.HardState.MembershipEntry;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A replica's log and hard state: what is written, durable and committed, and who the members are.
+ */
 final class ReplicaLog {
   private final GroupLog wal;
   private final EntryCache cache;
   private final Runnable onWrite;
   private HardState hardState;
   private StoreCut storedCut = StoreCut.EMPTY;
-  private MembershipEntry latestMembership = new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
+  private MembershipEntry latestMembership =
+      new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
   private long durableTerm;
   private long durableIndex;
   private long commitIndex;
@@ -61,6 +70,13 @@ final class ReplicaLog {
     }
   }
 
+  /** Records the membership version for which an empty replica is created. */
+  void saveJoinVersion(long version) {
+    if (wal.getLastIndex() == 0 && hardState.joinVersion() == 0) {
+      saveHardState(hardState.withJoinVersion(version));
+    }
+  }
+
   boolean isTermDurable() {
     return durableTerm == hardState.term();
   }
@@ -84,7 +100,9 @@ final class ReplicaLog {
 
   boolean contains(LogPosition position) {
     long index = position.index();
-    return index >= wal.getBaseIndex() && index <= wal.getLastIndex() && wal.getTerm(index) == position.term();
+    return index >= wal.getBaseIndex()
+        && index <= wal.getLastIndex()
+        && wal.getTerm(index) == position.term();
   }
 
   /**
@@ -146,7 +164,9 @@ final class ReplicaLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
-  /** Returns a number that changes whenever entries are replaced, which invalidates earlier reads. */
+  /**
+   * Returns a number that changes whenever entries are replaced, which invalidates earlier reads.
+   */
   long getTruncationCount() {
     return truncationCount;
   }
@@ -203,7 +223,7 @@ final class ReplicaLog {
   private void findLatestMembership() {
     latestMembership = findMembershipEntry(Long.MAX_VALUE);
     if (latestMembership.position().index() == 0) {
-      Membership initial = new Membership(hardState.initialVoters(), List.of(), List.of());
+      Membership initial = new Membership(hardState.initialVoters(), List.of(), List.of(), 0);
       latestMembership = new MembershipEntry(LogPosition.ZERO, initial);
     }
   }

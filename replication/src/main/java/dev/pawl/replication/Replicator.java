@@ -1,3 +1,15 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A leader's replication to one follower. It is in one of three states:
  *
@@ -112,7 +124,9 @@ final class Replicator {
       hasMore = trySendEntries(confirmationRound);
     }
     boolean isCommitDue =
-        group.id == ReplicaHost.CATALOG_GROUP_ID && isStreaming() && sentCommitIndex < log.getCommitIndex();
+        group.id == ReplicaHost.CATALOG_GROUP_ID
+            && isStreaming()
+            && sentCommitIndex < log.getCommitIndex();
     if (isHeartbeatDue || isCommitDue) {
       sendAppend(List.of(), confirmationRound);
     }
@@ -221,7 +235,15 @@ final class Replicator {
     LogPosition previous = log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex()));
     RecoveryTarget target = isNormal ? null : group.createRecoveryTarget();
     sentCommitIndex = log.getCommitIndex();
-    send(new Append(probeId, previous, sentCommitIndex, confirmationRound, isHeartbeatDue, target, entries));
+    send(
+        new Append(
+            probeId,
+            previous,
+            sentCommitIndex,
+            confirmationRound,
+            isHeartbeatDue,
+            target,
+            entries));
     isHeartbeatDue = false;
   }
 }

@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.Clock;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
 /**
  * A host's time, and the groups that have work to do in the next turn.
  *

@@ -1,3 +1,10 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
+
 /** Stages the snapshots of one term's leader. Nothing changes until the last chunk has arrived. */
 final class SnapshotReceiver {
   private final Group group;
@@ -50,7 +57,8 @@ final class SnapshotReceiver {
         : chunk.position().index() > log.getCommitIndex() && !log.contains(chunk.position());
   }
 
-  private void stageChunk(SnapshotStore.SnapshotSink target, Envelope envelope, SnapshotChunk chunk) {
+  private void stageChunk(
+      SnapshotStore.SnapshotSink target, Envelope envelope, SnapshotChunk chunk) {
     if (chunk.sequence() != nextSequence) {
       respond(envelope, chunk, chunk.sequence() > nextSequence);
     } else if (chunk.rows().isEmpty()) {

@@ -1,3 +1,13 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.SnapshotStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Sends the store's key space to one follower, one chunk at a time. */
 final class SnapshotSender {
   /** A follower with a hung disk gives up its transfer permit after this many repetitions. */
@@ -67,7 +77,8 @@ final class SnapshotSender {
   }
 
   private void onRows(List<KeyValue> rows) {
-    long readBytes = rows.stream().mapToLong(row -> row.key().length + (long) row.value().length).sum();
+    long readBytes =
+        rows.stream().mapToLong(row -> row.key().length + (long) row.value().length).sum();
     host.catchUpThrottle.releaseBytes(host.chunkBytes - readBytes);
     isReading = false;
     unacknowledgedChunk = new SnapshotChunk(transferId, nextSequence++, position, isForced, rows);

@@ -1,3 +1,11 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.StoreReader;
+import dev.pawl.storage.WriteBatch;
+
 /**
  * The log position that a group's store reflects. It is a row of every flush, and so of every
  * snapshot.

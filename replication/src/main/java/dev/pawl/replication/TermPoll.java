@@ -1,10 +1,17 @@
+package dev.pawl.replication;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /**
  * The answers to a recovering replica's requests for the voters' terms.
  *
  * <p>A poll of some voters is complete when each has answered, and has then answered a request that
- * was sent after all the first answers arrived, from the same boot. So there was one moment at which
- * all were in the boots that answered. At most a minority had lost data at that moment, so some
- * answer is at least as high as every term that a majority knew.
+ * was sent after all the first answers arrived, from the same boot. So there was one moment at
+ * which all were in the boots that answered. At most a minority had lost data at that moment, so
+ * some answer is at least as high as every term that a majority knew.
  */
 final class TermPoll {
   /**
@@ -47,7 +54,9 @@ final class TermPoll {
     }
     long barrierRound =
         nodeIds.stream().mapToLong(id -> getAnswers(id).firstReceiptRound()).max().orElse(0);
-    return nodeIds.stream().filter(id -> getAnswers(id).lastAnsweredRound() <= barrierRound).toList();
+    return nodeIds.stream()
+        .filter(id -> getAnswers(id).lastAnsweredRound() <= barrierRound)
+        .toList();
   }
 
   private Answers getAnswers(int nodeId) {

@@ -1,3 +1,12 @@
+package dev.pawl.replication;
+
+import dev.pawl.storage.Storage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Syncs the log writes of all of a host's groups once per turn, and measures how long it takes. */
 final class WalSyncer {
   private final Storage storage;

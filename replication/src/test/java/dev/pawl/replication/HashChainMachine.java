@@ -1,0 +1,218 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * A state machine whose state is a hash of all its commands, plus rows that must agree with it.
+ * Like a partition, it batches commands into entries, and sometimes waits for the store in
+ * mid-entry.
+ */
+final class HashChainMachine implements StateMachine {
+  private static final byte[] HEAD_KEY = {1};
+  private static final byte ROW_PREFIX = 2;
+  private static final int ROW_COUNT = 16;
+  private static final int ROW_PADDING_BYTES = 40;
+
+  private final Replica replica;
+  private final GroupChecker checker;
+  private final RandomGenerator random;
+  private final long[] rows = new long[ROW_COUNT];
+  private final Set<Integer> dirtyRowIndexes = new TreeSet<>();
+  private final List<Long> pendingCommands = new ArrayList<>();
+  private long hashBeforePending;
+  private long commandCount;
+  private long hash;
+  private long blockedIndex;
+  private boolean isWaitingForStore;
+  private boolean isLoaded;
+  private boolean isLeading;
+  private boolean isFlushing;
+  private boolean isClosed;
+
+  HashChainMachine(Replica replica, GroupChecker checker, RandomGenerator random) {
+    this.replica = replica;
+    this.checker = checker;
+    this.random = random;
+    KeyRange range = new KeyRange(HEAD_KEY, new byte[] {ROW_PREFIX + 1});
+    replica.getStore().read(view -> view.scan(range, Integer.MAX_VALUE), this::load);
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  long getCommandCount() {
+    return commandCount;
+  }
+
+  long getHash() {
+    return hash;
+  }
+
+  boolean isLeading() {
+    return isLeading;
+  }
+
+  /** Applies a random command speculatively, and leaves it for {@link #proposePending}. */
+  void stageCommand() {
+    if (pendingCommands.isEmpty()) {
+      hashBeforePending = hash;
+    }
+    pendingCommands.add(random.nextLong());
+    execute(pendingCommands.getLast());
+  }
+
+  void write() {
+    stageCommand();
+    proposePending();
+  }
+
+  void read() {
+    proposePending();
+    long countAtStart = checker.getAcknowledgedCount();
+    long observedCount = commandCount;
+    replica.afterConfirmedCommit(
+        createAction(() -> checker.checkRead(countAtStart, observedCount)));
+  }
+
+  @Override
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
+  @Override
+  public boolean apply(long index, byte[] payload) {
+    require(isLoaded && !isLeading, "apply while loading or leading");
+    require(blockedIndex == 0 || blockedIndex == index, "apply skipped a blocked entry");
+    if (blockedIndex == 0 && random.nextInt(20) == 0) {
+      blockedIndex = index;
+      isWaitingForStore = true;
+      replica.getStore().read(view -> false, isWaiting -> isWaitingForStore = isWaiting);
+    }
+    if (isWaitingForStore) {
+      return false;
+    }
+    blockedIndex = 0;
+    WireReader reader = new WireReader(payload);
+    require(reader.readLong() == hash, "entry " + index + " was proposed on another state");
+    while (reader.hasRemaining()) {
+      execute(reader.readLong());
+    }
+    checker.checkCommittedState(commandCount, hash);
+    checker.checkCommittedEntry(index, hash);
+    return true;
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    require(isLoaded && !isLeading && blockedIndex == 0, "onLeadershipGained in the wrong state");
+    isLeading = true;
+  }
+
+  @Override
+  public void proposePending() {
+    require(isLeading, "proposePending while not leading");
+    if (pendingCommands.isEmpty()) {
+      return;
+    }
+    WireWriter writer = new WireWriter().writeLong(hashBeforePending);
+    pendingCommands.forEach(writer::writeLong);
+    pendingCommands.clear();
+    long index = replica.propose(writer.toByteArray());
+    long proposedHash = hash;
+    replica.afterCommit(createAction(() -> checker.checkCommittedEntry(index, proposedHash)));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    require(isLeading && pendingCommands.isEmpty(), "onLeadershipLost before proposePending");
+    isLeading = false;
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    require(isLoaded && !isFlushing, "collectChanges while loading or flushing");
+    require(blockedIndex == 0 && pendingCommands.isEmpty(), "collectChanges in mid-entry");
+    isFlushing = true;
+    WireWriter head = new WireWriter().writeLong(commandCount).writeLong(hash);
+    batch.put(HEAD_KEY, head.writeInt(Arrays.hashCode(rows)).toByteArray());
+    for (int rowIndex : dirtyRowIndexes) {
+      byte[] value = new WireWriter().writeLong(rows[rowIndex]).toByteArray();
+      batch.put(new byte[] {ROW_PREFIX, (byte) rowIndex}, Arrays.copyOf(value, ROW_PADDING_BYTES));
+    }
+    dirtyRowIndexes.clear();
+  }
+
+  @Override
+  public void onChangesStored() {
+    require(isFlushing, "onChangesStored without collectChanges");
+    isFlushing = false;
+  }
+
+  @Override
+  public void close() {
+    require(!isLeading, "close before onLeadershipLost");
+    isClosed = true;
+  }
+
+  private void load(List<KeyValue> storedRows) {
+    require(!isLoaded, "loaded twice");
+    int expectedChecksum = Arrays.hashCode(rows);
+    for (KeyValue row : storedRows) {
+      WireReader reader = new WireReader(row.value());
+      if (row.key()[0] == ROW_PREFIX) {
+        rows[row.key()[1]] = reader.readLong();
+      } else {
+        commandCount = reader.readLong();
+        hash = reader.readLong();
+        expectedChecksum = reader.readInt();
+      }
+    }
+    require(Arrays.hashCode(rows) == expectedChecksum, "the store is not a consistent cut");
+    checker.checkCommittedState(commandCount, hash);
+    isLoaded = true;
+  }
+
+  private void execute(long command) {
+    commandCount++;
+    hash = hash * 0x9e3779b97f4a7c15L + command;
+    int rowIndex = Math.floorMod(command, ROW_COUNT);
+    rows[rowIndex] = hash;
+    dirtyRowIndexes.add(rowIndex);
+  }
+
+  /** Returns an action that shows the present state to a client, after {@code check}. */
+  private GatedAction createAction(Runnable check) {
+    long observedCount = commandCount;
+    long observedHash = hash;
+    return new GatedAction() {
+      @Override
+      public void onCommitted() {
+        require(isLeading, "onCommitted while not leading");
+        check.run();
+        checker.onAcknowledged(observedCount, observedHash);
+      }
+
+      @Override
+      public void onOutcomeUnknown() {
+        checker.onOutcomeUnknown();
+      }
+    };
+  }
+
+  private void require(boolean condition, String violation) {
+    if (isClosed || !condition) {
+      checker.fail(isClosed ? "a closed state machine was called" : violation);
+    }
+  }
+}

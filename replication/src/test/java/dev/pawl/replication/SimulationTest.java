@@ -1,0 +1,40 @@
+package dev.pawl.replication;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link Simulation}s. Choose other seeds with -Dpawl.firstSeed and -Dpawl.seedCount. */
+class SimulationTest {
+  private static final int MAX_REPORTED_FAILURES = 10;
+
+  @Test
+  void keepsInvariantsAndRecoversUnderRandomFaults() {
+    long firstSeed = Long.getLong("pawl.firstSeed", 0);
+    long seedCount = Long.getLong("pawl.seedCount", 300);
+
+    List<AssertionError> failures =
+        LongStream.range(firstSeed, firstSeed + seedCount)
+            .parallel()
+            .mapToObj(SimulationTest::runSeed)
+            .flatMap(Optional::stream)
+            .toList();
+
+    if (!failures.isEmpty()) {
+      AssertionError error =
+          new AssertionError(failures.size() + " of " + seedCount + " seeds failed");
+      failures.stream().limit(MAX_REPORTED_FAILURES).forEach(error::addSuppressed);
+      throw error;
+    }
+  }
+
+  private static Optional<AssertionError> runSeed(long seed) {
+    try {
+      new Simulation(seed).run();
+      return Optional.empty();
+    } catch (AssertionError | RuntimeException e) {
+      return Optional.of(new AssertionError("seed " + seed, e));
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.pawl.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Replica hosts on a simulated network and simulated disks, all driven by one seed. */
+final class TestCluster {
+  /** The group of the scripted tests. */
+  static final int GROUP = 1;
+
+  /** Small bounds, so that tests reach log reads, flushes and snapshots of many chunks. */
+  static final ReplicationConfig SMALL_CONFIG =
+      ReplicationConfig.DEFAULT.withFlushPolicy(2_000, 4_096).withMemoryBounds(1_024, 2_048);
+
+  private static final long WAIT_TIMEOUT_MILLIS = 30_000;
+
+  final ReplicationConfig config;
+  final RandomGenerator random;
+  final EventQueue events = new EventQueue();
+  final TestNetwork network = new TestNetwork(this);
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final Map<Integer, GroupChecker> checkersByGroupId = new HashMap<>();
+  private final Map<Integer, Membership> membershipsByGroupId = new HashMap<>();
+
+  TestCluster(long seed, int nodeCount, ReplicationConfig config) {
+    this.config = config;
+    random = new SplittableRandom(seed);
+    for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      nodes.add(new TestNode(this, nodeId));
+    }
+    nodes.forEach(TestNode::start);
+  }
+
+  /**
+   * Returns a cluster in which the first {@code voterCount} nodes run {@link #GROUP}, led by node
+   * 1.
+   */
+  static TestCluster startGroup(int nodeCount, int voterCount) {
+    TestCluster cluster = new TestCluster(1, nodeCount, SMALL_CONFIG);
+    List<TestNode> voters = cluster.nodes.subList(0, voterCount);
+    cluster.bootstrap(GROUP, voters);
+    cluster.waitUntil(
+        "every voter is normal", () -> voters.stream().allMatch(node -> node.isNormal(GROUP)));
+    cluster.commitCommands(1);
+    cluster.runFor(1_000);
+    assertThat(cluster.waitForLeader()).isSameAs(voters.getFirst());
+    return cluster;
+  }
+
+  static List<Integer> getIds(List<TestNode> nodes) {
+    return nodes.stream().map(node -> node.id).toList();
+  }
+
+  List<TestNode> getNodes() {
+    return nodes;
+  }
+
+  TestNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  GroupChecker getChecker(int groupId) {
+    return checkersByGroupId.computeIfAbsent(groupId, GroupChecker::new);
+  }
+
+  /**
+   * Returns whether a replica has reported {@code voters} alone as committed, for the latest
+   * target.
+   */
+  boolean hasCommittedVoters(int groupId, List<Integer> voters, long version) {
+    Membership membership = membershipsByGroupId.get(groupId);
+    return membership != null
+        && membership.version() == version
+        && membership.voters().equals(voters);
+  }
+
+  void onMembershipCommitted(int groupId, Membership membership) {
+    if (!membership.isJoint()) {
+      membershipsByGroupId.merge(
+          groupId, membership, (old, next) -> next.version() < old.version() ? old : next);
+    }
+  }
+
+  void bootstrap(int groupId, List<TestNode> voters) {
+    voters.forEach(node -> node.getHost().bootstrapGroup(groupId, getIds(voters)));
+  }
+
+  /** Opens {@link #GROUP} on the new voters, and gives every running replica the target. */
+  void startMove(List<TestNode> voters, long version) {
+    voters.stream()
+        .filter(TestNode::isUp)
+        .forEach(node -> node.getHost().joinGroup(GROUP, version));
+    nodes.stream()
+        .filter(node -> node.hasGroup(GROUP))
+        .forEach(
+            node -> node.getHost().setTargetMembership(GROUP, getIds(voters), List.of(), version));
+  }
+
+  void move(List<TestNode> voters, long version) {
+    startMove(voters, version);
+    waitUntil("the move is committed", () -> hasCommittedVoters(GROUP, getIds(voters), version));
+  }
+
+  void runFor(long durationMillis) {
+    events.runUntil(durationMillis, () -> false);
+  }
+
+  /** Runs until {@code condition} holds, and returns the simulated milliseconds that it took. */
+  long waitUntil(String description, BooleanSupplier condition) {
+    long startMillis = events.getNowMillis();
+    if (!events.runUntil(WAIT_TIMEOUT_MILLIS, condition)) {
+      throw new AssertionError("timed out before " + description + "\n" + describeReplicas());
+    }
+    return events.getNowMillis() - startMillis;
+  }
+
+  Optional<TestNode> findLeader(int groupId) {
+    return nodes.stream().filter(node -> node.isRunning() && node.isLeading(groupId)).findFirst();
+  }
+
+  TestNode waitForLeader() {
+    waitUntil("a leader is elected", () -> findLeader(GROUP).isPresent());
+    return findLeader(GROUP).orElseThrow();
+  }
+
+  /**
+   * Has every running replica that believes it leads, and has capacity, apply {@code operation}.
+   */
+  void submit(int groupId, Consumer<HashChainMachine> operation) {
+    for (TestNode node : nodes) {
+      if (node.isRunning()
+          && node.isLeading(groupId)
+          && node.getMachine(groupId).getReplica().hasCapacity()) {
+        operation.accept(node.getMachine(groupId));
+        node.execute(() -> {});
+      }
+    }
+  }
+
+  /** Writes to {@link #GROUP} every {@code intervalMillis} from now on. */
+  void startLoad(long intervalMillis) {
+    submit(GROUP, HashChainMachine::write);
+    events.schedule(intervalMillis * EventQueue.NANOS_PER_MILLI, () -> startLoad(intervalMillis));
+  }
+
+  /** Writes until {@code count} more commands are acknowledged; returns the milliseconds taken. */
+  long commitCommands(int count) {
+    GroupChecker checker = getChecker(GROUP);
+    long startMillis = events.getNowMillis();
+    long expectedCount = checker.getAcknowledgedCount() + count;
+    while (checker.getAcknowledgedCount() < expectedCount) {
+      submit(GROUP, HashChainMachine::write);
+      runFor(5);
+      if (events.getNowMillis() - startMillis > WAIT_TIMEOUT_MILLIS) {
+        throw new AssertionError("timed out before the commands committed\n" + describeReplicas());
+      }
+    }
+    return events.getNowMillis() - startMillis;
+  }
+
+  /**
+   * Returns whether {@code members} are normal, and hold one state with every acknowledged command.
+   */
+  boolean hasConverged(int groupId, List<TestNode> members) {
+    long acknowledgedCount = getChecker(groupId).getAcknowledgedCount();
+    return members.stream()
+            .allMatch(
+                node ->
+                    node.isNormal(groupId)
+                        && node.getMachine(groupId).getCommandCount() >= acknowledgedCount)
+        && members.stream().map(node -> node.getMachine(groupId).getHash()).distinct().count() == 1;
+  }
+
+  /** Heals the network, and demands new commits that reach all of {@code members}. */
+  void healAndConverge(List<TestNode> members) {
+    network.heal();
+    commitCommands(3);
+    waitUntil("the replicas converge", () -> hasConverged(GROUP, members));
+  }
+
+  String describeReplicas() {
+    StringBuilder text = new StringBuilder();
+    for (TestNode node : nodes.stream().filter(TestNode::isUp).toList()) {
+      for (int groupId : node.getHost().getGroupIds()) {
+        text.append("node ")
+            .append(node.id)
+            .append(": ")
+            .append(node.getStatus(groupId))
+            .append('\n');
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,154 @@
+package dev.pawl.replication;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Carries frames between test nodes, in order unless told to misbehave. */
+final class TestNetwork {
+  private static final long MAX_LATENCY_NANOS = 500_000;
+  private static final long MAX_STRAY_DELAY_NANOS = 4_000 * EventQueue.NANOS_PER_MILLI;
+
+  /** A message on its way to {@code receiverId}. */
+  record Transit(int receiverId, Envelope envelope) {
+    boolean isLink(TestNode sender, TestNode receiver) {
+      return envelope.senderId() == sender.id && receiverId == receiver.id;
+    }
+
+    boolean involves(TestNode node) {
+      return envelope.senderId() == node.id || receiverId == node.id;
+    }
+
+    Message getMessage() {
+      return envelope.message();
+    }
+  }
+
+  private record Link(int senderId, int receiverId) {}
+
+  private final TestCluster cluster;
+  private final Map<Link, Long> lastArrivalNanosByLink = new HashMap<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private final List<Transit> heldMessages = new ArrayList<>();
+  private Predicate<Transit> holdFilter;
+  private double faultProbability;
+  private long frameCount;
+  private long byteCount;
+
+  TestNetwork(TestCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  long getFrameCount() {
+    return frameCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Sets how often a frame is lost, and how often it arrives up to seconds late, or again. */
+  void setFaultProbability(double faultProbability) {
+    this.faultProbability = faultProbability;
+  }
+
+  void cutLink(TestNode sender, TestNode receiver) {
+    cutLinks.add(new Link(sender.id, receiver.id));
+  }
+
+  void isolate(TestNode node) {
+    for (TestNode peer : cluster.getNodes()) {
+      cutLink(node, peer);
+      cutLink(peer, node);
+    }
+  }
+
+  /** Keeps back the messages that match {@code filter} from now on, for {@link #deliverHeld}. */
+  void hold(Predicate<Transit> filter) {
+    holdFilter = filter;
+  }
+
+  boolean isHeld(Predicate<Transit> filter) {
+    return heldMessages.stream().anyMatch(filter);
+  }
+
+  void deliverHeld(Predicate<Transit> filter) {
+    for (Transit transit : heldMessages.stream().filter(filter).toList()) {
+      deliver(transit.envelope().senderId(), transit.receiverId(), encode(transit.envelope()), 0);
+    }
+    heldMessages.removeIf(filter);
+  }
+
+  void heal() {
+    cutLinks.clear();
+    holdFilter = null;
+    faultProbability = 0;
+  }
+
+  /** Tells {@code receiverId}, after the frames in flight, that the connection has closed. */
+  void closeConnection(int senderId, int receiverId) {
+    Link link = new Link(senderId, receiverId);
+    if (senderId != receiverId && !cutLinks.contains(link)) {
+      TestNode receiver = cluster.getNode(receiverId);
+      long delayNanos =
+          getOrderedDelayNanos(link) + cluster.random.nextLong(MAX_LATENCY_NANOS * 10);
+      lastArrivalNanosByLink.put(link, cluster.events.getNowNanos() + delayNanos);
+      cluster.events.schedule(
+          delayNanos,
+          () -> receiver.execute(() -> receiver.getHost().onPeerDisconnected(senderId)));
+    }
+  }
+
+  void send(int senderId, int receiverId, byte[] frame) {
+    frameCount++;
+    byteCount += frame.length;
+    Link link = new Link(senderId, receiverId);
+    if (cutLinks.contains(link)) {
+      return;
+    }
+    if (holdFilter != null) {
+      for (Envelope envelope : FrameReader.decode(senderId, frame).envelopes()) {
+        Transit transit = new Transit(receiverId, envelope);
+        if (holdFilter.test(transit)) {
+          heldMessages.add(transit);
+        } else {
+          deliver(senderId, receiverId, encode(envelope), getOrderedDelayNanos(link));
+        }
+      }
+      return;
+    }
+    if (cluster.random.nextDouble() < faultProbability) {
+      deliver(
+          senderId,
+          receiverId,
+          frame,
+          cluster.random.nextLong(MAX_STRAY_DELAY_NANOS >> cluster.random.nextInt(10)));
+    }
+    if (cluster.random.nextDouble() >= faultProbability) {
+      deliver(senderId, receiverId, frame, getOrderedDelayNanos(link));
+    }
+  }
+
+  private byte[] encode(Envelope envelope) {
+    FrameWriter writer = new FrameWriter();
+    writer.add(envelope);
+    return writer.finish(cluster.events.getNowMillis(), 0);
+  }
+
+  private long getOrderedDelayNanos(Link link) {
+    long nowNanos = cluster.events.getNowNanos();
+    long arrivalNanos =
+        nowNanos + cluster.random.nextLong(MAX_LATENCY_NANOS / 5, MAX_LATENCY_NANOS);
+    return lastArrivalNanosByLink.merge(link, arrivalNanos, Math::max) - nowNanos;
+  }
+
+  private void deliver(int senderId, int receiverId, byte[] frame, long delayNanos) {
+    TestNode receiver = cluster.getNode(receiverId);
+    cluster.events.schedule(
+        delayNanos, () -> receiver.execute(() -> receiver.getHost().onFrame(senderId, frame)));
+  }
+}

@@ -1,0 +1,190 @@
+package dev.pawl.replication;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.storage.Storage;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One simulated process with one event loop, and its disk. */
+final class TestNode implements Clock, ReplicaListener {
+  private static final long MAX_TURN_DELAY_NANOS = 200_000;
+
+  final int id;
+  final SimulatedDisk disk;
+  private final TestCluster cluster;
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private final Map<Integer, HashChainMachine> machinesByGroupId = new TreeMap<>();
+  private ReplicaHost host;
+  private long turnNanos = Long.MAX_VALUE;
+  private long clockSkewMillis;
+  private int createdMachineCount;
+  private boolean isPaused;
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    disk = new SimulatedDisk(cluster.random, cluster.events::schedule);
+  }
+
+  /** Starts a new boot, which opens the groups that it finds on the disk. */
+  void start() {
+    Storage storage = disk.createLoopStorage(this::execute);
+    host =
+        new ReplicaHost(
+            id,
+            cluster.random.nextLong(),
+            cluster.config,
+            this,
+            cluster.random,
+            storage,
+            (receiverId, frame) -> cluster.network.send(id, receiverId, frame),
+            this::createMachine,
+            this);
+    storage.getRecoveredGroupIds().forEach(getHost()::openGroup);
+  }
+
+  /** Cuts the power, which the peers notice only as silence. */
+  void powerOff() {
+    disk.crash();
+    host = null;
+    isPaused = false;
+    inbox.clear();
+    machinesByGroupId.clear();
+  }
+
+  /** Ends the process, and closes its connections. */
+  void kill() {
+    powerOff();
+    cluster.getNodes().forEach(peer -> cluster.network.closeConnection(id, peer.id));
+  }
+
+  void restart() {
+    kill();
+    start();
+  }
+
+  void restartWithDisk(SimulatedDisk.Copy copy) {
+    kill();
+    disk.restore(copy);
+    start();
+  }
+
+  void restartWithEmptyDisk() {
+    kill();
+    disk.wipe();
+    start();
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    scheduleTurn(0);
+  }
+
+  void setClockSkewMillis(long clockSkewMillis) {
+    this.clockSkewMillis = clockSkewMillis;
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  boolean isRunning() {
+    return isUp() && !isPaused;
+  }
+
+  boolean hasGroup(int groupId) {
+    return isUp() && host.hasGroup(groupId);
+  }
+
+  boolean isLeading(int groupId) {
+    return hasGroup(groupId)
+        && machinesByGroupId.containsKey(groupId)
+        && machinesByGroupId.get(groupId).isLeading();
+  }
+
+  boolean isNormal(int groupId) {
+    return hasGroup(groupId) && !getStatus(groupId).isRecovering();
+  }
+
+  ReplicaStatus getStatus(int groupId) {
+    return host.getStatus(groupId);
+  }
+
+  /** Returns the host for a call, which a turn follows. */
+  ReplicaHost getHost() {
+    scheduleTurn(0);
+    return host;
+  }
+
+  /** Returns a group's latest state machine, or null. */
+  HashChainMachine getMachine(int groupId) {
+    return machinesByGroupId.get(groupId);
+  }
+
+  int getCreatedMachineCount() {
+    return createdMachineCount;
+  }
+
+  /** Runs {@code task} in the next turn, unless the node is down. */
+  void execute(Runnable task) {
+    if (isUp()) {
+      inbox.add(task);
+      scheduleTurn(cluster.random.nextLong(MAX_TURN_DELAY_NANOS));
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return cluster.events.getNowNanos();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return cluster.events.getNowMillis() + clockSkewMillis;
+  }
+
+  @Override
+  public void onLeaderChanged(int groupId, int leaderId, long term) {
+    if (leaderId != Replica.NO_NODE) {
+      cluster.getChecker(groupId).checkLeader(term, leaderId);
+    }
+  }
+
+  @Override
+  public void onMembershipCommitted(int groupId, Membership membership) {
+    cluster.onMembershipCommitted(groupId, membership);
+  }
+
+  private StateMachine createMachine(int groupId, Replica replica) {
+    createdMachineCount++;
+    machinesByGroupId.put(
+        groupId, new HashChainMachine(replica, cluster.getChecker(groupId), cluster.random));
+    return machinesByGroupId.get(groupId);
+  }
+
+  private void scheduleTurn(long delayNanos) {
+    long timeNanos = getMonotonicNanos() + delayNanos;
+    if (timeNanos < turnNanos) {
+      turnNanos = timeNanos;
+      cluster.events.schedule(delayNanos, this::runTurnIfDue);
+    }
+  }
+
+  private void runTurnIfDue() {
+    if (turnNanos != getMonotonicNanos()) {
+      return;
+    }
+    turnNanos = Long.MAX_VALUE;
+    if (!isRunning()) {
+      return;
+    }
+    while (!inbox.isEmpty()) {
+      inbox.remove().run();
+    }
+    host.endTurn();
+    scheduleTurn(
+        Math.max(host.getNextDeadlineNanos() - getMonotonicNanos(), MAX_TURN_DELAY_NANOS / 4));
+  }
+}
