@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import java.util.Locale;
 
 /** What the simulator checks. */
+@SuppressWarnings("AnnotateFormatMethod") // The annotation would be one more dependency.
 public enum Invariant {
   /** Each module applies an acknowledged message exactly once, and a rejected one never. */
   P1_EXACTLY_ONCE,
@@ -38,7 +39,6 @@ public enum Invariant {
     return new Violation(this, String.format(Locale.ROOT, format, arguments));
   }
 
-  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be one more dependency.
   void require(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw createViolation(format, arguments);
