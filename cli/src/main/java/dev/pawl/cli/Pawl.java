@@ -3,6 +3,8 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.cli.cluster.ClusterCommand;
+import dev.pawl.cli.cluster.NodeCommand;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.verify.VerifyCommand;
@@ -37,6 +39,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     description = "A stream processor for sandboxed, durable, per-key modules.",
     subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
       VerifyCommand.class,
       GenerateCompletion.class,
       HelpCommand.class,
@@ -105,6 +109,7 @@ public final class Pawl {
       case NoSuchFileException e -> ErrorCode.NOT_FOUND + ": no such file: " + e.getFile();
       case AccessDeniedException e ->
           ErrorCode.PERMISSION_DENIED + ": cannot access " + e.getFile();
+      case IllegalArgumentException e -> ErrorCode.INVALID_ARGUMENT + ": " + e.getMessage();
       case IOException e -> "IO_ERROR: " + e.getMessage();
       case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
       case CompletionException e when e.getCause() != null -> describeFailure(e.getCause());

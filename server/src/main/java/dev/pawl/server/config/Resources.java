@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param loopCount one loop for the catalog, and the rest for partitions
  * @param memoryBytes for the whole process
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
+ * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
 public record Resources(
@@ -21,16 +22,19 @@ public record Resources(
     int loopCount,
     long memoryBytes,
     long instanceMemoryBytes,
+    OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
   public static final long MIB = 1 << 20;
   public static final int MIN_MEMORY_MIB = 256;
+  public static final int MIN_LOG_MIB = 16;
 
   private static final int MAX_CORE_COUNT = 4096;
   private static final int MAX_LOOP_COUNT = 64;
   private static final int MAX_DEFAULT_PARTITION_LOOP_COUNT = 16;
   private static final int DEFAULT_HISTORY_HOURS = 24;
   private static final long SMALL_FOOTPRINT_BYTES = 1024 * MIB;
+  private static final long MAX_STORE_MEMORY_BYTES = 2048 * MIB;
 
   static Resources parse(Settings settings) {
     int coreCount =
@@ -56,6 +60,7 @@ public record Resources(
         loopCount,
         memoryBytes,
         instanceMemoryBytes,
+        findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
             .find("history-hours", createIntegerParser(0, Integer.MAX_VALUE))
@@ -65,6 +70,11 @@ public record Resources(
   /** Returns the machine's memory, or the limit of this process's container. */
   public static long getMachineMemoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Returns the memory of the state store's memtables and block cache, outside the heap. */
+  public long getStoreMemoryBytes() {
+    return Math.min(memoryBytes / 8, MAX_STORE_MEMORY_BYTES);
   }
 
   public int getIoThreadCount() {

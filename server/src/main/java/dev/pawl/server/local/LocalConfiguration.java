@@ -15,6 +15,8 @@ import java.util.Map;
 
 /** Writes the configuration of local nodes, and divides the machine among them. */
 final class LocalConfiguration {
+  private static final long MAX_LOG_MIB = 8192;
+
   private LocalConfiguration() {}
 
   /** Configures the nodes of {@code spec} that {@code directory} does not have yet. */
@@ -59,6 +61,7 @@ final class LocalConfiguration {
     return Map.of(
         "core-count", Integer.toString(Math.max(coreCount, 1)),
         "memory-mib", Long.toString(Math.max(memoryMib, Resources.MIN_MEMORY_MIB)),
-        "history-mib", Long.toString(Math.min(historyMib, Integer.MAX_VALUE)));
+        "log-mib", Long.toString(Math.clamp(historyMib / 2, Resources.MIN_LOG_MIB, MAX_LOG_MIB)),
+        "history-mib", Long.toString(historyMib));
   }
 }

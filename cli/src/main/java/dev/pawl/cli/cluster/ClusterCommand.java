@@ -1,0 +1,79 @@
+package dev.pawl.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.server.local.ClusterOperator;
+import dev.pawl.server.local.ClusterOptions;
+import dev.pawl.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code pawl cluster}. */
+@Command(
+    name = "cluster",
+    description = "Creates, inspects and stops clusters.",
+    subcommands = {ClusterUpCommand.class, ClusterInitCommand.class})
+public final class ClusterCommand {
+  @Spec private @Nullable CommandSpec command;
+
+  @Command(name = "status", description = "Shows each node, and why the cluster is not healthy.")
+  void showStatus(
+      @Mixin ClusterOptions cluster,
+      @Option(
+              names = "--wait",
+              paramLabel = "SECONDS",
+              description = "First waits until every node is up and every replica is normal.")
+          @Nullable Integer waitSeconds,
+      @Option(names = "--json", description = "Prints JSON.") boolean isJson)
+      throws IOException {
+    ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
+    ClusterStatus status =
+        waitSeconds == null
+            ? operator.getStatus()
+            : operator.waitUntilReady(Duration.ofSeconds(waitSeconds), () -> {});
+    StatusReport.of(status).print(getOut(), isJson);
+  }
+
+  @Command(name = "down", description = "Stops a local cluster's nodes, and keeps their data.")
+  void stopNodes(
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The directory of 'cluster up'.")
+          Path directory)
+      throws IOException {
+    int stoppedCount = LocalCluster.open(directory).stopAll();
+    getOut().printf("Stopped %d nodes. Their data remains in %s%n", stoppedCount, directory);
+  }
+
+  @Command(
+      name = "proceed-without",
+      description = {
+        "Lets recovering replicas stop waiting for a node that is down.",
+        "If one of them has also lost data, acknowledged messages that only that node holds are"
+            + " lost. Restart the node instead whenever that is possible."
+      })
+  void proceedWithout(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "ID", description = "The node that is down.") int nodeId) {
+    PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(nodeId));
+    getOut().printf("Recovering replicas no longer wait for node %d.%n", nodeId);
+  }
+
+  private PrintWriter getOut() {
+    return requireNonNull(command).commandLine().getOut();
+  }
+}
