@@ -9,5 +9,5 @@ package dev.pawl.control;
  * @param maxMovesPerNode the replicas that one node receives at a time
  */
 public record ControlConfig(long replaceAfterMillis, long leaderReturnMillis, int maxMovesPerNode) {
-  public static final ControlConfig DEFAULT = new ControlConfig(30_000, 5_000, 16);
+  public static final ControlConfig DEFAULT = new ControlConfig(25_000, 5_000, 16);
 }

@@ -91,4 +91,9 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * when {@link ClusterStatus#members} no longer lists it. Its id cannot be used again.
    */
   record RemoveNode(int nodeId) implements CatalogRequest<Done> {}
+
+  /** Returns the number of committed changes, which a node's copy has once it is current. */
+  record GetCatalogVersion() implements CatalogRequest<CatalogVersion> {}
+
+  record CatalogVersion(long version) {}
 }

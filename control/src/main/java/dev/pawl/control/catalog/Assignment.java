@@ -1,0 +1,61 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.replication.Membership;
+import dev.pawl.replication.ReplicaStatus;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The nodes that host a group. A move sets {@code target}; once each of those nodes has reported
+ * that membership as committed, the assignment is settled, and other nodes delete their replicas.
+ *
+ * @param version the catalog version that last changed one of the sets of nodes
+ * @param target the voters toward which the group works, in order of leader preference
+ * @param settled the voters when it last settled; empty until the group is known to have started
+ * @param abandoned nodes of earlier targets since then, which may have become voters
+ */
+public record Assignment(
+    int groupId, long version, List<Integer> target, List<Integer> settled, List<Integer> abandoned)
+    implements Row {
+
+  public boolean isNew() {
+    return settled.isEmpty();
+  }
+
+  public boolean isSettled() {
+    return abandoned.isEmpty() && hasTargetNodes(settled);
+  }
+
+  /** Returns whether {@code nodeIds} are those of the target, in any order. */
+  public boolean hasTargetNodes(List<Integer> nodeIds) {
+    return nodeIds.size() == target.size() && target.containsAll(nodeIds);
+  }
+
+  /** Returns whether {@code status} shows that the target is the committed membership. */
+  public boolean isReachedBy(ReplicaStatus status) {
+    Membership membership = status.membership();
+    return !status.isRecovering()
+        && status.isMembershipCommitted()
+        && membership.version() >= version
+        && !membership.isJoint()
+        && hasTargetNodes(membership.voters());
+  }
+
+  /** Returns every node that must keep a replica, in order of leader preference. */
+  public List<Integer> getHostIds() {
+    return Stream.of(target, settled, abandoned).flatMap(List::stream).distinct().toList();
+  }
+
+  public Assignment withTarget(List<Integer> newTarget, long catalogVersion) {
+    List<Integer> newAbandoned =
+        getHostIds().stream()
+            .filter(id -> !newTarget.contains(id) && !settled.contains(id))
+            .toList();
+    long newVersion = hasTargetNodes(newTarget) ? version : catalogVersion;
+    return new Assignment(groupId, newVersion, List.copyOf(newTarget), settled, newAbandoned);
+  }
+
+  public Assignment settle(long catalogVersion) {
+    return new Assignment(groupId, catalogVersion, target, target, List.of());
+  }
+}

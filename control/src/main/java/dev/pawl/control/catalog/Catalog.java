@@ -1,0 +1,280 @@
+package dev.pawl.control.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * One version of the catalog. Immutable and thread-safe: its maps are persistent, so a change costs
+ * O(log n) and shares the rest with the version before it.
+ */
+public final class Catalog implements Definitions {
+  /** The catalog before the first transaction. */
+  public static final Catalog EMPTY = new Catalog();
+
+  // Assigned only by apply(), before the object is shared.
+  private ClusterRow cluster = new ClusterRow(NodeStatus.NO_CLUSTER, new Partitioner(0, 0, 0), 0);
+  private CountersRow counters = new CountersRow(0, 0, 0, 0, 0);
+  private TreePMap<Integer, NodeRow> nodes = TreePMap.empty();
+  private TreePMap<Integer, Assignment> assignments = TreePMap.empty();
+  private TreePMap<Integer, TenantRow> tenants = TreePMap.empty();
+  private TreePMap<String, TenantRow> tenantsByName = TreePMap.empty();
+  private TreePMap<Integer, StreamRow> streams = TreePMap.empty();
+  private TreePMap<String, StreamRow> streamsByPath = TreePMap.empty();
+  private TreePMap<String, TokenRow> tokens = TreePMap.empty();
+  private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
+  private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
+  private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
+
+  private Catalog() {}
+
+  private Catalog(Catalog base) {
+    cluster = base.cluster;
+    counters = base.counters;
+    nodes = base.nodes;
+    assignments = base.assignments;
+    tenants = base.tenants;
+    tenantsByName = base.tenantsByName;
+    streams = base.streams;
+    streamsByPath = base.streamsByPath;
+    tokens = base.tokens;
+    binaries = base.binaries;
+    binaryReferenceCounts = base.binaryReferenceCounts;
+    subscriptions = base.subscriptions;
+  }
+
+  /** Returns the catalog that results from {@code mutations}. */
+  public Catalog apply(List<Mutation> mutations) {
+    Catalog result = new Catalog(this);
+    mutations.forEach(result::applyInPlace);
+    return result;
+  }
+
+  /** Returns mutations that turn this catalog into {@code other}. They rewrite every row. */
+  public List<Mutation> computeMutationsTo(Catalog other) {
+    Set<String> keptKeys = other.streamRows().map(Row::getKey).collect(Collectors.toSet());
+    return Stream.concat(
+            streamRows()
+                .filter(row -> !keptKeys.contains(row.getKey()))
+                .map(row -> new Mutation(row, true)),
+            other.streamRows().map(row -> new Mutation(row, false)))
+        .toList();
+  }
+
+  public boolean isEmpty() {
+    return getVersion() == 0;
+  }
+
+  /** Returns the number of transactions that this catalog reflects. */
+  public long getVersion() {
+    return counters.version();
+  }
+
+  public CountersRow getCounters() {
+    return counters;
+  }
+
+  public ClusterRow getCluster() {
+    return cluster;
+  }
+
+  /** Returns the nodes that have not been removed, by ascending id. */
+  public List<NodeRow> getNodes() {
+    return nodes.values().stream().filter(node -> node.state() != NodeState.REMOVED).toList();
+  }
+
+  /** Finds a node, even a removed one. */
+  public @Nullable NodeRow findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns the assignments by ascending group id, starting with the catalog's own. */
+  public List<Assignment> getAssignments() {
+    return List.copyOf(assignments.values());
+  }
+
+  public Assignment getAssignment(int groupId) {
+    return requireNonNull(assignments.get(groupId));
+  }
+
+  public Routing createRouting() {
+    return new Routing(
+        counters.routingRevision(),
+        getPartitioner(),
+        getNodes().stream()
+            .map(node -> new Routing.NodeAddress(node.getId(), node.spec().address()))
+            .toList(),
+        assignments.values().stream().map(Assignment::getHostIds).toList());
+  }
+
+  public Collection<TenantRow> getTenants() {
+    return tenantsByName.values();
+  }
+
+  public @Nullable TenantRow findTenant(String name) {
+    return tenantsByName.get(name);
+  }
+
+  /** Returns every stream, ordered by tenant and name. */
+  public Collection<StreamRow> getStreams() {
+    return streamsByPath.values();
+  }
+
+  public List<StreamRow> getStreams(TenantRow tenant) {
+    String prefix = getPath(tenant.name(), "");
+    List<StreamRow> result = new ArrayList<>();
+    for (var entry = streamsByPath.ceilingEntry(prefix);
+        entry != null && entry.getKey().startsWith(prefix);
+        entry = streamsByPath.higherEntry(entry.getKey())) {
+      result.add(entry.getValue());
+    }
+    return result;
+  }
+
+  public @Nullable StreamRow findStreamRow(String tenant, String stream) {
+    return streamsByPath.get(getPath(tenant, stream));
+  }
+
+  public @Nullable StreamRow findStreamRow(int streamId) {
+    return streams.get(streamId);
+  }
+
+  public Collection<TokenRow> getTokens() {
+    return tokens.values();
+  }
+
+  public @Nullable TokenRow findToken(String tokenId) {
+    return tokens.get(tokenId);
+  }
+
+  public @Nullable BinaryRow findBinary(String sha256) {
+    return binaries.get(sha256);
+  }
+
+  public boolean isBinaryReferenced(String sha256) {
+    return binaryReferenceCounts.containsKey(sha256);
+  }
+
+  public Collection<SubscriptionRow> getSubscriptionRows() {
+    return subscriptions.values();
+  }
+
+  public @Nullable SubscriptionRow findSubscriptionRow(String name) {
+    return subscriptions.get(name);
+  }
+
+  @Override
+  public long getRevision() {
+    return counters.revision();
+  }
+
+  @Override
+  public Partitioner getPartitioner() {
+    return cluster.partitioner();
+  }
+
+  @Override
+  public @Nullable StreamDefinition findStream(int streamId) {
+    StreamRow stream = streams.get(streamId);
+    return stream == null ? null : stream.definition();
+  }
+
+  @Override
+  public int getLastStreamId() {
+    return counters.lastStreamId();
+  }
+
+  @Override
+  public Quotas getQuotas(int tenantId) {
+    TenantRow tenant = tenants.get(tenantId);
+    return tenant == null ? Quotas.DEFAULT : tenant.quotas();
+  }
+
+  @Override
+  public List<Subscription> getClusterSubscriptions() {
+    return subscriptions.values().stream().map(SubscriptionRow::subscription).toList();
+  }
+
+  Stream<Row> streamRows() {
+    return Stream.<Collection<? extends Row>>of(
+            List.of(cluster, counters),
+            nodes.values(),
+            assignments.values(),
+            tenants.values(),
+            streams.values(),
+            tokens.values(),
+            binaries.values(),
+            subscriptions.values())
+        .flatMap(Collection::stream);
+  }
+
+  private void applyInPlace(Mutation mutation) {
+    switch (mutation.row()) {
+      case ClusterRow row -> cluster = row;
+      case CountersRow row -> counters = row;
+      case NodeRow row -> nodes = update(nodes, row.getId(), row, mutation);
+      case Assignment row -> assignments = update(assignments, row.groupId(), row, mutation);
+      case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
+      case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
+      case SubscriptionRow row ->
+          subscriptions = update(subscriptions, row.subscription().name(), row, mutation);
+      case TenantRow row -> {
+        tenants = update(tenants, row.id(), row, mutation);
+        tenantsByName = update(tenantsByName, row.name(), row, mutation);
+      }
+      case StreamRow row -> {
+        StreamDefinition stream = row.definition();
+        addBinaryReferences(streams.get(stream.id()), -1);
+        addBinaryReferences(mutation.isDeletion() ? null : row, 1);
+        streams = update(streams, stream.id(), row, mutation);
+        streamsByPath =
+            update(streamsByPath, getPath(stream.tenant(), stream.name()), row, mutation);
+      }
+    }
+  }
+
+  private void addBinaryReferences(@Nullable StreamRow stream, int delta) {
+    if (stream == null) {
+      return;
+    }
+    for (ModuleDefinition.Version version : stream.getVersions()) {
+      int count = binaryReferenceCounts.getOrDefault(version.sha256(), 0) + delta;
+      binaryReferenceCounts =
+          count == 0
+              ? binaryReferenceCounts.minus(version.sha256())
+              : binaryReferenceCounts.plus(version.sha256(), count);
+    }
+  }
+
+  private static <K, V> TreePMap<K, V> update(TreePMap<K, V> map, K key, V row, Mutation mutation) {
+    return mutation.isDeletion() ? map.minus(key) : map.plus(key, row);
+  }
+
+  private static String getPath(String tenant, String stream) {
+    return tenant + "/" + stream;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.WriteBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * The catalog's log entries and stored rows.
+ *
+ * <pre>
+ * entry  | format version u8 | a list of {@link Mutation}s |
+ * value  | format version u8 | a {@link Row} |
+ * </pre>
+ */
+final class CatalogFormat {
+  /** Every key but replication's. */
+  static final KeyRange KEY_RANGE = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xff});
+
+  private static final int FORMAT_VERSION = 1;
+
+  private record Entry(List<Mutation> mutations) {}
+
+  private CatalogFormat() {}
+
+  static byte[] encodeEntry(List<Mutation> mutations) {
+    return encode(Entry.class, new Entry(mutations));
+  }
+
+  static List<Mutation> decodeEntry(byte[] payload) {
+    return decode(Entry.class, payload).mutations();
+  }
+
+  static void addToBatch(Mutation mutation, WriteBatch batch) {
+    byte[] key = mutation.row().getKey().getBytes(StandardCharsets.UTF_8);
+    if (mutation.isDeletion()) {
+      batch.delete(key);
+    } else {
+      batch.put(key, encode(Row.class, mutation.row()));
+    }
+  }
+
+  static Mutation decodeRow(KeyValue row) {
+    return new Mutation(decode(Row.class, row.value()), false);
+  }
+
+  private static byte[] encode(Class<?> type, Object value) {
+    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    RecordCodec.write(writer, type, value);
+    return writer.toByteArray();
+  }
+
+  private static <T> T decode(Class<T> type, byte[] encoded) {
+    WireReader reader = new WireReader(encoded);
+    int formatVersion = reader.readByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the catalog has format version %d, but this build reads only version %d"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    return RecordCodec.read(reader, type);
+  }
+}

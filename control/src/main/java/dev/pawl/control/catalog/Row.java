@@ -1,0 +1,117 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import java.util.List;
+
+/** The unit in which the catalog is changed, replicated and stored. */
+public sealed interface Row
+    permits Assignment,
+        Row.ClusterRow,
+        Row.CountersRow,
+        Row.NodeRow,
+        Row.TenantRow,
+        Row.StreamRow,
+        Row.TokenRow,
+        Row.BinaryRow,
+        Row.SubscriptionRow {
+  /** Returns the row's key in the state store. */
+  default String getKey() {
+    return switch (this) {
+      case ClusterRow _ -> "cluster";
+      case CountersRow _ -> "counters";
+      case NodeRow node -> "node/" + node.getId();
+      case Assignment assignment -> "assignment/" + assignment.groupId();
+      case TenantRow tenant -> "tenant/" + tenant.id();
+      case StreamRow stream -> "stream/" + stream.definition().id();
+      case TokenRow token -> "token/" + token.token().id();
+      case BinaryRow binary -> "binary/" + binary.sha256();
+      case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
+    };
+  }
+
+  /** What is fixed when the cluster is created. */
+  record ClusterRow(long clusterId, Partitioner partitioner, int loopCount) implements Row {}
+
+  /**
+   * The last row of every transaction.
+   *
+   * @param version the number of transactions
+   * @param revision see {@link Definitions#getRevision}
+   * @param routingRevision the version that last changed a node or an assignment
+   * @param lastObjectId the highest id of a tenant, module or subscription
+   */
+  record CountersRow(
+      long version, long revision, long routingRevision, int lastStreamId, int lastObjectId)
+      implements Row {}
+
+  record NodeRow(NodeSpec spec, NodeState state) implements Row {
+    public int getId() {
+      return spec.id();
+    }
+
+    public boolean isActive() {
+      return state == NodeState.ACTIVE;
+    }
+  }
+
+  /** A leaving node is removed once it is drained. Its row stays, so that its id is not reused. */
+  enum NodeState {
+    ACTIVE,
+    DRAINING,
+    LEAVING,
+    REMOVED
+  }
+
+  record TenantRow(int id, String name, Quotas quotas) implements Row {}
+
+  /** A stream, with its latest deployments, by which a retry is recognized. */
+  record StreamRow(StreamDefinition definition, List<AppliedChange> recentChanges) implements Row {
+    public StreamRow withModules(List<ModuleDefinition> modules) {
+      return with(definition.isHeld(), modules, definition.subscriptions());
+    }
+
+    public StreamRow withSubscriptions(List<Subscription> subscriptions) {
+      return with(definition.isHeld(), definition.modules(), subscriptions);
+    }
+
+    public StreamRow withHold(boolean isHeld) {
+      return with(isHeld, definition.modules(), definition.subscriptions());
+    }
+
+    /** Returns every retained version of every module. */
+    public List<ModuleDefinition.Version> getVersions() {
+      return definition.modules().stream().flatMap(module -> module.versions().stream()).toList();
+    }
+
+    private StreamRow with(
+        boolean isHeld, List<ModuleDefinition> modules, List<Subscription> subscriptions) {
+      return new StreamRow(
+          new StreamDefinition(
+              definition.id(),
+              definition.tenantId(),
+              definition.tenant(),
+              definition.name(),
+              isHeld,
+              List.copyOf(modules),
+              List.copyOf(subscriptions)),
+          recentChanges);
+    }
+  }
+
+  record AppliedChange(long changeId, String module, int version) {}
+
+  record TokenRow(Token token, int tenantId, String secretSha256) implements Row {}
+
+  /** A module's bytes, shared by every version that has them. */
+  record BinaryRow(String sha256, byte[] wasm) implements Row {}
+
+  /** A subscription to every stream of every tenant. */
+  record SubscriptionRow(Subscription subscription, boolean replacesDefault) implements Row {}
+}

@@ -1,0 +1,112 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Quotas;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to the catalog that become one log entry. One that is not finished has no effect. */
+public final class Transaction {
+  private final CountersRow base;
+  private final List<Mutation> mutations = new ArrayList<>();
+  private Catalog catalog;
+  private int lastStreamId;
+  private int lastObjectId;
+
+  public Transaction(Catalog catalog) {
+    this.catalog = catalog;
+    base = catalog.getCounters();
+    lastStreamId = base.lastStreamId();
+    lastObjectId = base.lastObjectId();
+  }
+
+  /** Returns the catalog with the changes so far. */
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the version that this transaction creates. */
+  public long getVersion() {
+    return base.version() + 1;
+  }
+
+  public int allocateStreamId() {
+    lastStreamId = Math.incrementExact(lastStreamId);
+    return lastStreamId;
+  }
+
+  public int allocateObjectId() {
+    lastObjectId = Math.incrementExact(lastObjectId);
+    return lastObjectId;
+  }
+
+  public void put(Row row) {
+    add(new Mutation(row, false));
+  }
+
+  public void delete(Row row) {
+    add(new Mutation(row, true));
+  }
+
+  /** Advances the counters if anything changed, and returns every mutation. */
+  public List<Mutation> finish() {
+    if (mutations.isEmpty()) {
+      return List.of();
+    }
+    boolean hasDefinitions = false;
+    boolean hasRouting = false;
+    for (Mutation mutation : mutations) {
+      switch (mutation.row()) {
+        case ClusterRow _, StreamRow _, SubscriptionRow _ -> hasDefinitions = true;
+        case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
+        case NodeRow _, Assignment _ -> hasRouting = true;
+        case CountersRow _, TokenRow _, BinaryRow _ -> {}
+      }
+    }
+    put(
+        new CountersRow(
+            getVersion(),
+            base.revision() + (hasDefinitions ? 1 : 0),
+            hasRouting ? getVersion() : base.routingRevision(),
+            lastStreamId,
+            lastObjectId));
+    return List.copyOf(mutations);
+  }
+
+  /** A tenant that does not exist has the default quotas. */
+  private boolean changesQuotas(TenantRow tenant, Mutation mutation) {
+    boolean isCreatedOrDeleted = tenant.id() > base.lastObjectId() || mutation.isDeletion();
+    return !isCreatedOrDeleted || !tenant.quotas().equals(Quotas.DEFAULT);
+  }
+
+  private void add(Mutation mutation) {
+    Catalog before = catalog;
+    mutations.add(mutation);
+    catalog = catalog.apply(List.of(mutation));
+    if (mutation.row() instanceof StreamRow stream) {
+      deleteUnreferencedBinaries(before.findStreamRow(stream.definition().id()));
+    }
+  }
+
+  private void deleteUnreferencedBinaries(@Nullable StreamRow replaced) {
+    if (replaced == null) {
+      return;
+    }
+    for (ModuleDefinition.Version version : replaced.getVersions()) {
+      String sha256 = version.sha256();
+      if (!catalog.isBinaryReferenced(sha256) && catalog.findBinary(sha256) != null) {
+        delete(new BinaryRow(sha256, Bytes.EMPTY));
+      }
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package dev.pawl.control.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.control.ControlConfig;
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.placement.Candidate;
+import dev.pawl.control.placement.LeaderPlanner;
+import dev.pawl.control.placement.ReplicaPlanner;
+import dev.pawl.control.placement.VoterPlanner;
+import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.Frames;
+import dev.pawl.replication.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Heals and balances the cluster during one term of the catalog's leader, on the control loop. It
+ * only writes {@link Assignment}s, which each node's reconciler carries out, so the next leader
+ * continues from the catalog alone.
+ */
+public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final long TICK_MILLIS = 250;
+  private static final long INVITATION_INTERVAL_MILLIS = 1_000;
+
+  /** Nodes that join, leave or fail within this time of the first get one plan. */
+  private static final long PLAN_DELAY_MILLIS = 2_000;
+
+  private final Timers timers;
+  private final int maxMovesPerNode;
+  private final Supplier<ReplicaStatus> catalogStatus;
+  private final NodeMonitor monitor;
+  private final LeaderBalancer leaderBalancer;
+  private List<Candidate> candidates = List.of();
+  private @Nullable List<List<Integer>> plan;
+  private long planDueMillis;
+
+  /** Starts the controller. {@code inviteNode} is called for each node that does not report. */
+  public Controller(
+      CatalogWriter writer,
+      ControlConfig config,
+      Timers timers,
+      Supplier<ReplicaStatus> catalogStatus,
+      IntConsumer inviteNode) {
+    this.timers = timers;
+    this.maxMovesPerNode = config.maxMovesPerNode();
+    this.catalogStatus = catalogStatus;
+    monitor = new NodeMonitor(timers, config.replaceAfterMillis());
+    leaderBalancer =
+        new LeaderBalancer(timers, writer.getCatalog().getPartitioner().partitionCount());
+    planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
+    Runnable inviteSilentNodes =
+        () ->
+            writer.getCatalog().getNodes().stream()
+                .mapToInt(NodeRow::getId)
+                .filter(id -> !monitor.isUp(id))
+                .forEach(inviteNode);
+    inviteSilentNodes.run();
+    timers.repeatWhile(INVITATION_INTERVAL_MILLIS, writer::isOpen, inviteSilentNodes);
+    timers.repeatWhile(TICK_MILLIS, writer::isOpen, () -> writer.update(this::onTick));
+  }
+
+  /** Writes the first version of a new cluster's catalog. */
+  public static void createCatalog(Transaction transaction, ClusterIdentity identity) {
+    ClusterIdentity.Genesis genesis = requireNonNull(identity.genesis());
+    long version = transaction.getVersion();
+    transaction.put(
+        new ClusterRow(identity.clusterId(), genesis.partitioner(), identity.loopCount()));
+    identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
+    transaction.put(
+        new Assignment(
+            Frames.CATALOG_GROUP, version, genesis.voterIds(), genesis.voterIds(), List.of()));
+    List<List<Integer>> layout =
+        LeaderPlanner.planNewCluster(
+            identity.nodes().stream().map(Candidate::ofAvailable).toList(),
+            genesis.partitioner().partitionCount(),
+            identity.loopCount());
+    for (int index = 0; index < layout.size(); index++) {
+      transaction.put(new Assignment(index + 1, version, layout.get(index), List.of(), List.of()));
+    }
+  }
+
+  public void onReport(int nodeId, ControlMessage.Report report) {
+    monitor.onReport(nodeId, report);
+    report.loads().forEach(leaderBalancer::onLoad);
+  }
+
+  private void onTick(Transaction transaction) {
+    settleAssignments(transaction);
+    removeDrainedNodes(transaction);
+    List<List<Integer>> layout = updatePlan(transaction.getCatalog());
+    if (layout == null) {
+      return;
+    }
+    moveCatalogVoters(transaction);
+    List<Assignment> partitions = getPartitions(transaction.getCatalog());
+    List<Assignment> misplaced =
+        partitions.stream()
+            .filter(partition -> !partition.hasTargetNodes(layout.get(partition.groupId() - 1)))
+            .toList();
+    if (!misplaced.isEmpty()) {
+      startMoves(transaction, layout, misplaced);
+    } else if (partitions.stream().allMatch(this::isStable)) {
+      leaderBalancer.balance(transaction, partitions);
+    }
+  }
+
+  private void settleAssignments(Transaction transaction) {
+    for (Assignment assignment : transaction.getCatalog().getAssignments()) {
+      if (!assignment.isSettled() && isReached(assignment)) {
+        transaction.put(assignment.settle(transaction.getVersion()));
+      }
+    }
+  }
+
+  /** A move ends only when every new voter has caught up, so it never leaves fewer copies. */
+  private boolean isReached(Assignment assignment) {
+    if (assignment.groupId() == Frames.CATALOG_GROUP) {
+      return assignment.isReachedBy(catalogStatus.get());
+    }
+    Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);
+    return assignment.isNew()
+        ? assignment.target().stream().anyMatch(hasArrived)
+        : assignment.target().stream().allMatch(hasArrived);
+  }
+
+  private static void removeDrainedNodes(Transaction transaction) {
+    Catalog catalog = transaction.getCatalog();
+    for (NodeRow node : catalog.getNodes()) {
+      if (node.state() == NodeState.LEAVING
+          && catalog.getAssignments().stream()
+              .noneMatch(assignment -> assignment.getHostIds().contains(node.getId()))) {
+        LOG.info("Removing node {}, which has no replica left", node.getId());
+        transaction.put(new NodeRow(node.spec(), NodeState.REMOVED));
+      }
+    }
+  }
+
+  /** Returns the planned layout, or null while a change to the nodes awaits a new one. */
+  private @Nullable List<List<Integer>> updatePlan(Catalog catalog) {
+    List<Candidate> latest = catalog.getNodes().stream().map(monitor::classify).toList();
+    if (plan != null && !latest.equals(candidates)) {
+      plan = null;
+      planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
+    }
+    candidates = latest;
+    if (plan == null && timers.getMonotonicMillis() >= planDueMillis) {
+      List<List<Integer>> current =
+          getPartitions(catalog).stream().map(Assignment::target).toList();
+      plan = ReplicaPlanner.planReplicas(candidates, current, catalog.getCluster().loopCount());
+      if (!plan.equals(current)) {
+        LOG.info(
+            "Moving replicas; dead or draining nodes: {}",
+            candidates.stream().filter(Candidate::isEvicted).map(Candidate::id).toList());
+      }
+    }
+    return plan;
+  }
+
+  private void moveCatalogVoters(Transaction transaction) {
+    Assignment assignment = transaction.getCatalog().getAssignment(Frames.CATALOG_GROUP);
+    List<Integer> voterIds = VoterPlanner.planVoters(candidates, assignment.target());
+    if (!assignment.hasTargetNodes(voterIds)) {
+      LOG.info("Changing the catalog's voters from {} to {}", assignment.target(), voterIds);
+      transaction.put(assignment.withTarget(voterIds, transaction.getVersion()));
+    }
+  }
+
+  /** Starts as many moves as the limit per node allows, first those that restore a lost replica. */
+  private void startMoves(
+      Transaction transaction, List<List<Integer>> layout, List<Assignment> misplaced) {
+    List<Integer> receivingIds = new ArrayList<>();
+    for (Assignment assignment : getPartitions(transaction.getCatalog())) {
+      if (canProgress(assignment)) {
+        receivingIds.addAll(subtract(assignment.target(), assignment.settled()));
+      }
+    }
+    for (Assignment assignment :
+        misplaced.stream().sorted(Comparator.comparing(this::isTargetUp)).toList()) {
+      List<Integer> target = layout.get(assignment.groupId() - 1);
+      List<Integer> addedIds = subtract(target, assignment.target());
+      // A node that has not seen its last removal from the group would delete the new replica.
+      boolean canReceive =
+          addedIds.stream()
+              .allMatch(
+                  id ->
+                      monitor.hasSeen(id, assignment)
+                          && Collections.frequency(receivingIds, id) < maxMovesPerNode);
+      if (canReceive
+          && canProgress(assignment)
+          && (assignment.isSettled() || !isTargetUp(assignment))) {
+        transaction.put(assignment.withTarget(target, transaction.getVersion()));
+        receivingIds.addAll(addedIds);
+        leaderBalancer.onReplicaMoved();
+      }
+    }
+  }
+
+  /** Returns whether the group has started, and enough of its nodes are up to elect a leader. */
+  private boolean canProgress(Assignment assignment) {
+    return !assignment.isNew()
+        && (isMajorityUp(assignment.settled()) || isMajorityUp(assignment.target()));
+  }
+
+  private boolean isMajorityUp(List<Integer> nodeIds) {
+    return 2 * nodeIds.stream().filter(monitor::isUp).count() > nodeIds.size();
+  }
+
+  private boolean isTargetUp(Assignment assignment) {
+    return assignment.target().stream().allMatch(monitor::isUp);
+  }
+
+  private boolean isStable(Assignment assignment) {
+    return assignment.isSettled() && isTargetUp(assignment);
+  }
+
+  private static List<Assignment> getPartitions(Catalog catalog) {
+    List<Assignment> assignments = catalog.getAssignments();
+    return assignments.subList(1, assignments.size());
+  }
+
+  private static List<Integer> subtract(List<Integer> nodeIds, List<Integer> excludedIds) {
+    return nodeIds.stream().filter(id -> !excludedIds.contains(id)).toList();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pawl.control.controller;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.placement.Candidate;
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.Timers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** What the controller knows of each node, from its reports during this term. */
+final class NodeMonitor {
+  private static final long SUSPECT_AFTER_MILLIS = 2_000;
+
+  private record Contact(
+      long timeMillis, long catalogVersion, Set<ControlMessage.Arrival> arrivals) {}
+
+  private final Timers timers;
+  private final long replaceAfterMillis;
+  private final Contact noContact;
+  private final Map<Integer, Contact> contactsByNode = new HashMap<>();
+
+  NodeMonitor(Timers timers, long replaceAfterMillis) {
+    this.timers = timers;
+    this.replaceAfterMillis = replaceAfterMillis;
+    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of());
+  }
+
+  void onReport(int nodeId, ControlMessage.Report report) {
+    contactsByNode.put(
+        nodeId,
+        new Contact(
+            timers.getMonotonicMillis(), report.catalogVersion(), Set.copyOf(report.arrivals())));
+  }
+
+  /** Returns whether the node has recently reported a current catalog. */
+  boolean isUp(int nodeId) {
+    return getContact(nodeId).catalogVersion() > 0
+        && getSilenceMillis(nodeId) < Math.min(SUSPECT_AFTER_MILLIS, replaceAfterMillis);
+  }
+
+  boolean hasSeen(int nodeId, Assignment assignment) {
+    return getContact(nodeId).catalogVersion() >= assignment.version();
+  }
+
+  boolean hasArrived(int nodeId, Assignment assignment) {
+    return getContact(nodeId)
+        .arrivals()
+        .contains(new ControlMessage.Arrival(assignment.groupId(), assignment.version()));
+  }
+
+  Candidate classify(NodeRow node) {
+    Candidate.Availability availability;
+    if (!node.isActive() || getSilenceMillis(node.getId()) >= replaceAfterMillis) {
+      availability = Candidate.Availability.EVICTED;
+    } else {
+      availability =
+          isUp(node.getId()) ? Candidate.Availability.AVAILABLE : Candidate.Availability.SUSPECT;
+    }
+    return new Candidate(node.getId(), node.spec().zone(), availability);
+  }
+
+  private long getSilenceMillis(int nodeId) {
+    return timers.getMonotonicMillis() - getContact(nodeId).timeMillis();
+  }
+
+  private Contact getContact(int nodeId) {
+    return contactsByNode.getOrDefault(nodeId, noContact);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.placement.Candidate;
+import dev.pawl.control.placement.VoterPlanner;
+import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.control.service.NodeCommands;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a cluster, and brings nodes that have none into one, on the control loop.
+ *
+ * <p>The listed node with the lowest id coordinates an init, so that concurrent ones cannot split
+ * the nodes. It checks that none has a cluster, stores the new identity, and invites the catalog's
+ * other voters. The catalog's leader then invites every node that does not report, which is also
+ * how a node with an empty disk returns.
+ */
+public final class Formation {
+  private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
+  private static final int MAX_NODE_COUNT = 1_000;
+  private static final int MAX_PARTITION_COUNT = 4_096;
+  private static final long PROBE_TIMEOUT_MILLIS = 5_000;
+  private static final long INIT_TIMEOUT_MILLIS = 20_000;
+  private static final long INVITATION_INTERVAL_MILLIS = 500;
+
+  private record PendingInit(InitCluster request, List<Responder> responders) {}
+
+  private final int nodeId;
+  private final IdentityStore identities;
+  private final ReplicaHost host;
+  private final PeerMessenger peers;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private @Nullable PendingInit pendingInit;
+
+  public Formation(
+      int nodeId,
+      IdentityStore identities,
+      ReplicaHost host,
+      PeerMessenger peers,
+      Timers timers,
+      RandomGenerator random) {
+    this.nodeId = nodeId;
+    this.identities = identities;
+    this.host = host;
+    this.peers = peers;
+    this.timers = timers;
+    this.random = random;
+  }
+
+  /** Opens the catalog, if the node has a cluster. */
+  public void start() {
+    if (identities.findIdentity() != null) {
+      identities.publishAddresses();
+      openCatalog();
+    }
+  }
+
+  public void onInit(Responder responder, InitCluster request) {
+    if (pendingInit != null && pendingInit.request().equals(request)) {
+      pendingInit.responders().add(responder);
+      return;
+    }
+    requireValid(request);
+    requireNoCluster(nodeId, identities.getClusterId());
+    if (pendingInit != null) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "an init with other nodes is in progress");
+    }
+    request.nodes().forEach(node -> identities.suggestAddress(node.id(), node.address()));
+    int coordinatorId = request.nodes().stream().mapToInt(NodeSpec::id).min().orElseThrow();
+    if (coordinatorId != nodeId) {
+      peers.call(
+          coordinatorId,
+          Frames.NO_GROUP,
+          request,
+          INIT_TIMEOUT_MILLIS,
+          responder::reply,
+          responder::fail);
+      return;
+    }
+    PendingInit init = new PendingInit(request, new ArrayList<>(List.of(responder)));
+    pendingInit = init;
+    Consumer<Failure> onFailure = failure -> finishInit(init, waiting -> waiting.fail(failure));
+    probeNodes(request.nodes(), () -> createCluster(request), onFailure);
+    String reason = "the catalog elected no leader within " + INIT_TIMEOUT_MILLIS + " ms";
+    timers.schedule(
+        INIT_TIMEOUT_MILLIS, () -> onFailure.accept(Failure.of(ErrorCode.OUTCOME_UNKNOWN, reason)));
+  }
+
+  /** Answers the init that this node coordinates, if any. */
+  public void onCatalogExists() {
+    if (pendingInit != null) {
+      finishInit(pendingInit, responder -> responder.reply(new Done()));
+    }
+  }
+
+  /** Checks that each node runs with this node's loop count, and has no cluster. */
+  public void probeNodes(List<NodeSpec> nodes, Runnable onJoinable, Consumer<Failure> onFailure) {
+    long clusterId = identities.getClusterId();
+    nodes.forEach(node -> identities.suggestAddress(node.id(), node.address()));
+    peers.callAll(
+        nodes.stream().map(NodeSpec::id).toList(),
+        new GetNodeStatus(),
+        PROBE_TIMEOUT_MILLIS,
+        statuses -> {
+          try {
+            if (identities.getClusterId() != clusterId) {
+              requireNoCluster(nodeId, identities.getClusterId());
+            }
+            statuses.values().forEach(status -> requireJoinable(status, clusterId));
+            nodes.forEach(node -> requireAnswer(node, statuses));
+          } catch (PawlException e) {
+            onFailure.accept(e.toFailure());
+            return;
+          }
+          onJoinable.run();
+        });
+  }
+
+  public void invite(int peerId) {
+    if (peerId != nodeId) {
+      peers.send(peerId, new ControlMessage.Invitation(identities.getIdentity()));
+    }
+  }
+
+  public void onInvitation(ClusterIdentity invited) {
+    if (invited.clusterId() == identities.getClusterId()) {
+      invited.nodes().forEach(node -> identities.suggestAddress(node.id(), node.address()));
+    } else if (identities.findIdentity() == null && invited.hasNode(nodeId)) {
+      if (invited.loopCount() != identities.getLoopCount()) {
+        LOG.error(
+            "Cannot join: the cluster has {} loops, and this node {}",
+            invited.loopCount(),
+            identities.getLoopCount());
+        return;
+      }
+      LOG.info("Joining cluster {}", Long.toHexString(invited.clusterId()));
+      if (pendingInit != null) {
+        Failure failure = createAlreadyExists(nodeId).toFailure();
+        finishInit(pendingInit, responder -> responder.fail(failure));
+      }
+      identities.save(invited, this::openCatalog);
+    }
+  }
+
+  private void createCluster(InitCluster request) {
+    List<Integer> voterIds =
+        VoterPlanner.planVoters(
+            request.nodes().stream().map(Candidate::ofAvailable).toList(), List.of(nodeId));
+    Partitioner partitioner =
+        new Partitioner(random.nextLong(), random.nextLong(), request.partitionCount());
+    long clusterId = random.nextLong(1, Long.MAX_VALUE);
+    LOG.info(
+        "Creating cluster {} with {} nodes", Long.toHexString(clusterId), request.nodes().size());
+    identities.save(
+        new ClusterIdentity(
+            clusterId,
+            identities.getLoopCount(),
+            request.nodes().stream().sorted(Comparator.comparingInt(NodeSpec::id)).toList(),
+            new ClusterIdentity.Genesis(partitioner, voterIds)),
+        () -> {
+          openCatalog();
+          inviteVoters();
+        });
+  }
+
+  private void openCatalog() {
+    ClusterIdentity.Genesis genesis = identities.getIdentity().genesis();
+    if (genesis != null && genesis.voterIds().contains(nodeId)) {
+      host.bootstrapGroup(Frames.CATALOG_GROUP, genesis.voterIds());
+    } else {
+      host.openGroup(Frames.CATALOG_GROUP);
+    }
+    timers.repeatWhile(INVITATION_INTERVAL_MILLIS, () -> true, this::inviteVoters);
+  }
+
+  /** While the catalog has no leader, a voter with an empty disk may be needed to elect one. */
+  private void inviteVoters() {
+    ReplicaStatus status = host.getStatus(Frames.CATALOG_GROUP);
+    ClusterIdentity.Genesis genesis = identities.getIdentity().genesis();
+    List<Integer> voterIds =
+        genesis != null ? genesis.voterIds() : status.membership().getAllVoters();
+    if (status.leaderId() == Replica.NO_NODE && voterIds.contains(nodeId)) {
+      voterIds.forEach(this::invite);
+    }
+  }
+
+  private void finishInit(PendingInit init, Consumer<Responder> answer) {
+    init.responders().forEach(answer);
+    init.responders().clear();
+    if (pendingInit != null && pendingInit.responders().isEmpty()) {
+      pendingInit = null;
+    }
+  }
+
+  private void requireValid(InitCluster request) {
+    requireRange("partition count", request.partitionCount(), MAX_PARTITION_COUNT);
+    requireRange("node count", request.nodes().size(), MAX_NODE_COUNT);
+    for (int index = 0; index < request.nodes().size(); index++) {
+      NodeCommands.requireNewNode(request.nodes().get(index), request.nodes().subList(0, index));
+    }
+    if (request.nodes().stream().noneMatch(node -> node.id() == nodeId)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "init was sent to node " + nodeId + ", which it does not list");
+    }
+  }
+
+  /** A node may already have joined {@code clusterId}, if this is a retry. */
+  private void requireJoinable(NodeStatus status, long clusterId) {
+    if (status.clusterId() != clusterId) {
+      requireNoCluster(status.spec().id(), status.clusterId());
+    }
+    if (status.loopCount() != identities.getLoopCount()) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "node %d has %d loops and node %d has %d; all nodes of a cluster need the same number"
+              .formatted(
+                  status.spec().id(), status.loopCount(), nodeId, identities.getLoopCount()));
+    }
+  }
+
+  private static void requireAnswer(NodeSpec node, Map<Integer, NodeStatus> statuses) {
+    if (!statuses.containsKey(node.id())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "node %d at %s did not answer: it is down, has another id, or belongs to another cluster"
+              .formatted(node.id(), node.address()));
+    }
+  }
+
+  private static void requireNoCluster(int checkedNodeId, long clusterId) {
+    if (clusterId != NodeStatus.NO_CLUSTER) {
+      throw createAlreadyExists(checkedNodeId);
+    }
+  }
+
+  private static PawlException createAlreadyExists(int memberId) {
+    return new PawlException(
+        ErrorCode.ALREADY_EXISTS, "node " + memberId + " already belongs to a cluster");
+  }
+
+  private static void requireRange(String name, int value, int max) {
+    if (value < 1 || value > max) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "%s %d is not in [1, %d]".formatted(name, value, max));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.Storage;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's cluster and its peers' addresses. After a power loss, the catalog can be read only
+ * once it has elected a leader, which needs both, so they are stored apart from it: as the hard
+ * state of a log that has no entries. Only {@link #getClusterId} is called off the control loop.
+ */
+public final class IdentityStore {
+  private static final int GROUP_ID = Integer.MAX_VALUE;
+  private static final int FORMAT_VERSION = 1;
+
+  private record Stored(int formatVersion, int nodeId, ClusterIdentity identity) {}
+
+  private final int nodeId;
+  private final int loopCount;
+  private final Storage storage;
+  private final GroupLog log;
+  private final PeerDirectory directory;
+  private final Map<Integer, String> addressesByNode = new HashMap<>();
+  private volatile @Nullable ClusterIdentity identity;
+
+  /** Reads the stored identity, and throws if it was written under other settings. */
+  public IdentityStore(int nodeId, int loopCount, Storage storage, PeerDirectory directory) {
+    this.nodeId = nodeId;
+    this.loopCount = loopCount;
+    this.storage = storage;
+    this.directory = directory;
+    log = storage.openLog(GROUP_ID);
+    if (log.getHardState().length > 0) {
+      Stored stored = RecordCodec.decode(Stored.class, log.getHardState());
+      requireEqual("format version", stored.formatVersion(), FORMAT_VERSION);
+      requireEqual("node id", stored.nodeId(), nodeId);
+      requireEqual("loop count", stored.identity().loopCount(), loopCount);
+      identity = stored.identity();
+    }
+  }
+
+  public int getLoopCount() {
+    return loopCount;
+  }
+
+  public long getClusterId() {
+    ClusterIdentity current = identity;
+    return current == null ? NodeStatus.NO_CLUSTER : current.clusterId();
+  }
+
+  public @Nullable ClusterIdentity findIdentity() {
+    return identity;
+  }
+
+  /** Returns the identity, or throws {@link ErrorCode#NOT_INITIALIZED}. */
+  public ClusterIdentity getIdentity() {
+    ClusterIdentity current = identity;
+    if (current == null) {
+      throw new PawlException(
+          ErrorCode.NOT_INITIALIZED,
+          "node %d belongs to no cluster yet; run 'pawl cluster init' to create one"
+              .formatted(nodeId));
+    }
+    return current;
+  }
+
+  /** Adopts the nodes of the committed catalog. */
+  public void onCatalog(Catalog catalog) {
+    ClusterIdentity previous = getIdentity();
+    ClusterIdentity next =
+        new ClusterIdentity(
+            previous.clusterId(),
+            loopCount,
+            catalog.getNodes().stream().map(NodeRow::spec).toList(),
+            null);
+    // An older catalog, which a restart replays, must not make the node forget newer peers.
+    if (previous.nodes().stream().allMatch(node -> catalog.findNode(node.id()) != null)
+        && !next.equals(previous)) {
+      save(next, () -> {});
+      for (NodeSpec node : previous.nodes()) {
+        if (!next.hasNode(node.id()) && addressesByNode.remove(node.id()) != null) {
+          directory.removePeer(node.id());
+        }
+      }
+    }
+  }
+
+  /** Sets the address of a node, unless it is a known member, whose address never changes. */
+  public void suggestAddress(int peerId, String address) {
+    ClusterIdentity current = identity;
+    if (!address.equals(addressesByNode.get(peerId))
+        && (current == null || !current.hasNode(peerId))) {
+      setAddress(peerId, address);
+    }
+  }
+
+  void save(ClusterIdentity next, Runnable onDurable) {
+    identity = next;
+    publishAddresses();
+    log.saveHardState(RecordCodec.encode(Stored.class, new Stored(FORMAT_VERSION, nodeId, next)));
+    storage.sync(onDurable);
+  }
+
+  void publishAddresses() {
+    getIdentity().nodes().forEach(node -> setAddress(node.id(), node.address()));
+  }
+
+  private void setAddress(int peerId, String address) {
+    if (peerId != nodeId && !address.equals(addressesByNode.put(peerId, address))) {
+      directory.setPeerAddress(peerId, address);
+    }
+  }
+
+  private static void requireEqual(String setting, int stored, int configured) {
+    if (stored != configured) {
+      throw new IllegalStateException(
+          "the data directory was written with %s %d, but this node has %s %d"
+              .formatted(setting, stored, setting, configured));
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.ControlConfig;
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.placement.Loops;
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Makes one partition loop's replicas match the catalog's assignments. Only that loop calls it. */
+public final class Reconciler {
+  /** A handover stalls its partition briefly, so a loop starts only a few per report. */
+  private static final int MAX_TRANSFERS_PER_REPORT = 8;
+
+  private static final long MAX_RETURN_DELAY_MILLIS = 300_000;
+
+  /** A partition that this node hosts. */
+  private static final class Hosted {
+    Assignment assignment;
+    long intakeBytes;
+
+    /** For how long the preferred leader has been able to take over from this node. */
+    long readyMillis;
+
+    long returnDelayMillis;
+    long millisSinceReturn;
+
+    Hosted(Assignment assignment) {
+      this.assignment = assignment;
+    }
+  }
+
+  private final int nodeId;
+  private final int loopIndex;
+  private final ControlConfig config;
+  private final ReplicaHost host;
+  private final Set<Integer> recoveredGroupIds;
+  private final Map<Integer, Hosted> hostedByPartition = new TreeMap<>();
+  private boolean hasOpenedRecovered;
+  private long reconciledRoutingRevision;
+  private long catalogVersion;
+
+  public Reconciler(
+      int nodeId,
+      int loopIndex,
+      ControlConfig config,
+      ReplicaHost host,
+      Set<Integer> recoveredGroupIds) {
+    this.nodeId = nodeId;
+    this.loopIndex = loopIndex;
+    this.config = config;
+    this.host = host;
+    this.recoveredGroupIds = recoveredGroupIds;
+  }
+
+  /**
+   * Replicas on the disk open with any copy of the catalog, so that they serve while it has no
+   * leader. Only a current copy may create or delete one, or change a membership.
+   */
+  public void onCatalog(Catalog catalog, boolean isCurrent) {
+    if (!hasOpenedRecovered) {
+      hasOpenedRecovered = true;
+      getAssignments(catalog)
+          .filter(assignment -> recoveredGroupIds.contains(assignment.groupId()))
+          .forEach(this::openReplica);
+    }
+    if (isCurrent) {
+      catalogVersion = catalog.getVersion();
+      if (reconciledRoutingRevision != catalog.getCounters().routingRevision()) {
+        reconciledRoutingRevision = catalog.getCounters().routingRevision();
+        getAssignments(catalog).forEach(this::reconcile);
+      }
+    }
+  }
+
+  public void recordIntake(int partition, int byteCount) {
+    Hosted hosted = hostedByPartition.get(partition);
+    if (hosted != null) {
+      hosted.intakeBytes += byteCount;
+    }
+  }
+
+  public List<ReplicaStatus> getReplicaStatuses() {
+    return host.getGroupIds().stream().map(host::getStatus).toList();
+  }
+
+  void proceedWithout(int downNodeId) {
+    host.proceedWithout(downNodeId);
+  }
+
+  /** Returns this loop's part of the node's report, and gives leadership back where it is due. */
+  ControlMessage.Report createReport(long elapsedMillis) {
+    List<ControlMessage.Arrival> arrivals = new ArrayList<>();
+    List<ControlMessage.Load> loads = new ArrayList<>();
+    int transferCount = 0;
+    for (Hosted hosted : hostedByPartition.values()) {
+      Assignment assignment = hosted.assignment;
+      ReplicaStatus status = host.getStatus(assignment.groupId());
+      if (!assignment.isSettled() && assignment.isReachedBy(status)) {
+        arrivals.add(new ControlMessage.Arrival(assignment.groupId(), assignment.version()));
+      }
+      if (status.role() == Role.LEADER && hosted.intakeBytes > 0) {
+        loads.add(new ControlMessage.Load(assignment.groupId(), hosted.intakeBytes));
+      }
+      hosted.intakeBytes = 0;
+      hosted.millisSinceReturn += elapsedMillis;
+      hosted.readyMillis =
+          isPreferredLeaderReady(assignment, status) ? hosted.readyMillis + elapsedMillis : 0;
+      if (transferCount < MAX_TRANSFERS_PER_REPORT && returnLeadership(hosted)) {
+        transferCount++;
+      }
+    }
+    return new ControlMessage.Report(catalogVersion, arrivals, loads);
+  }
+
+  /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */
+  private boolean returnLeadership(Hosted hosted) {
+    if (hosted.returnDelayMillis == 0 || hosted.millisSinceReturn > 2 * MAX_RETURN_DELAY_MILLIS) {
+      hosted.returnDelayMillis = config.leaderReturnMillis();
+    }
+    if (hosted.readyMillis <= hosted.returnDelayMillis
+        || !host.transferLeadership(
+            hosted.assignment.groupId(), hosted.assignment.target().getFirst())) {
+      return false;
+    }
+    hosted.returnDelayMillis = Math.min(2 * hosted.returnDelayMillis, MAX_RETURN_DELAY_MILLIS);
+    hosted.millisSinceReturn = 0;
+    hosted.readyMillis = 0;
+    return true;
+  }
+
+  private static boolean isPreferredLeaderReady(Assignment assignment, ReplicaStatus status) {
+    int preferredId = assignment.target().getFirst();
+    return status.followers().stream()
+        .anyMatch(
+            follower ->
+                follower.nodeId() == preferredId && follower.isNormal() && follower.isResponsive());
+  }
+
+  private void reconcile(Assignment assignment) {
+    int partition = assignment.groupId();
+    if (!assignment.getHostIds().contains(nodeId)) {
+      hostedByPartition.remove(partition);
+      if (host.hasGroup(partition)) {
+        host.removeGroup(partition);
+      }
+      return;
+    }
+    if (assignment.isNew()) {
+      host.bootstrapGroup(partition, assignment.target());
+    } else if (!host.hasGroup(partition)) {
+      openReplica(assignment);
+    }
+    host.setTargetMembership(partition, assignment.target(), List.of(), assignment.version());
+    Hosted hosted = hostedByPartition.computeIfAbsent(partition, _ -> new Hosted(assignment));
+    if (!hosted.assignment.target().getFirst().equals(assignment.target().getFirst())) {
+      hosted.returnDelayMillis = 0;
+    }
+    hosted.assignment = assignment;
+  }
+
+  private void openReplica(Assignment assignment) {
+    if ((assignment.isNew() ? assignment.target() : assignment.settled()).contains(nodeId)) {
+      host.openGroup(assignment.groupId());
+    } else {
+      host.joinGroup(assignment.groupId(), assignment.version());
+    }
+  }
+
+  private Stream<Assignment> getAssignments(Catalog catalog) {
+    int loopCount = catalog.getCluster().loopCount();
+    return catalog.getAssignments().stream()
+        .filter(assignment -> Loops.getLoopIndex(assignment.groupId(), loopCount) == loopIndex);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.replication.Replica;
+import java.util.List;
+
+/**
+ * Sends the node's heartbeat to the controller, on the control loop. Every loop contributes to it,
+ * so a node with a hung loop is silent.
+ */
+public final class Reporter {
+  private static final long INTERVAL_MILLIS = 500;
+
+  private final CatalogCopy catalogCopy;
+  private final PartitionLoops loops;
+  private final PeerMessenger peers;
+  private final Timers timers;
+
+  public Reporter(
+      CatalogCopy catalogCopy, PartitionLoops loops, PeerMessenger peers, Timers timers) {
+    this.catalogCopy = catalogCopy;
+    this.loops = loops;
+    this.peers = peers;
+    this.timers = timers;
+  }
+
+  public void scheduleReport() {
+    timers.schedule(
+        INTERVAL_MILLIS,
+        () ->
+            loops.gather(reconciler -> reconciler.createReport(INTERVAL_MILLIS), this::sendReport));
+  }
+
+  private void sendReport(List<ControlMessage.Report> parts) {
+    if (catalogCopy.getLeaderId() != Replica.NO_NODE) {
+      peers.send(
+          catalogCopy.getLeaderId(),
+          new ControlMessage.Report(
+              parts.stream().mapToLong(ControlMessage.Report::catalogVersion).min().orElseThrow(),
+              parts.stream().flatMap(part -> part.arrivals().stream()).toList(),
+              parts.stream().flatMap(part -> part.loads().stream()).toList()));
+    }
+    scheduleReport();
+  }
+}

@@ -1,0 +1,165 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Answers the operator's status requests and override, on the control loop. */
+public final class StatusService {
+  private static final long POLL_TIMEOUT_MILLIS = 1_000;
+  private static final long FORWARD_TIMEOUT_MILLIS = 1_500;
+  private static final int MAX_FORWARD_COUNT = 3;
+
+  private final NodeSpec self;
+  private final IdentityStore identities;
+  private final CatalogCopy catalogCopy;
+  private final ReplicaHost catalogHost;
+  private final PartitionLoops loops;
+  private final PeerMessenger peers;
+  private final Supplier<ProcessUsage> processUsage;
+
+  public StatusService(
+      NodeSpec self,
+      IdentityStore identities,
+      CatalogCopy catalogCopy,
+      ReplicaHost catalogHost,
+      PartitionLoops loops,
+      PeerMessenger peers,
+      Supplier<ProcessUsage> processUsage) {
+    this.self = self;
+    this.identities = identities;
+    this.catalogCopy = catalogCopy;
+    this.catalogHost = catalogHost;
+    this.loops = loops;
+    this.peers = peers;
+    this.processUsage = processUsage;
+  }
+
+  public void getNodeStatus(Responder responder) {
+    loops.gather(
+        Reconciler::getReplicaStatuses,
+        statusesByLoop -> {
+          List<ReplicaStatus> replicas = new ArrayList<>();
+          catalogHost
+              .getGroupIds()
+              .forEach(groupId -> replicas.add(catalogHost.getStatus(groupId)));
+          statusesByLoop.forEach(replicas::addAll);
+          replicas.sort(Comparator.comparingInt(ReplicaStatus::groupId));
+          responder.reply(createNodeStatus(replicas));
+        });
+  }
+
+  /**
+   * The catalog's leader polls, because it has a connection to every node. If it does not answer,
+   * this node polls, or one that has a catalog.
+   */
+  public void getClusterStatus(Responder responder) {
+    Set<Integer> pollerIds = new LinkedHashSet<>();
+    if (!responder.isFromPeer()) {
+      pollerIds.add(catalogCopy.getLeaderId());
+      if (catalogCopy.getCatalog().isEmpty()) {
+        pollerIds.addAll(getNodeIds());
+      }
+      pollerIds.removeAll(List.of(Replica.NO_NODE, self.id()));
+    }
+    forwardOrPoll(responder, pollerIds.stream().limit(MAX_FORWARD_COUNT).toList());
+  }
+
+  public void proceedWithout(Responder responder, ProceedWithout request) {
+    int downNodeId = request.downNodeId();
+    if (responder.isFromPeer()) {
+      catalogHost.proceedWithout(downNodeId);
+      loops.gather(
+          reconciler -> {
+            reconciler.proceedWithout(downNodeId);
+            return new Done();
+          },
+          _ -> responder.reply(new Done()));
+      return;
+    }
+    List<Integer> otherIds = new ArrayList<>(getNodeIds());
+    if (!otherIds.remove(Integer.valueOf(downNodeId))) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "node " + downNodeId + " is not in the cluster");
+    }
+    peers.call(
+        downNodeId,
+        Frames.NO_GROUP,
+        new Ping(),
+        POLL_TIMEOUT_MILLIS,
+        _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "node " + downNodeId + " is up"),
+        _ ->
+            peers.callAll(
+                otherIds, request, POLL_TIMEOUT_MILLIS, _ -> responder.reply(new Done())));
+  }
+
+  private void forwardOrPoll(Responder responder, List<Integer> pollerIds) {
+    if (!pollerIds.isEmpty()) {
+      peers.call(
+          pollerIds.getFirst(),
+          Frames.NO_GROUP,
+          new GetClusterStatus(),
+          FORWARD_TIMEOUT_MILLIS,
+          responder::reply,
+          _ -> forwardOrPoll(responder, pollerIds.subList(1, pollerIds.size())));
+    } else if (catalogCopy.getCatalog().isEmpty()) {
+      responder.fail(ErrorCode.NOT_INITIALIZED, "node " + self.id() + " has no catalog yet");
+    } else {
+      peers.callAll(
+          catalogCopy.getCatalog().getNodes().stream().map(NodeRow::getId).toList(),
+          new GetNodeStatus(),
+          POLL_TIMEOUT_MILLIS,
+          statuses -> responder.reply(StatusSummary.summarize(catalogCopy.getCatalog(), statuses)));
+    }
+  }
+
+  private NodeStatus createNodeStatus(List<ReplicaStatus> replicas) {
+    List<NodeStatus.Wait> waits = new ArrayList<>();
+    for (ReplicaStatus replica : replicas) {
+      replica
+          .awaitedNodeIds()
+          .forEach(nodeId -> waits.add(new NodeStatus.Wait(replica.groupId(), nodeId)));
+    }
+    return new NodeStatus(
+        self,
+        identities.getClusterId(),
+        identities.getLoopCount(),
+        catalogCopy.getLeaderId(),
+        catalogCopy.isCurrent(),
+        getGroupIds(replicas, _ -> true),
+        getGroupIds(replicas, replica -> replica.role() == Role.LEADER),
+        getGroupIds(replicas, ReplicaStatus::isRecovering),
+        waits,
+        processUsage.get());
+  }
+
+  private List<Integer> getNodeIds() {
+    return identities.getIdentity().nodes().stream().map(NodeSpec::id).toList();
+  }
+
+  private static List<Integer> getGroupIds(
+      List<ReplicaStatus> replicas, Predicate<ReplicaStatus> filter) {
+    return replicas.stream().filter(filter).map(ReplicaStatus::groupId).toList();
+  }
+}

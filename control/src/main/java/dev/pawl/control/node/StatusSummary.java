@@ -1,0 +1,156 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.replication.Replica;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Compares the nodes' answers with the catalog. */
+final class StatusSummary {
+  private final Catalog catalog;
+  private final Map<Integer, NodeStatus> statusesByNode;
+  private final List<String> problems = new ArrayList<>();
+  private boolean isEveryReplicaNormal = true;
+
+  private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
+    this.catalog = catalog;
+    this.statusesByNode = statusesByNode;
+  }
+
+  /** A node that {@code statusesByNode} lacks is down. */
+  static ClusterStatus summarize(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
+    StatusSummary summary = new StatusSummary(catalog, statusesByNode);
+    List<ClusterStatus.Member> members =
+        catalog.getNodes().stream().map(summary::describeMember).toList();
+    List<Integer> leaderIds = summary.findLeaders();
+    List<ClusterStatus.Blocker> blockers = summary.findBlockers();
+    long movingCount =
+        catalog.getAssignments().stream()
+            .skip(1)
+            .filter(assignment -> !assignment.isNew() && !assignment.isSettled())
+            .count();
+    return new ClusterStatus(
+        catalog.getCluster().clusterId(),
+        members,
+        leaderIds,
+        summary.isEveryReplicaNormal,
+        (int) movingCount,
+        summary.problems,
+        blockers);
+  }
+
+  private ClusterStatus.Member describeMember(NodeRow node) {
+    int nodeId = node.getId();
+    List<Integer> assignedIds = getGroupIds(assignment -> assignment.getHostIds().contains(nodeId));
+    Set<Integer> abnormalIds =
+        new HashSet<>(getGroupIds(assignment -> assignment.target().contains(nodeId)));
+    boolean isVoter = assignedIds.contains(Frames.CATALOG_GROUP);
+    NodeStatus status = statusesByNode.get(nodeId);
+    if (status == null) {
+      problems.add("Node %d at %s is down.".formatted(nodeId, node.spec().address()));
+      isEveryReplicaNormal &= abnormalIds.isEmpty();
+      return new ClusterStatus.Member(
+          node.spec(),
+          false,
+          !node.isActive(),
+          isVoter,
+          0,
+          0,
+          0,
+          countPartitions(assignedIds),
+          ProcessUsage.NONE);
+    }
+    Set<Integer> normalIds = new HashSet<>(status.groupIds());
+    status.recoveringGroupIds().forEach(normalIds::remove);
+    abnormalIds.removeAll(normalIds);
+    if (!status.isCatalogCurrent()) {
+      problems.add("Node %d has not caught up with the catalog.".formatted(nodeId));
+    } else if (!abnormalIds.isEmpty()) {
+      problems.add(
+          "Node %d has %d replicas that have not caught up.".formatted(nodeId, abnormalIds.size()));
+    }
+    isEveryReplicaNormal &= status.isCatalogCurrent() && abnormalIds.isEmpty();
+    return new ClusterStatus.Member(
+        node.spec(),
+        true,
+        !node.isActive(),
+        isVoter,
+        countPartitions(status.ledGroupIds()),
+        countPartitions(status.groupIds()),
+        countPartitions(status.recoveringGroupIds()),
+        countPartitions(assignedIds),
+        status.usage());
+  }
+
+  private List<Integer> findLeaders() {
+    List<Integer> leaderIds =
+        new ArrayList<>(Collections.nCopies(catalog.getAssignments().size(), Replica.NO_NODE));
+    statusesByNode.forEach(
+        (nodeId, status) ->
+            status.ledGroupIds().forEach(groupId -> leaderIds.set(groupId, nodeId)));
+    if (leaderIds.getFirst() == Replica.NO_NODE) {
+      problems.add("The catalog has no leader, so tenants, modules and nodes cannot change.");
+    }
+    int leaderlessCount =
+        Collections.frequency(leaderIds.subList(1, leaderIds.size()), Replica.NO_NODE);
+    if (leaderlessCount > 0) {
+      problems.add(
+          "%d of %d partitions have no leader.".formatted(leaderlessCount, leaderIds.size() - 1));
+    }
+    return leaderIds;
+  }
+
+  private List<ClusterStatus.Blocker> findBlockers() {
+    Map<Integer, Set<Integer>> groupIdsByNode = new TreeMap<>();
+    for (NodeStatus status : statusesByNode.values()) {
+      for (NodeStatus.Wait wait : status.waits()) {
+        if (!statusesByNode.containsKey(wait.awaitedNodeId())) {
+          groupIdsByNode
+              .computeIfAbsent(wait.awaitedNodeId(), _ -> new TreeSet<>())
+              .add(wait.groupId());
+        }
+      }
+    }
+    List<ClusterStatus.Blocker> blockers = new ArrayList<>();
+    groupIdsByNode.forEach(
+        (nodeId, groupIds) -> {
+          problems.add(
+              "%d groups cannot recover until node %d returns.".formatted(groupIds.size(), nodeId));
+          blockers.add(
+              new ClusterStatus.Blocker(
+                  nodeId,
+                  List.copyOf(groupIds),
+                  "pawl cluster proceed-without " + nodeId,
+                  describeOverrideRisk(nodeId)));
+        });
+    return blockers;
+  }
+
+  private List<Integer> getGroupIds(Predicate<Assignment> filter) {
+    return catalog.getAssignments().stream().filter(filter).map(Assignment::groupId).toList();
+  }
+
+  private static String describeOverrideRisk(int nodeId) {
+    return ("If another replica of these groups has lost its disk or was restored from an older copy,"
+            + " acknowledged messages and catalog changes that only node %d holds are lost. After plain"
+            + " restarts, nothing is lost.")
+        .formatted(nodeId);
+  }
+
+  private static int countPartitions(List<Integer> groupIds) {
+    return groupIds.size() - Collections.frequency(groupIds, Frames.CATALOG_GROUP);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.pawl.control.placement;
+
+import dev.pawl.protocol.NodeSpec;
+
+/** A node as placement sees it. An empty {@code zone} conflicts with no other. */
+public record Candidate(int id, String zone, Availability availability) {
+  /** What a plan may do with a node. */
+  public enum Availability {
+    /** Takes new replicas. */
+    AVAILABLE,
+    /** Has been silent briefly: it keeps its replicas, and takes no more. */
+    SUSPECT,
+    /** Is dead or draining: it keeps only the replicas that no other node can take. */
+    EVICTED
+  }
+
+  public static Candidate ofAvailable(NodeSpec node) {
+    return new Candidate(node.id(), node.zone(), Availability.AVAILABLE);
+  }
+
+  public boolean isAvailable() {
+    return availability == Availability.AVAILABLE;
+  }
+
+  public boolean isEvicted() {
+    return availability == Availability.EVICTED;
+  }
+
+  boolean sharesZoneWith(Candidate other) {
+    return !zone.isEmpty() && zone.equals(other.zone);
+  }
+}

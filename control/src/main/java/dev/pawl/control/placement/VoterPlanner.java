@@ -1,0 +1,40 @@
+package dev.pawl.control.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Chooses the catalog's voters. */
+public final class VoterPlanner {
+  private static final int MAX_VOTER_COUNT = 5;
+
+  private VoterPlanner() {}
+
+  /**
+   * Returns five voters if five nodes can serve, and otherwise up to three, across zones. Current
+   * voters stay where they can; an evicted one stays only if there would be fewer than three.
+   */
+  public static List<Integer> planVoters(List<Candidate> nodes, List<Integer> currentIds) {
+    List<Candidate> remaining = new ArrayList<>(nodes);
+    remaining.removeIf(node -> !node.isAvailable() && !currentIds.contains(node.id()));
+    long servingCount = remaining.stream().filter(node -> !node.isEvicted()).count();
+    int voterCount =
+        servingCount >= MAX_VOTER_COUNT
+            ? MAX_VOTER_COUNT
+            : Math.min(remaining.size(), ReplicaPlanner.REPLICA_COUNT);
+    List<Candidate> voters = new ArrayList<>();
+    while (voters.size() < voterCount) {
+      Candidate next =
+          Collections.min(
+              remaining,
+              Comparator.comparing(Candidate::isEvicted)
+                  .thenComparingLong(node -> voters.stream().filter(node::sharesZoneWith).count())
+                  .thenComparing(node -> !currentIds.contains(node.id()))
+                  .thenComparingInt(Candidate::id));
+      remaining.remove(next);
+      voters.add(next);
+    }
+    return voters.stream().map(Candidate::id).toList();
+  }
+}

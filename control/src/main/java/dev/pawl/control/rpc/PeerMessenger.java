@@ -1,0 +1,233 @@
+package dev.pawl.control.rpc;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.replication.PeerTransport;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The control loop's links to its peers, which it shares with the catalog's replica. Only that loop
+ * calls this object.
+ *
+ * <pre>
+ * | 0 | a frame of the replica host |
+ * | 1 | one turn's {@link ControlMessage}s for that peer |
+ * </pre>
+ */
+public final class PeerMessenger {
+  private static final byte REPLICATION_FRAME = 0;
+  private static final byte CONTROL_FRAME = 1;
+  private static final int SENDS_PER_CALL = 3;
+  private static final long MAX_RESEND_INTERVAL_MILLIS = 500;
+
+  /** Receives what is not the answer to a call. */
+  public interface Handler {
+    void onReplicationFrame(int fromNodeId, byte[] frame);
+
+    void onCall(int fromNodeId, String fromAddress, ClientSession session, byte[] frame);
+
+    void onInvitation(ClusterIdentity identity);
+
+    void onReport(int fromNodeId, ControlMessage.Report report);
+  }
+
+  private record PendingCall(int nodeId, Consumer<byte[]> onAnswer) {}
+
+  private final NodeSpec self;
+  private final Executor loopExecutor;
+  private final Timers timers;
+  private final PeerTransport transport;
+  private final Handler handler;
+  private final Map<Integer, WireWriter> outboxes = new TreeMap<>();
+  private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
+  private long nextRequestId;
+
+  /** Request ids start at {@code bootId}, so that no answer to an earlier boot matches one. */
+  public PeerMessenger(
+      NodeSpec self,
+      long bootId,
+      Executor loopExecutor,
+      Timers timers,
+      PeerTransport transport,
+      Handler handler) {
+    this.self = self;
+    this.nextRequestId = bootId;
+    this.loopExecutor = loopExecutor;
+    this.timers = timers;
+    this.transport = transport;
+    this.handler = handler;
+  }
+
+  public void sendReplicationFrame(int nodeId, byte[] frame) {
+    byte[] tagged = new byte[frame.length + 1];
+    tagged[0] = REPLICATION_FRAME;
+    System.arraycopy(frame, 0, tagged, 1, frame.length);
+    transport.send(nodeId, tagged);
+  }
+
+  /** Queues a message for a node, which may be this one. */
+  public void send(int nodeId, ControlMessage message) {
+    if (nodeId == self.id()) {
+      loopExecutor.execute(() -> dispatch(nodeId, message));
+    } else {
+      WireWriter outbox =
+          outboxes.computeIfAbsent(nodeId, id -> new WireWriter().writeByte(CONTROL_FRAME));
+      RecordCodec.write(outbox, ControlMessage.class, message);
+    }
+  }
+
+  /**
+   * Makes an idempotent call, which is repeated while it has no answer. Exactly one callback runs,
+   * later; a timeout fails with {@link ErrorCode#UNAVAILABLE}.
+   */
+  public <R extends Record> void call(
+      int nodeId,
+      int groupId,
+      Request<R> request,
+      long timeoutMillis,
+      Consumer<R> onReply,
+      Consumer<Failure> onFailure) {
+    long requestId = nextRequestId++;
+    Consumer<byte[]> onAnswer =
+        frame -> {
+          if (Frames.getType(frame) == Frames.REPLY) {
+            onReply.accept(Frames.decodeReply(frame, request));
+          } else {
+            onFailure.accept(Frames.decodeFailure(frame));
+          }
+        };
+    pendingCalls.put(requestId, new PendingCall(nodeId, onAnswer));
+    ControlMessage message =
+        new ControlMessage.Call(self.address(), Frames.encodeCall(requestId, groupId, request));
+    send(nodeId, message);
+    timers.repeatWhile(
+        Math.min(timeoutMillis / SENDS_PER_CALL + 1, MAX_RESEND_INTERVAL_MILLIS),
+        () -> pendingCalls.containsKey(requestId),
+        () -> send(nodeId, message));
+    timers.schedule(
+        timeoutMillis,
+        () -> {
+          if (pendingCalls.remove(requestId) != null) {
+            String reason = "node %d did not answer within %d ms".formatted(nodeId, timeoutMillis);
+            onFailure.accept(Failure.of(ErrorCode.UNAVAILABLE, reason));
+          }
+        });
+  }
+
+  /** Calls several nodes at once, and passes the replies of those that gave one, by node id. */
+  public <R extends Record> void callAll(
+      Collection<Integer> nodeIds,
+      NodeRequest<R> request,
+      long timeoutMillis,
+      Consumer<Map<Integer, R>> onDone) {
+    Map<Integer, R> replies = new TreeMap<>();
+    Set<Integer> remainingIds = new HashSet<>(nodeIds);
+    for (int nodeId : nodeIds) {
+      Runnable onAnswered =
+          () -> {
+            if (remainingIds.remove(nodeId) && remainingIds.isEmpty()) {
+              onDone.accept(replies);
+            }
+          };
+      Consumer<R> onReply =
+          reply -> {
+            replies.put(nodeId, reply);
+            onAnswered.run();
+          };
+      call(nodeId, Frames.NO_GROUP, request, timeoutMillis, onReply, failure -> onAnswered.run());
+    }
+  }
+
+  /** Sends each peer one frame with the messages queued for it. */
+  public void flush() {
+    outboxes.forEach((nodeId, outbox) -> transport.send(nodeId, outbox.toByteArray()));
+    outboxes.clear();
+  }
+
+  /**
+   * Handles a peer's frame.
+   *
+   * @param isSameCluster false if either node has no cluster, which excludes replication
+   */
+  public void onFrame(int fromNodeId, boolean isSameCluster, byte[] frame) {
+    WireReader reader = new WireReader(frame);
+    int tag = reader.readByte();
+    if (tag == CONTROL_FRAME) {
+      while (reader.hasRemaining()) {
+        dispatch(fromNodeId, RecordCodec.read(reader, ControlMessage.class));
+      }
+    } else if (tag != REPLICATION_FRAME) {
+      throw new MalformedDataException("unknown frame tag " + tag);
+    } else if (isSameCluster) {
+      handler.onReplicationFrame(fromNodeId, Arrays.copyOfRange(frame, 1, frame.length));
+    }
+  }
+
+  private void dispatch(int fromNodeId, ControlMessage message) {
+    switch (message) {
+      case ControlMessage.Call(String address, byte[] frame) ->
+          handler.onCall(fromNodeId, address, new PeerSession(fromNodeId), requireHeader(frame));
+      case ControlMessage.Reply(byte[] frame) -> onReply(fromNodeId, requireHeader(frame));
+      case ControlMessage.Invitation(ClusterIdentity identity) -> handler.onInvitation(identity);
+      case ControlMessage.Report report -> handler.onReport(fromNodeId, report);
+    }
+  }
+
+  private void onReply(int fromNodeId, byte[] frame) {
+    long requestId = Frames.getRequestId(frame);
+    PendingCall call = pendingCalls.get(requestId);
+    if (call != null && call.nodeId() == fromNodeId) {
+      pendingCalls.remove(requestId);
+      call.onAnswer().accept(frame);
+    }
+  }
+
+  private static byte[] requireHeader(byte[] frame) {
+    if (frame.length < Frames.HEADER_BYTES) {
+      throw new MalformedDataException("a frame of " + frame.length + " bytes has no header");
+    }
+    return frame;
+  }
+
+  /** The session of a peer's call. Any loop may answer it. */
+  final class PeerSession implements ClientSession {
+    private final int nodeId;
+
+    private PeerSession(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public Principal getPrincipal() {
+      return Principal.OPERATOR;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      loopExecutor.execute(() -> PeerMessenger.this.send(nodeId, new ControlMessage.Reply(frame)));
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+  }
+}

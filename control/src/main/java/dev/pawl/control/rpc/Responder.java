@@ -1,0 +1,35 @@
+package dev.pawl.control.rpc;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Principal;
+
+/** The address of one call's answer. */
+public record Responder(ClientSession session, long requestId, int groupId) {
+  public static Responder of(ClientSession session, byte[] callFrame) {
+    return new Responder(session, Frames.getRequestId(callFrame), Frames.getGroupId(callFrame));
+  }
+
+  public Principal getPrincipal() {
+    return session.getPrincipal();
+  }
+
+  /** Returns whether another node made the call, which is then never forwarded again. */
+  public boolean isFromPeer() {
+    return session instanceof PeerMessenger.PeerSession;
+  }
+
+  public void reply(Record result) {
+    session.send(Frames.encodeReply(requestId, groupId, result));
+  }
+
+  public void fail(Failure failure) {
+    session.send(Frames.encodeFailure(requestId, groupId, failure));
+  }
+
+  public void fail(ErrorCode code, String message) {
+    fail(Failure.of(code, message));
+  }
+}

@@ -1,0 +1,230 @@
+package dev.pawl.control.service;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.AppliedChange;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogRequest.RemoveModule;
+import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests for streams and their modules. */
+final class ModuleCommands {
+  private static final int MAX_STREAMS_PER_TENANT = 1_000;
+  private static final int MAX_VERSIONS_PER_MODULE = 1_000;
+  private static final int RECENT_CHANGE_COUNT = 64;
+
+  /** The module that a deployment or a rollback changes, and the id of that change. */
+  record Target(String tenant, String stream, String module, long changeId) {}
+
+  private final Transaction transaction;
+  private final Catalog catalog;
+  private final Principal principal;
+
+  ModuleCommands(Transaction transaction, Principal principal) {
+    this.transaction = transaction;
+    this.catalog = transaction.getCatalog();
+    this.principal = principal;
+  }
+
+  /** Checks what can be checked before a module is validated, and returns its tenant. */
+  TenantRow authorize(Target target) {
+    Checks.requireRole(principal, Principal.Role.ADMIN);
+    TenantRow tenant = Checks.getTenant(catalog, principal, target.tenant());
+    Checks.requireName("stream", target.stream());
+    Checks.requireName("module", target.module());
+    return tenant;
+  }
+
+  ModuleDefinition deploy(Target target, BinaryRow binary, boolean resetState, long nowMillis) {
+    TenantRow tenant = authorize(target);
+    StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
+    if (stream == null) {
+      stream = createStream(tenant, target.stream());
+    }
+    ModuleDefinition applied = findAppliedChange(stream, target);
+    if (applied != null) {
+      return applied;
+    }
+    ModuleDefinition previous = findModule(stream, target.module());
+    int number = previous == null ? 1 : previous.getCurrentVersion().number() + 1;
+    ModuleDefinition base =
+        previous == null || resetState
+            ? new ModuleDefinition(transaction.allocateObjectId(), target.module(), List.of())
+            : previous;
+    Checks.requireRoom(
+        base.versions().size(),
+        MAX_VERSIONS_PER_MODULE,
+        "versions since the module's state was reset");
+    var version =
+        new ModuleDefinition.Version(number, binary.sha256(), binary.wasm().length, nowMillis);
+    ModuleDefinition module =
+        new ModuleDefinition(base.id(), base.name(), append(base.versions(), version));
+
+    List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
+    if (previous == null) {
+      Checks.requireRoom(modules.size(), Limits.MAX_MODULES_PER_STREAM, "modules per stream");
+      modules.add(module);
+    } else {
+      modules.set(modules.indexOf(previous), module);
+    }
+    List<AppliedChange> changes =
+        append(stream.recentChanges(), new AppliedChange(target.changeId(), module.name(), number));
+    changes = changes.subList(Math.max(0, changes.size() - RECENT_CHANGE_COUNT), changes.size());
+    if (catalog.findBinary(binary.sha256()) == null) {
+      transaction.put(binary);
+    }
+    transaction.put(new StreamRow(stream.withModules(modules).definition(), List.copyOf(changes)));
+    requireModuleQuota(tenant);
+    return module;
+  }
+
+  /** Deploys version {@code number} again; 0 means the one before the current. */
+  ModuleDefinition rollBack(Target target, int number, long nowMillis) {
+    authorize(target);
+    StreamRow stream = Checks.getStream(catalog, principal, target.tenant(), target.stream());
+    ModuleDefinition applied = findAppliedChange(stream, target);
+    if (applied != null) {
+      return applied;
+    }
+    ModuleDefinition module = getModule(stream, target.module());
+    int first = module.versions().getFirst().number();
+    int current = module.getCurrentVersion().number();
+    int chosen = number == 0 ? current - 1 : number;
+    if (chosen < first || chosen > current) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "module %s has no version %d; it retains versions %d to %d, since its state was last reset"
+              .formatted(module.name(), chosen, first, current));
+    }
+    BinaryRow binary = requireNonNull(catalog.findBinary(module.getVersion(chosen).sha256()));
+    return deploy(target, binary, false, nowMillis);
+  }
+
+  Done removeModule(RemoveModule request) {
+    Checks.requireRole(principal, Principal.Role.ADMIN);
+    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
+    List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
+    modules.remove(getModule(stream, request.module()));
+    transaction.put(stream.withModules(modules));
+    return new Done();
+  }
+
+  Done removeStream(String tenant, String stream) {
+    Checks.requireRole(principal, Principal.Role.ADMIN);
+    transaction.delete(Checks.getStream(catalog, principal, tenant, stream));
+    return new Done();
+  }
+
+  StreamDefinition describeStream(String tenant, String stream) {
+    return Checks.getStream(catalog, principal, tenant, stream).definition();
+  }
+
+  Streams listStreams(@Nullable String tenant) {
+    Collection<StreamRow> rows =
+        tenant == null
+            ? catalog.getStreams()
+            : catalog.getStreams(Checks.getTenant(catalog, principal, tenant));
+    return new Streams(
+        rows.stream()
+            .map(StreamRow::definition)
+            .filter(stream -> principal.canReach(stream.tenantId()))
+            .toList());
+  }
+
+  private StreamRow createStream(TenantRow tenant, String name) {
+    Checks.requireRoom(
+        catalog.getStreams(tenant).size(), MAX_STREAMS_PER_TENANT, "streams per tenant");
+    List<Subscription> subscriptions =
+        catalog.getSubscriptionRows().stream().anyMatch(SubscriptionRow::replacesDefault)
+            ? List.of()
+            : List.of(new Subscription(transaction.allocateObjectId(), Subscription.DEFAULT_NAME));
+    return new StreamRow(
+        new StreamDefinition(
+            transaction.allocateStreamId(),
+            tenant.id(),
+            tenant.name(),
+            name,
+            false,
+            List.of(),
+            subscriptions),
+        List.of());
+  }
+
+  /** Counts a binary once, however many of the tenant's versions have it. */
+  private void requireModuleQuota(TenantRow tenant) {
+    Map<String, Integer> sizesBySha256 = new HashMap<>();
+    for (StreamRow stream : transaction.getCatalog().getStreams(tenant)) {
+      stream
+          .getVersions()
+          .forEach(version -> sizesBySha256.put(version.sha256(), version.sizeBytes()));
+    }
+    long totalBytes = sizesBySha256.values().stream().mapToLong(Integer::longValue).sum();
+    if (totalBytes > tenant.quotas().moduleBytes()) {
+      throw new PawlException(
+          ErrorCode.QUOTA_EXCEEDED,
+          ("tenant %s would retain %d bytes of modules, over its moduleBytes quota of %d; remove a"
+                  + " module, reset its state to drop its old versions, or raise the quota")
+              .formatted(tenant.name(), totalBytes, tenant.quotas().moduleBytes()));
+    }
+  }
+
+  /** Returns the module as an earlier attempt of the same change left it, if there was one. */
+  private static @Nullable ModuleDefinition findAppliedChange(StreamRow stream, Target target) {
+    for (AppliedChange change : stream.recentChanges()) {
+      if (change.changeId() == target.changeId() && change.module().equals(target.module())) {
+        ModuleDefinition module = getModule(stream, target.module());
+        List<ModuleDefinition.Version> versions =
+            module.versions().stream()
+                .filter(version -> version.number() <= change.version())
+                .toList();
+        return versions.isEmpty()
+            ? module
+            : new ModuleDefinition(module.id(), module.name(), versions);
+      }
+    }
+    return null;
+  }
+
+  private static ModuleDefinition getModule(StreamRow stream, String name) {
+    Checks.requireName("module", name);
+    ModuleDefinition module = findModule(stream, name);
+    if (module == null) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "module %s/%s/%s does not exist"
+              .formatted(stream.definition().tenant(), stream.definition().name(), name));
+    }
+    return module;
+  }
+
+  private static @Nullable ModuleDefinition findModule(StreamRow stream, String name) {
+    return stream.definition().modules().stream()
+        .filter(module -> module.name().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
+  private static <T> List<T> append(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.control.catalog.Secrets;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.Tenants;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.CatalogRequest.Tokens;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Request.Done;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The requests for tenants and their tokens. */
+final class TenantCommands {
+  private static final int MAX_TOKENS_PER_TENANT = 1_000;
+
+  private final Transaction transaction;
+  private final Catalog catalog;
+  private final Principal principal;
+
+  TenantCommands(Transaction transaction, Principal principal) {
+    this.transaction = transaction;
+    this.catalog = transaction.getCatalog();
+    this.principal = principal;
+  }
+
+  Tenant createTenant(String name) {
+    Checks.requireOperator(principal);
+    Checks.requireName("tenant", name);
+    TenantRow tenant = catalog.findTenant(name);
+    if (tenant == null) {
+      tenant = new TenantRow(transaction.allocateObjectId(), name, Quotas.DEFAULT);
+      transaction.put(tenant);
+    }
+    return describe(tenant);
+  }
+
+  Done removeTenant(String name) {
+    Checks.requireOperator(principal);
+    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    catalog.getStreams(tenant).forEach(transaction::delete);
+    getTokens(tenant.id()).forEach(transaction::delete);
+    transaction.delete(tenant);
+    return new Done();
+  }
+
+  Tenants listTenants() {
+    return new Tenants(
+        catalog.getTenants().stream()
+            .filter(tenant -> principal.canReach(tenant.id()))
+            .map(TenantCommands::describe)
+            .toList());
+  }
+
+  Tenant setQuotas(String name, Quotas quotas) {
+    Checks.requireOperator(principal);
+    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    if (LongStream.of(
+            quotas.messagesPerSecond(),
+            quotas.fuelPerSecond(),
+            quotas.instanceCount(),
+            quotas.stateBytes(),
+            quotas.timerCount(),
+            quotas.backlogBytes(),
+            quotas.sourceCount(),
+            quotas.moduleBytes())
+        .anyMatch(limit -> limit < 0)) {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "a quota is negative in " + quotas);
+    }
+    TenantRow changed = new TenantRow(tenant.id(), name, quotas);
+    if (!changed.equals(tenant)) {
+      transaction.put(changed);
+    }
+    return describe(changed);
+  }
+
+  IssuedToken createToken(CreateToken request, String secret, long nowMillis) {
+    int tenantId = getTenantId(request.tenant());
+    principal.require(Principal.Role.ADMIN, tenantId);
+    Checks.requireRoom(getTokens(tenantId).size(), MAX_TOKENS_PER_TENANT, "tokens per tenant");
+    String secretSha256 = Secrets.computeSha256(secret);
+    Token token =
+        new Token(Secrets.getTokenId(secretSha256), request.tenant(), request.role(), nowMillis);
+    transaction.put(new TokenRow(token, tenantId, secretSha256));
+    return new IssuedToken(token, secret);
+  }
+
+  Done revokeToken(String tokenId) {
+    Checks.requireRole(principal, Principal.Role.ADMIN);
+    Checks.requireName("token", tokenId);
+    TokenRow token = catalog.findToken(tokenId);
+    if (token == null || !principal.canReach(token.tenantId())) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "no token has that id");
+    }
+    transaction.delete(token);
+    return new Done();
+  }
+
+  /** Lists a tenant's tokens or, with a null {@code tenant}, all that the principal can reach. */
+  Tokens listTokens(@Nullable String tenant) {
+    Checks.requireRole(principal, Principal.Role.ADMIN);
+    Collection<TokenRow> rows =
+        tenant == null ? catalog.getTokens() : getTokens(getTenantId(tenant));
+    return new Tokens(
+        rows.stream()
+            .filter(row -> principal.canReach(row.tenantId()))
+            .map(TokenRow::token)
+            .toList());
+  }
+
+  private int getTenantId(@Nullable String tenant) {
+    return tenant == null
+        ? Principal.ALL_TENANTS
+        : Checks.getTenant(catalog, principal, tenant).id();
+  }
+
+  private List<TokenRow> getTokens(int tenantId) {
+    return catalog.getTokens().stream().filter(token -> token.tenantId() == tenantId).toList();
+  }
+
+  private static Tenant describe(TenantRow tenant) {
+    return new Tenant(tenant.id(), tenant.name(), tenant.quotas());
+  }
+}
