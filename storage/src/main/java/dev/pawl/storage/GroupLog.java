@@ -25,7 +25,10 @@ public interface GroupLog {
   /** Stores replication's small durable state, which never pins a segment. */
   void saveHardState(byte[] hardState);
 
-  /** Appends an entry whose index is at most last index + 1, replacing all entries from there. */
+  /**
+   * Appends an entry whose index is at most last index + 1, replacing all entries from there. A
+   * released entry cannot be replaced.
+   */
   void append(LogEntry entry);
 
   /** Drops all entries and history, and sets the base, as after a snapshot. */

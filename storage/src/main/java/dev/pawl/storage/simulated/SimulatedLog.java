@@ -58,6 +58,10 @@ final class SimulatedLog implements GroupLog {
 
   @Override
   public void append(LogEntry entry) {
+    if (entry.index() <= Math.min(releasedIndex, getLastIndex())) {
+      throw new IllegalArgumentException(
+          "appended index " + entry.index() + " replaces an entry released up to " + releasedIndex);
+    }
     write(log -> log.append(entry));
     flushTargetIndex = Math.min(flushTargetIndex, entry.index());
     if (!isFlushNeeded() && disk.getRandom().nextInt(APPENDS_PER_FLUSH_REQUEST) == 0) {

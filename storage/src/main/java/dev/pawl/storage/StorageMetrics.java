@@ -1,0 +1,18 @@
+package dev.pawl.storage;
+
+/**
+ * A sample of one node's storage. Counts and written bytes are totals since the storage opened.
+ *
+ * @param fsyncNanos the total duration of WAL commits, each a write and an fsync
+ * @param pendingFsyncNanos how long the WAL's current commit has run; 0 if there is none
+ * @param storeWrittenBytes the output of flushes and compactions
+ */
+public record StorageMetrics(
+    long fsyncCount,
+    long fsyncNanos,
+    long pendingFsyncNanos,
+    long walWrittenBytes,
+    long walSizeBytes,
+    long storeWrittenBytes,
+    long storeSizeBytes,
+    long freeBytes) {}

@@ -1,0 +1,56 @@
+package dev.pawl.storage.disk;
+
+import java.io.IOException;
+
+/** The size and free space of the file system that holds a node's directory. Thread-safe. */
+public final class Volume {
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+
+  private final long totalBytes;
+  private final FreeSpaceProbe probe;
+  private volatile long freeBytes;
+
+  public Volume(long totalBytes, FreeSpaceProbe probe) throws IOException {
+    this.totalBytes = totalBytes;
+    this.probe = probe;
+    refresh();
+  }
+
+  public void refresh() throws IOException {
+    freeBytes = probe.getFreeBytes();
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /**
+   * Returns whether intake may continue. The reserve is for replication, flushes and compaction.
+   */
+  public boolean hasFreeSpace() {
+    return freeBytes > getReserveBytes();
+  }
+
+  /** Returns how many bytes of history to delete early, because others share the volume. */
+  public long getHistoryDeficitBytes() {
+    return Math.max(3 * getReserveBytes(), totalBytes / 5) - freeBytes;
+  }
+
+  /** Returns how many bytes of WAL to free even if groups must flush for it. */
+  public long getLogDeficitBytes() {
+    return 2 * getReserveBytes() - freeBytes;
+  }
+
+  private long getReserveBytes() {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 16);
+  }
+
+  /** Asks the file system for its free space. */
+  public interface FreeSpaceProbe {
+    long getFreeBytes() throws IOException;
+  }
+}

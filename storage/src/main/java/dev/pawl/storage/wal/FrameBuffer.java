@@ -1,0 +1,59 @@
+package dev.pawl.storage.wal;
+
+import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
+import static dev.pawl.storage.wal.SegmentFormat.FRAME_CHECKSUM_OFFSET;
+import static dev.pawl.storage.wal.SegmentFormat.FRAME_HEADER_BYTES;
+import static dev.pawl.storage.wal.SegmentFormat.FRAME_LENGTH_OFFSET;
+import static dev.pawl.storage.wal.SegmentFormat.RECORD_HEADER_BYTES;
+import static dev.pawl.storage.wal.SegmentFormat.RECORD_LENGTH_OFFSET;
+
+import dev.pawl.protocol.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Builds one frame at a time in aligned native memory. Writer thread only. */
+final class FrameBuffer {
+  private static final byte[] PADDING = new byte[BLOCK_BYTES];
+
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuffer buffer = BlockFile.allocateBuffer(16 * BLOCK_BYTES);
+  private int sizeBytes = FRAME_HEADER_BYTES;
+
+  boolean isEmpty() {
+    return sizeBytes == FRAME_HEADER_BYTES;
+  }
+
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Adds a record whose body is {@code fields} followed by {@code payload}. */
+  void addRecord(long stamp, WireWriter fields, byte[] payload) {
+    int start = sizeBytes;
+    int bodyBytes = fields.getSize() + payload.length;
+    sizeBytes += RECORD_HEADER_BYTES + bodyBytes;
+    if (sizeBytes > buffer.capacity()) {
+      int capacity = SegmentFormat.roundUpToBlock(sizeBytes + sizeBytes / 2);
+      buffer = BlockFile.allocateBuffer(capacity).put(0, buffer.clear(), 0, start);
+    }
+    buffer.clear().position(start + RECORD_LENGTH_OFFSET);
+    buffer.putInt(bodyBytes).put(fields.getArray(), 0, fields.getSize()).put(payload);
+    buffer.putInt(start, computeChecksum(start + RECORD_LENGTH_OFFSET) ^ Long.hashCode(stamp));
+  }
+
+  /** Returns the padded frame, valid until the next call, and starts an empty one. */
+  ByteBuffer finish(long stamp) {
+    int paddedBytes = SegmentFormat.roundUpToBlock(sizeBytes);
+    buffer.clear().putLong(0, stamp).putInt(FRAME_LENGTH_OFFSET, sizeBytes - FRAME_HEADER_BYTES);
+    buffer.putInt(FRAME_CHECKSUM_OFFSET, computeChecksum(FRAME_LENGTH_OFFSET));
+    buffer.clear().put(sizeBytes, PADDING, 0, paddedBytes - sizeBytes);
+    sizeBytes = FRAME_HEADER_BYTES;
+    return buffer.limit(paddedBytes);
+  }
+
+  private int computeChecksum(int start) {
+    checksum.reset();
+    checksum.update(buffer.limit(sizeBytes).position(start));
+    return (int) checksum.getValue();
+  }
+}

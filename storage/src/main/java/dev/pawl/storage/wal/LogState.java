@@ -1,0 +1,184 @@
+package dev.pawl.storage.wal;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One group's log without its payloads. The group's loop and the writer thread each apply the same
+ * records to their own copy.
+ *
+ * <p>An entry's <i>ordinal</i> counts the group's appends from 1. Unlike an index it is never
+ * reused, whether entries are replaced, the log is reset or the group is deleted.
+ */
+final class LogState {
+  /** Bounds the size of a checkpoint: history reaches back this many terms before the base. */
+  private static final int MAX_HISTORY_RUNS = 64;
+
+  /** Consecutive entries of one term that also have consecutive ordinals. */
+  private record Run(long firstIndex, long term, long firstOrdinal) {
+    long getOrdinal(long index) {
+      return firstOrdinal + index - firstIndex;
+    }
+  }
+
+  private final List<Run> runs = new ArrayList<>();
+  private int generation;
+  private byte[] hardState = Bytes.EMPTY;
+  private long baseIndex;
+  private long baseTerm;
+  private long lastIndex;
+  private long lastOrdinal;
+  private long releasedIndex;
+
+  static LogState decode(WireReader reader) {
+    LogState state = new LogState();
+    state.generation = reader.readCount();
+    state.hardState = reader.readSized();
+    state.reset(reader.readVarint(), reader.readVarint());
+    state.lastIndex = reader.readVarint();
+    state.lastOrdinal = reader.readVarint();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      state.runs.add(new Run(reader.readVarint(), reader.readVarint(), reader.readVarint()));
+    }
+    if (state.lastOrdinal < 0
+        || state.baseIndex > state.lastIndex
+        || state.getOldestIndex() - 1 > state.baseIndex) {
+      throw new MalformedDataException(
+          "log (" + state.baseIndex + ", " + state.lastIndex + "] is inconsistent");
+    }
+    return state;
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeVarint(generation).writeSized(hardState);
+    writer.writeVarint(baseIndex).writeVarint(baseTerm);
+    writer.writeVarint(lastIndex).writeVarint(lastOrdinal).writeVarint(runs.size());
+    for (Run run : runs) {
+      writer.writeVarint(run.firstIndex).writeVarint(run.term).writeVarint(run.firstOrdinal);
+    }
+  }
+
+  LogState copy() {
+    WireWriter writer = new WireWriter();
+    encode(writer);
+    return decode(writer.toReader());
+  }
+
+  boolean isEmpty() {
+    return lastIndex == 0 && hardState.length == 0;
+  }
+
+  /** Returns how many times the group was deleted. */
+  int getGeneration() {
+    return generation;
+  }
+
+  byte[] getHardState() {
+    return hardState;
+  }
+
+  long getBaseIndex() {
+    return baseIndex;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  long getLastOrdinal() {
+    return lastOrdinal;
+  }
+
+  long getReleasedIndex() {
+    return releasedIndex;
+  }
+
+  /** Returns the index of the oldest entry that has an ordinal; its segment may be gone. */
+  long getOldestIndex() {
+    return runs.isEmpty() ? lastIndex + 1 : runs.getFirst().firstIndex;
+  }
+
+  long getTerm(long index) {
+    return index == baseIndex ? baseTerm : runs.get(findRun(index)).term;
+  }
+
+  long getOrdinal(long index) {
+    return runs.get(findRun(index)).getOrdinal(index);
+  }
+
+  /** Returns the highest index whose ordinal is at most {@code ordinal}, or 0. */
+  long getLastIndexUpTo(long ordinal) {
+    long runEnd = lastIndex;
+    for (Run run : runs.reversed()) {
+      if (run.firstOrdinal <= ordinal) {
+        return Math.min(runEnd, run.firstIndex + ordinal - run.firstOrdinal);
+      }
+      runEnd = run.firstIndex - 1;
+    }
+    return 0;
+  }
+
+  void append(long index, long term) {
+    long minIndex = Math.min(releasedIndex, lastIndex) + 1;
+    if (index < minIndex || index > lastIndex + 1) {
+      throw new IllegalArgumentException(
+          "appended index " + index + " is outside [" + minIndex + ", " + (lastIndex + 1) + "]");
+    }
+    while (!runs.isEmpty() && runs.getLast().firstIndex >= index) {
+      runs.removeLast();
+    }
+    lastIndex = index;
+    lastOrdinal++;
+    if (runs.isEmpty()
+        || runs.getLast().term != term
+        || runs.getLast().getOrdinal(index) != lastOrdinal) {
+      runs.add(new Run(index, term, lastOrdinal));
+    }
+  }
+
+  void setHardState(byte[] hardState) {
+    this.hardState = hardState;
+  }
+
+  void reset(long newBaseIndex, long newBaseTerm) {
+    runs.clear();
+    baseIndex = newBaseIndex;
+    baseTerm = newBaseTerm;
+    lastIndex = newBaseIndex;
+    releasedIndex = newBaseIndex;
+  }
+
+  void delete(int newGeneration) {
+    generation = newGeneration;
+    hardState = Bytes.EMPTY;
+    reset(0, 0);
+  }
+
+  void release(long index) {
+    releasedIndex = Math.max(releasedIndex, index);
+  }
+
+  /** Raises the base over the released entries up to {@code ordinal}; returns whether it rose. */
+  boolean raiseBase(long ordinal) {
+    long index = Math.min(releasedIndex, getLastIndexUpTo(ordinal));
+    if (index <= baseIndex) {
+      return false;
+    }
+    baseTerm = getTerm(index);
+    baseIndex = index;
+    runs.subList(0, Math.max(0, findRun(index) - MAX_HISTORY_RUNS)).clear();
+    return true;
+  }
+
+  private int findRun(long index) {
+    int runIndex = runs.size() - 1;
+    while (runs.get(runIndex).firstIndex > index) {
+      runIndex--;
+    }
+    return runIndex;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.pawl.storage.wal;
+
+import java.util.List;
+import org.agrona.collections.Hashing;
+
+/**
+ * Keeps the log within the newest {@code logBytes} of the WAL. It asks groups to flush before their
+ * entries leave that window, and raises their bases afterwards. Writer thread only.
+ */
+final class LogWindow {
+  /** Groups flush at 64 different depths, so that their flushes do not coincide. */
+  private static final int FLUSH_DEPTH_COUNT = 64;
+
+  private static final double MIN_FLUSH_DEPTH = 0.5;
+  private static final double MAX_FLUSH_DEPTH = 0.85;
+
+  private final WalIndex index;
+  private final Segments segments;
+  private final long logBytes;
+  private final List<long[]> startOrdinals;
+
+  LogWindow(WalRecovery recovery, long logBytes) {
+    this.index = recovery.tail().index();
+    this.segments = recovery.segments();
+    this.startOrdinals = recovery.startOrdinals();
+    this.logBytes = logBytes;
+  }
+
+  void onSegmentStarted() {
+    startOrdinals.add(index.getLastOrdinals());
+  }
+
+  /**
+   * Moves the log's start as far as released entries allow, and returns whether it moved.
+   *
+   * @param forcedStart a segment to move to even if the window is not full
+   */
+  boolean advance(long forcedStart) {
+    long oldStart = index.getLogStartSegment();
+    long minStart = Math.max(oldStart, forcedStart);
+    long targetStart = Math.max(minStart, segments.findFirstWithinBytes(logBytes));
+    long newStart = targetStart;
+    List<GroupIndex> groups = index.getGroups();
+    for (int slot = 0; slot < groups.size(); slot++) {
+      GroupIndex group = groups.get(slot);
+      long flushStart = segments.findFirstWithinBytes(getFlushDepthBytes(group.getGroupId()));
+      group.requestFlush(getStartOrdinal(Math.max(minStart, flushStart), slot));
+      group.raiseBase(getStartOrdinal(targetStart, slot));
+      LogState state = group.getState();
+      while (newStart > oldStart
+          && state.getLastIndexUpTo(getStartOrdinal(newStart, slot)) > state.getBaseIndex()) {
+        newStart--;
+      }
+    }
+    startOrdinals.subList(0, (int) (newStart - oldStart)).clear();
+    index.setLogStartSegment(newStart);
+    return newStart > oldStart;
+  }
+
+  private long getFlushDepthBytes(int groupId) {
+    double fraction = Hashing.hash(groupId, FLUSH_DEPTH_COUNT - 1) / (double) FLUSH_DEPTH_COUNT;
+    return (long) (logBytes * (MIN_FLUSH_DEPTH + fraction * (MAX_FLUSH_DEPTH - MIN_FLUSH_DEPTH)));
+  }
+
+  private long getStartOrdinal(long segmentNumber, int slot) {
+    long[] ordinals = startOrdinals.get((int) (segmentNumber - index.getLogStartSegment()));
+    return slot < ordinals.length ? ordinals[slot] : 0;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.pawl.storage.wal;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The state of all groups at one position of the WAL. Writer thread only, once recovery is over.
+ *
+ * <p>Its encoding is a <i>checkpoint</i>. Each segment starts with one, so recovery replays only
+ * the newest segment and an idle group pins nothing.
+ */
+final class WalIndex {
+  private final List<GroupIndex> groups = new ArrayList<>();
+  private final Int2ObjectHashMap<GroupIndex> groupsById = new Int2ObjectHashMap<>();
+  private long logStartSegment;
+  private long storeSequence;
+
+  static WalIndex decode(WireReader reader) {
+    WalIndex index = new WalIndex();
+    index.logStartSegment = reader.readCount();
+    index.storeSequence = reader.readVarint();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      index.addGroup(GroupIndex.decode(reader));
+    }
+    return index;
+  }
+
+  void encode(WireWriter writer) {
+    writer.writeVarint(logStartSegment).writeVarint(storeSequence).writeVarint(groups.size());
+    groups.forEach(group -> group.encode(writer));
+  }
+
+  /** Returns a group, which is added if it is new. */
+  GroupIndex getGroup(int groupId) {
+    GroupIndex group = groupsById.get(groupId);
+    return group != null ? group : addGroup(new GroupIndex(groupId));
+  }
+
+  /** Returns the groups in the order of their creation; none is ever removed. */
+  List<GroupIndex> getGroups() {
+    return groups;
+  }
+
+  /** Returns each group's last ordinal, in the order of {@link #getGroups}. */
+  long[] getLastOrdinals() {
+    return groups.stream().mapToLong(group -> group.getState().getLastOrdinal()).toArray();
+  }
+
+  /** Returns the oldest segment that may hold an entry above a base. Older ones are history. */
+  long getLogStartSegment() {
+    return logStartSegment;
+  }
+
+  void setLogStartSegment(long logStartSegment) {
+    this.logStartSegment = logStartSegment;
+  }
+
+  /** Returns the state store's durable sequence number that the bases depend on. */
+  long getStoreSequence() {
+    return storeSequence;
+  }
+
+  void setStoreSequence(long storeSequence) {
+    this.storeSequence = storeSequence;
+  }
+
+  private GroupIndex addGroup(GroupIndex group) {
+    groups.add(group);
+    groupsById.put(group.getGroupId(), group);
+    return group;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.pawl.storage.wal;
+
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A loop's view of one group's log, until the group is deleted. */
+final class WalLog implements GroupLog {
+  private final int groupId;
+  private final LogState state;
+  private final LoopWal wal;
+  private volatile long flushOrdinal;
+  private boolean deleted;
+
+  WalLog(int groupId, LogState state, LoopWal wal) {
+    this.groupId = groupId;
+    this.state = state;
+    this.wal = wal;
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return state.getBaseIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return state.getLastIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    if (index < getBaseIndex() || index > getLastIndex()) {
+      throw new IllegalArgumentException(
+          "index %d of group %d is outside [%d, %d]"
+              .formatted(index, groupId, getBaseIndex(), getLastIndex()));
+    }
+    return state.getTerm(index);
+  }
+
+  @Override
+  public byte[] getHardState() {
+    return state.getHardState().clone();
+  }
+
+  @Override
+  public void saveHardState(byte[] hardState) {
+    write(new WalRecord.SaveHardState(groupId, hardState.clone()));
+  }
+
+  @Override
+  public void append(LogEntry entry) {
+    if (entry.payload().length > SegmentFormat.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload of %d bytes exceeds the limit of %d"
+              .formatted(entry.payload().length, SegmentFormat.MAX_PAYLOAD_BYTES));
+    }
+    write(new WalRecord.Append(groupId, entry));
+  }
+
+  @Override
+  public void reset(long baseIndex, long baseTerm) {
+    write(new WalRecord.Reset(groupId, baseIndex, baseTerm));
+  }
+
+  @Override
+  public void release(long index) {
+    state.release(index);
+    if (!deleted) {
+      wal.updateGroup(groupId, group -> group.getState().release(index));
+    }
+  }
+
+  @Override
+  public boolean isFlushNeeded() {
+    return state.getReleasedIndex() < state.getLastIndexUpTo(flushOrdinal);
+  }
+
+  @Override
+  public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    Consumer<List<LogEntry>> onRead = entries -> wal.execute(() -> callback.accept(entries));
+    if (deleted || fromIndex <= getBaseIndex() || fromIndex > getLastIndex()) {
+      onRead.accept(List.of());
+    } else {
+      wal.copyGroup(groupId, group -> wal.getReaders().read(group, fromIndex, maxBytes, onRead));
+    }
+  }
+
+  @Override
+  public void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone) {
+    Runnable onRead = () -> wal.execute(onDone);
+    if (deleted) {
+      onRead.run();
+    } else {
+      wal.copyGroup(
+          groupId, group -> wal.getReaders().readHistory(group, fromIndex, visitor, onRead));
+    }
+  }
+
+  /** Detaches this object, so that late callbacks of its owner cannot reach a new log. */
+  LogState delete() {
+    deleted = true;
+    LogState newState = state.copy();
+    WalRecord record = new WalRecord.Delete(groupId, state.getGeneration() + 1);
+    record.applyTo(newState);
+    wal.add(record);
+    return newState;
+  }
+
+  /** Called by the writer thread. The base changes only between tasks of the loop. */
+  void onBaseRaised(long baseOrdinal) {
+    wal.execute(() -> state.raiseBase(baseOrdinal));
+  }
+
+  /** Called by the writer thread. */
+  void onFlushRequested(long ordinal) {
+    flushOrdinal = ordinal;
+  }
+
+  private void write(WalRecord record) {
+    record.applyTo(state);
+    if (!deleted) {
+      wal.add(record);
+    }
+  }
+}
