@@ -3,6 +3,7 @@ package dev.pawl.server;
 import dev.pawl.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,12 @@ public final class NodeMain {
   /** Never returns, unless the node cannot start. */
   public static void runNode(NodeConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
-    throw new IOException(config + " has no storage yet");
+    NodeServer server = new NodeServer(config, NodeMain::haltProcess);
+    server.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "pawl-shutdown"));
+    while (true) {
+      LockSupport.park();
+    }
   }
 
   /** Runs no clean-up, which could write state that is no longer valid. Peers take over. */

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
     })
 final class ClusterInitCommand implements Callable<Integer> {
   private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";
+  private static final String DEFAULT_LOOP_COUNT = "4";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
   @Spec private @Nullable CommandSpec command;
@@ -75,6 +76,10 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   private void writeConfiguration(ClusterDirectory directory, PrintWriter out) throws IOException {
     boolean isNew = !directory.exists();
+    if (isNew && !options.settings.containsKey("core-count")) {
+      // This machine's cores say nothing about those of the nodes.
+      options.settings.putIfAbsent("loop-count", DEFAULT_LOOP_COUNT);
+    }
     List<NodeConfig> configs =
         directory.addNodes(
             nodes.stream().map(ClusterInitCommand::parseNode).toList(), true, options.settings);
@@ -82,7 +87,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     String dataOption = "--data-dir " + ShellWords.quote(directory.root());
 
     out.printf(
-        "Wrote %s, with loop-count %d. It holds the cluster's secrets.%n%n",
+        "Wrote %s, which holds the cluster's secrets. Each node has loop-count %d.%n%n",
         directory.root(), configs.getFirst().resources().loopCount());
     out.println("1. Copy each of these directories to its machine, as /etc/pawl:");
     for (NodeConfig config : configs) {

@@ -1,0 +1,113 @@
+package dev.pawl.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency rules of all modules. It lives here because this module sees every other. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.pawl");
+
+  /** The code that the simulator runs, whose every input must come through an interface. */
+  private static final String[] DETERMINISTIC_PACKAGES =
+      toPatterns("engine replication control server.core");
+
+  private static final Pattern NONDETERMINISTIC_MEMBER =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|getenv|identityHashCode)\\(.*",
+              "java\\.lang\\.Math\\.random\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.util\\.(Random|SplittableRandom)\\.<init>\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(.*",
+              "java\\.util\\..*\\.parallel(Stream)?\\(.*",
+              "dev\\.pawl\\.protocol\\.Clock\\.SYSTEM"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          protocol         | protocol
+          sandbox          | protocol
+          storage          | protocol
+          replication      | protocol storage
+          engine           | protocol sandbox storage replication
+          control          | protocol sandbox storage replication
+          client           | protocol
+          connectors       | protocol client server.local
+          server.core      | protocol sandbox storage replication engine control
+          server.config    | protocol client
+          server.loop      | protocol
+          server.transport | protocol replication server.config server.core
+          """)
+  void dependsOnlyOnLowerLayers(String layer, String lowerLayers) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns(layer))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.pawl..")
+                .and(
+                    DescribedPredicate.not(
+                        resideInAnyPackage(toPatterns(layer + " " + lowerLayers)))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void serverPackagesHaveNoCycle() {
+    slices().matching("dev.pawl.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void deterministicCodeUsesNoThreadSocketOrFile() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.channels..", "java.nio.file..", "io.netty..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.lang\\.Thread|java\\.io\\.\\w*File\\w*|java\\.security\\.SecureRandom"
+                + "|java\\.util\\.Timer|java\\.util\\.concurrent\\."
+                + "(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|ThreadLocalRandom|locks\\..*)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void deterministicCodeUsesNoSystemClockOrRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the target is not deterministic",
+                access ->
+                    NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  private static String[] toPatterns(String layers) {
+    return Arrays.stream(layers.split(" "))
+        .map(layer -> "dev.pawl." + layer + "..")
+        .toArray(String[]::new);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.pawl.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.pawl.cli.Pawl;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.Polling;
+import dev.pawl.server.local.Ports;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures of docs/operations.md, on real node processes. */
+@Timeout(300)
+class ClusterCommandsTest {
+  private static final String SMALL_NODES = " --set core-count=1 --set memory-mib=512";
+
+  @TempDir Path directory;
+
+  private record Result(int exitStatus, String out, String err) {}
+
+  @AfterEach
+  void killNodes() throws IOException {
+    if (Files.exists(directory.resolve("client.properties"))) {
+      LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @Test
+  void upRestartsOnlyNodesThatAreDown() throws IOException {
+    assertThat(runPawl("cluster up --data-dir DIR --partitions 8" + SMALL_NODES))
+        .contains("is healthy", "tenant create acme --data-dir " + directory);
+    LocalCluster cluster = LocalCluster.open(directory);
+    String firstPid = Files.readString(directory.resolve("node-1.pid"));
+    String clusterId = getStatus().get("cluster_id").asText();
+
+    cluster.kill(2);
+    cluster.wipe(2);
+    assertThat(getNodeFields("state")).containsExactly("up", "down", "up");
+    assertThat(getStatus().get("healthy").asBoolean()).isFalse();
+
+    runPawl("cluster up --data-dir DIR");
+    assertThat(getNodeFields("state")).containsOnly("up");
+    assertThat(directory.resolve("node-1.pid")).hasContent(firstPid);
+
+    assertThat(runPawl("cluster down --data-dir DIR")).contains("Stopped 3 nodes");
+    runPawl("cluster up --data-dir DIR");
+    assertThat(getStatus().get("cluster_id").asText()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void statusNamesOverrideThatUnblocksRecovery() throws IOException {
+    runPawl("cluster up --data-dir DIR --partitions 4" + SMALL_NODES);
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.killAll();
+    cluster.start(1);
+    cluster.start(2);
+
+    waitForStatus("pawl cluster proceed-without 3");
+    runPawl("cluster proceed-without 3 --data-dir DIR");
+
+    assertThat(runPawl("tenant create acme --data-dir DIR")).contains("acme");
+  }
+
+  @Test
+  void initFormsTlsClusterThatGrowsAndShrinks() throws IOException {
+    int port = Ports.findFreeRange(4);
+    runPawl(
+        "cluster init --output DIR --set data-directory=data"
+            + SMALL_NODES
+            + " --node 127.0.0.1:%d@a --node 127.0.0.1:%d@b --node 127.0.0.1:%d@c"
+                .formatted(port, port + 1, port + 2));
+    LocalCluster.open(directory).startAll();
+    assertThat(runPawl("cluster init --data-dir DIR --partitions 8")).contains("is healthy");
+    assertThat(execute("cluster init --data-dir DIR").err).contains("exists already");
+
+    String address = "127.0.0.1:" + (port + 3);
+    runPawl("cluster init --output DIR --node " + address + "@a");
+    LocalCluster.open(directory).start(4);
+    runPawl("node add " + address + " --data-dir DIR");
+    runPawl("cluster status --wait 120 --data-dir DIR");
+    assertThat(getNodeFields("zone")).containsExactly("a", "b", "c", "a");
+
+    runPawl("node drain 1 --data-dir DIR");
+    assertThat(getNodeFields("state").getFirst()).isEqualTo("drained");
+    runPawl("node remove 1 --data-dir DIR");
+    assertThat(getNodeFields("id")).containsExactly("2", "3", "4");
+  }
+
+  @Test
+  void reportsBadInput() {
+    assertFails("cluster status --data-dir DIR", 1, "holds no cluster");
+    assertFails("cluster status --address nowhere --token t", 2, "'nowhere' is not host:port");
+    assertFails("cluster init --output DIR", 2, "needs both --node and --output");
+    assertFails("cluster up --data-dir DIR --nodes 0", 1, "node count 0 is not in 1..");
+    assertFails("cluster up --data-dir DIR --set memory=1", 1, "unknown key 'memory'");
+    assertFails("node run --config DIR/absent", 1, "does not exist");
+  }
+
+  private void assertFails(String commandLine, int expectedStatus, String expectedMessage) {
+    Result result = execute(commandLine);
+    assertThat(result.err).contains(expectedMessage);
+    assertThat(result.exitStatus).isEqualTo(expectedStatus);
+  }
+
+  private void waitForStatus(String expectedText) throws IOException {
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> execute("cluster status --data-dir DIR").out.contains(expectedText)))
+        .as("the status contains '%s'", expectedText)
+        .isTrue();
+  }
+
+  private List<String> getNodeFields(String field) throws IOException {
+    return getStatus().get("nodes").findValuesAsText(field);
+  }
+
+  private JsonNode getStatus() throws IOException {
+    return new ObjectMapper().readTree(runPawl("cluster status --json --data-dir DIR"));
+  }
+
+  private String runPawl(String commandLine) {
+    Result result = execute(commandLine);
+    assertThat(result.exitStatus).as("%s: %s", commandLine, result.err).isZero();
+    return result.out;
+  }
+
+  private Result execute(String commandLine) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    String[] arguments =
+        Arrays.stream(commandLine.split(" "))
+            .map(argument -> argument.replace("DIR", directory.toString()))
+            .toArray(String[]::new);
+    int exitStatus = Pawl.execute(new PrintWriter(out), new PrintWriter(err), arguments);
+    return new Result(exitStatus, out.toString(), err.toString());
+  }
+}

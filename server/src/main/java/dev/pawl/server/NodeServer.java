@@ -1,0 +1,240 @@
+package dev.pawl.server;
+
+import dev.pawl.control.ControlConfig;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.replication.ReplicationConfig;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.Resources;
+import dev.pawl.server.core.Authentication;
+import dev.pawl.server.core.LoopResources;
+import dev.pawl.server.core.Node;
+import dev.pawl.server.core.NodeEnvironment;
+import dev.pawl.server.core.NodeLoop;
+import dev.pawl.server.core.NodeSettings;
+import dev.pawl.server.loop.EventLoop;
+import dev.pawl.server.transport.FrameHandler;
+import dev.pawl.server.transport.Transport;
+import dev.pawl.server.transport.TransportConfig;
+import dev.pawl.storage.NodeStorage;
+import dev.pawl.storage.StorageConfig;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a {@link Node} to real threads, sockets and files. */
+final class NodeServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private final NodeConfig config;
+  private final List<EventLoop> loops;
+  private final Transport transport;
+  private final NodeStorage storage;
+  private final Node node;
+
+  /** Recovers the node's storage. */
+  NodeServer(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
+    this.config = config;
+    loops =
+        IntStream.range(0, config.resources().loopCount())
+            .mapToObj(index -> new EventLoop("pawl-loop-" + index, onFatalError))
+            .toList();
+    transport = new Transport(createTransportConfig(config), loops);
+    config.peers().forEach(transport::setPeerAddress);
+    storage = NodeStorage.open(config.dataDirectory(), createStorageConfig(config), onFatalError);
+
+    SecureRandom secureRandom = new SecureRandom();
+    List<LoopResources> resources = new ArrayList<>();
+    for (EventLoop loop : loops) {
+      int loopIndex = resources.size();
+      resources.add(
+          new LoopResources(
+              loop,
+              storage.createLoopStorage(loop),
+              transport.createPeerTransport(loopIndex),
+              loopIndex == 0 ? secureRandom : new SplittableRandom(secureRandom.nextLong())));
+    }
+    node =
+        new Node(createNodeSettings(config), secureRandom.nextLong(), new Environment(), resources);
+  }
+
+  /** Opens the port and starts the loops. */
+  void start() throws IOException {
+    transport.start(new NodeFrameHandler());
+    for (int index = 0; index < loops.size(); index++) {
+      NodeLoop nodeLoop = node.getLoop(index);
+      loops
+          .get(index)
+          .start(
+              () -> {
+                nodeLoop.endTurn();
+                return nodeLoop.getNextDeadlineNanos();
+              });
+    }
+    LOG.info(
+        "Node {} listens on {} {} TLS, with {} loops, {} MiB of memory and its data in {}",
+        config.nodeId(),
+        config.bindAddress(),
+        config.tls() == null ? "without" : "with",
+        loops.size(),
+        config.resources().memoryBytes() / Resources.MIB,
+        config.dataDirectory());
+  }
+
+  @Override
+  public void close() {
+    boolean isEveryLoopStopped = true;
+    for (EventLoop loop : loops) {
+      isEveryLoopStopped &= loop.stop();
+    }
+    // A loop that is still running could use the native resources that closing frees.
+    if (isEveryLoopStopped) {
+      transport.close();
+      try {
+        storage.close();
+      } catch (IOException e) {
+        LOG.warn("The storage did not close cleanly, so the next start recovers it", e);
+      }
+    }
+    LOG.info("Node {} has stopped", config.nodeId());
+  }
+
+  private static TransportConfig createTransportConfig(NodeConfig config) {
+    Resources resources = config.resources();
+    return new TransportConfig(
+        config.nodeId(),
+        config.address(),
+        config.bindAddress(),
+        config.clusterSecret(),
+        config.tls(),
+        resources.getIoThreadCount(),
+        Math.min(resources.memoryBytes() / 8, 512 * Resources.MIB),
+        HANDSHAKE_TIMEOUT_MILLIS);
+  }
+
+  private static StorageConfig createStorageConfig(NodeConfig config) {
+    Resources resources = config.resources();
+    return new StorageConfig(
+        Duration.ofHours(resources.historyHours()),
+        resources.historyBytes().orElse(StorageConfig.AUTOMATIC),
+        resources.logBytes().orElse(StorageConfig.AUTOMATIC),
+        resources.getStoreMemoryBytes());
+  }
+
+  private static NodeSettings createNodeSettings(NodeConfig config) {
+    Resources resources = config.resources();
+    ReplicationConfig replication = ReplicationConfig.DEFAULT;
+    if (resources.isSmallFootprint()) {
+      replication = replication.withMemoryBounds(1 << 20, 4 * Resources.MIB);
+    }
+    ControlConfig control =
+        new ControlConfig(
+            TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),
+            ControlConfig.DEFAULT.leaderReturnMillis(),
+            ControlConfig.DEFAULT.maxMovesPerNode());
+    return new NodeSettings(
+        config.toSpec(),
+        config.operatorToken(),
+        resources.instanceMemoryBytes(),
+        replication,
+        control);
+  }
+
+  private final class Environment implements NodeEnvironment {
+    private final GuestRuntime guestRuntime = new WasmRuntime();
+    private final ProcessUsageReader usageReader = new ProcessUsageReader();
+    private final Executor backgroundExecutor =
+        Executors.newFixedThreadPool(
+            config.resources().getIoThreadCount(),
+            Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
+
+    @Override
+    public Clock getClock() {
+      return Clock.SYSTEM;
+    }
+
+    @Override
+    public GuestRuntime getGuestRuntime() {
+      return guestRuntime;
+    }
+
+    @Override
+    public Executor getBackgroundExecutor() {
+      return backgroundExecutor;
+    }
+
+    @Override
+    public ProcessUsage getProcessUsage() {
+      return usageReader.readUsage();
+    }
+
+    @Override
+    public void setPeerAddress(int nodeId, String address) {
+      try {
+        transport.setPeerAddress(nodeId, Address.parse(address));
+      } catch (IllegalArgumentException e) {
+        LOG.warn("Node {} cannot be reached: {}", nodeId, e.getMessage());
+      }
+    }
+
+    @Override
+    public void removePeer(int nodeId) {
+      transport.removePeer(nodeId);
+    }
+
+    @Override
+    public void onTokensRevoked() {
+      transport.closeRevokedSessions();
+    }
+  }
+
+  private final class NodeFrameHandler implements FrameHandler {
+    @Override
+    public long getClusterId() {
+      return node.getClusterId();
+    }
+
+    @Override
+    public CompletableFuture<Authentication> authenticate(String token) {
+      return node.authenticate(token);
+    }
+
+    @Override
+    public boolean isValid(Authentication authentication) {
+      return node.isValid(authentication);
+    }
+
+    @Override
+    public void onClientFrame(ClientSession session, byte[] frame) {
+      node.onClientFrame(session, frame);
+    }
+
+    @Override
+    public void onPeerFrame(int loopIndex, int fromNodeId, long fromClusterId, byte[] frame) {
+      node.onPeerFrame(loopIndex, fromNodeId, fromClusterId, frame);
+    }
+
+    @Override
+    public void onPeerDisconnected(int peerNodeId) {
+      for (int loopIndex = 0; loopIndex < loops.size(); loopIndex++) {
+        node.onPeerDisconnected(loopIndex, peerNodeId);
+      }
+    }
+  }
+}

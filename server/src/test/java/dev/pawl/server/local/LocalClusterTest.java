@@ -1,0 +1,133 @@
+package dev.pawl.server.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.client.ClientOptions;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import java.io.IOException;
+import java.time.Duration;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Faults on three real node processes with TLS. Each test has its own stream. */
+@Timeout(300)
+class LocalClusterTest {
+  private static LocalCluster cluster;
+  private static PawlClient client;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(3).withPartitionCount(12).withSmallFootprint().withTls());
+    client = cluster.connect();
+  }
+
+  @AfterAll
+  static void deleteCluster() {
+    ProcessHandle process = cluster.findProcess(1).orElseThrow();
+    client.close();
+    cluster.close();
+    assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(cluster.getDirectory()).doesNotExist();
+  }
+
+  @BeforeEach
+  void healCluster() throws IOException {
+    cluster.startAll();
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void losesNothingWhenAllNodesAreKilledUnderLoad() throws Exception {
+    CounterLoad load = new CounterLoad(client, "kill-all");
+    for (int restart = 0; restart < 2; restart++) {
+      load.waitForProgress();
+      cluster.killAll();
+      healCluster();
+    }
+    load.waitForProgress();
+    load.stopAndVerify();
+  }
+
+  @Test
+  void rebuildsEachWipedNodeUnderLoad() throws Exception {
+    CounterLoad load = new CounterLoad(client, "wipe");
+    for (int nodeId : cluster.getNodeIds()) {
+      load.waitForProgress();
+      cluster.kill(nodeId);
+      cluster.wipe(nodeId);
+      load.waitForProgress();
+      healCluster();
+    }
+    load.stopAndVerify();
+  }
+
+  @Test
+  void continuesWhileNodeIsPausedSlowOrStopped() throws Exception {
+    CounterLoad load = new CounterLoad(client, "pause");
+    load.waitForProgress();
+    cluster.pause(1);
+    try {
+      load.waitForProgress();
+    } finally {
+      cluster.resume(1);
+    }
+    try (Slowdown _ = cluster.slowDown(2, Duration.ofMillis(50), Duration.ofMillis(10))) {
+      load.waitForProgress();
+    }
+    healCluster();
+    cluster.stop(3);
+    assertThat(cluster.getLogFile(3)).content().contains("Node 3 has stopped");
+    load.waitForProgress();
+    load.stopAndVerify();
+  }
+
+  @Test
+  void refusesUnknownToken() {
+    assertUnauthenticated(() -> connectWithToken("unknown").close());
+  }
+
+  @Test
+  void closesConnectionsOfRevokedToken() {
+    client.getAdmin().createTenant("revoked");
+    IssuedToken issued = client.getAdmin().createToken("revoked", Principal.Role.ADMIN);
+    try (PawlClient tenantClient = connectWithToken(issued.secret())) {
+      assertThat(tenantClient.getAdmin().listTenants()).hasSize(1);
+
+      client.getAdmin().revokeToken(issued.token().id());
+
+      assertUnauthenticated(() -> tenantClient.getAdmin().listTenants());
+    }
+  }
+
+  @Test
+  void refusesClientWithoutTls() {
+    ClientOptions options =
+        cluster.getClientOptions().withCaCertificate(null).withTimeout(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> PawlClient.connect(options).close()).isInstanceOf(PawlException.class);
+  }
+
+  private static PawlClient connectWithToken(String token) {
+    ClientOptions operator = cluster.getClientOptions();
+    return PawlClient.connect(
+        ClientOptions.of(operator.addresses(), token).withCaCertificate(operator.caCertificate()));
+  }
+
+  private static void assertUnauthenticated(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            PawlException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+  }
+}
