@@ -10,6 +10,10 @@
   <description>Partition state machine</description>
   <dependencies>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.pawl</groupId>
       <artifactId>pawl-replication</artifactId>
     </dependency>

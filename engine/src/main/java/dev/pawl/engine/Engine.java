@@ -1,0 +1,136 @@
+package dev.pawl.engine;
+
+import dev.pawl.engine.leader.Leader;
+import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.StateMachine;
+import dev.pawl.sandbox.GuestRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * The partitions of one event loop, which is the only thread that calls it.
+ *
+ * <p>In each turn the loop passes in client frames, calls {@link #endTurn}, lets replication end
+ * its turn, and then asks for {@link #getNextDeadlineNanos}.
+ */
+public final class Engine implements StateMachine.Factory {
+  private final LoopServices loop;
+  private final Int2ObjectHashMap<Partition> partitionsById = new Int2ObjectHashMap<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private int evictionIndex;
+
+  public Engine(
+      EngineConfig config,
+      Clock clock,
+      RandomGenerator random,
+      GuestRuntime runtime,
+      ModuleProvider modules) {
+    loop =
+        LoopServices.create(
+            clock, random, runtime.createExecutor(), modules, config.memoryBudgetBytes());
+  }
+
+  @Override
+  public StateMachine create(int groupId, Replica replica) {
+    Partition partition = new Partition(groupId, replica, loop, this::remove);
+    partitionsById.put(groupId, partition);
+    partitions.add(partition);
+    return partition;
+  }
+
+  private void remove(Partition partition) {
+    partitionsById.remove(partition.getId(), partition);
+    partitions.remove(partition);
+  }
+
+  public void setDefinitions(Definitions definitions) {
+    loop.directory().setDefinitions(definitions);
+    forEachLeader(Leader::onDefinitionsChanged);
+  }
+
+  /** Handles a SEND frame, or a CALL of a {@link PartitionRequest}, and answers it in any case. */
+  public void onClientFrame(ClientSession session, byte[] frame) {
+    loop.scheduler().readClock();
+    int partitionId = Frames.getGroupId(frame);
+    Partition partition = partitionsById.get(partitionId);
+    Leader leader = partition == null ? null : partition.getLeader();
+    if (leader == null) {
+      int leaderId = partition == null ? Replica.NO_NODE : partition.getLeaderId();
+      refuse(
+          session,
+          frame,
+          new Failure(
+              ErrorCode.NOT_LEADER, "this node does not lead partition " + partitionId, leaderId));
+      return;
+    }
+    try {
+      leader.onClientFrame(session, frame);
+    } catch (PawlException e) {
+      refuse(session, frame, e.toFailure());
+    } catch (MalformedDataException e) {
+      refuse(
+          session,
+          frame,
+          Failure.of(ErrorCode.INVALID_ARGUMENT, "malformed frame: " + e.getMessage()));
+    }
+  }
+
+  private static void refuse(ClientSession session, byte[] frame, Failure failure) {
+    session.send(
+        Frames.encodeFailure(Frames.getRequestId(frame), Frames.getGroupId(frame), failure));
+  }
+
+  /** Runs queued work, proposes each leader's entry, and keeps memory within its budget. */
+  public void endTurn() {
+    loop.scheduler().readClock();
+    forEachLeader(Leader::prepareQueuedWork);
+    loop.scheduler().runQueuedWork();
+    forEachLeader(Leader::endTurn);
+    partitions.forEach(Partition::startLoads);
+    for (int count = 0; count < partitions.size() && loop.budget().isExceeded(); count++) {
+      evictionIndex = (evictionIndex + 1) % partitions.size();
+      partitions.get(evictionIndex).evict();
+    }
+    loop.metrics().getInstanceMemoryBytes().set(loop.budget().getUsedBytes());
+    loop.metrics().getQueuedBytes().set(loop.scheduler().getQueuedBytes());
+  }
+
+  /** Returns the monotonic time of the next turn that no event will cause, or Long.MAX_VALUE. */
+  public long getNextDeadlineNanos() {
+    long deadlineNanos = loop.scheduler().getNextDeadlineNanos();
+    for (Partition partition : partitions) {
+      Leader leader = partition.getLeader();
+      if (leader != null) {
+        deadlineNanos = Math.min(deadlineNanos, leader.getNextDeadlineNanos());
+      }
+    }
+    return deadlineNanos;
+  }
+
+  public EngineMetrics getMetrics() {
+    return loop.metrics();
+  }
+
+  private void forEachLeader(Consumer<Leader> action) {
+    for (Partition partition : partitions) {
+      Leader leader = partition.getLeader();
+      if (leader != null) {
+        action.accept(leader);
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.pawl.engine;
+
+import dev.pawl.engine.leader.Leader;
+import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.RecordApplier;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.StateMachine;
+import dev.pawl.storage.WriteBatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's state machine: the state, and the {@link Leader} while this replica leads. */
+final class Partition implements StateMachine {
+  private final int id;
+  private final Replica replica;
+  private final LoopServices loop;
+  private final Consumer<Partition> onClosed;
+  private final PartitionState state;
+  private final RecordApplier applier;
+  private @Nullable Leader leader;
+  private boolean isWaitingToApply;
+
+  Partition(int id, Replica replica, LoopServices loop, Consumer<Partition> onClosed) {
+    this.id = id;
+    this.replica = replica;
+    this.loop = loop;
+    this.onClosed = onClosed;
+    state =
+        new PartitionState(replica, loop.budget(), loop.random().nextLong(), this::onStoreEvent);
+    applier = new RecordApplier(state, replica);
+  }
+
+  int getId() {
+    return id;
+  }
+
+  int getLeaderId() {
+    return replica.getLeaderId();
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  @Override
+  public boolean isLoaded() {
+    return state.isLoaded();
+  }
+
+  @Override
+  public boolean apply(long index, byte[] payload) {
+    boolean wasWaiting = isWaitingToApply;
+    isWaitingToApply = !applier.applyEntry(payload);
+    if (wasWaiting) {
+      // A replica that catches up may wait at the end of every turn, so this is its only chance.
+      evict();
+    }
+    return !isWaitingToApply;
+  }
+
+  /** Evicts while the budget is exceeded, but not the instances that an entry is waiting for. */
+  void evict() {
+    if (!isWaitingToApply && loop.budget().isExceeded()) {
+      state.getInstances().evict();
+    }
+  }
+
+  void startLoads() {
+    state.getInstances().startLoads();
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    leader = new Leader(id, replica, state, applier, loop);
+  }
+
+  @Override
+  public void proposePending() {
+    if (leader != null) {
+      leader.proposePending();
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null && leader.hasUnproposedChanges()) {
+      throw new IllegalStateException(
+          "partition "
+              + id
+              + " lost leadership with unproposed changes at position "
+              + state.getPosition());
+    }
+    closeLeader();
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    state.collectChanges(batch);
+  }
+
+  @Override
+  public void onChangesStored() {
+    state.onChangesStored();
+    onStoreEvent();
+    evict();
+  }
+
+  private void onStoreEvent() {
+    if (leader != null) {
+      leader.onStoreEvent();
+    }
+  }
+
+  @Override
+  public void close() {
+    closeLeader();
+    state.close();
+    onClosed.accept(this);
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+  }
+}

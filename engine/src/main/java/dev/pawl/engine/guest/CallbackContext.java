@@ -1,0 +1,220 @@
+package dev.pawl.engine.guest;
+
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.SplitMix;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.GuestHost;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.Trap;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one callback at a time on one thread, and encodes its effects without applying them. */
+public final class CallbackContext implements GuestHost {
+  /** Receives the lines that a guest logs, also in a callback that traps afterwards. */
+  public interface LogSink {
+    LogSink DISCARD = line -> {};
+
+    void accept(Slice line);
+  }
+
+  private static final int MAX_LOG_LINE_BYTES = 512;
+
+  private final GuestExecutor executor;
+  private final StagedBytes state = new StagedBytes(Limits.MAX_STATE_BYTES);
+  private final StagedBytes timers =
+      new StagedBytes(Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES);
+  private final WireWriter texts = new WireWriter();
+  private final WireWriter effects = new WireWriter();
+  private final Slice logLine = new Slice();
+  private Invocation invocation = new Invocation();
+  private LogSink logSink = LogSink.DISCARD;
+  private int textCount;
+  private long randomState;
+
+  public CallbackContext(GuestExecutor executor) {
+    this.executor = executor;
+  }
+
+  /**
+   * Runs a callback on an instance's state and timers.
+   *
+   * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
+   */
+  public @Nullable Trap run(
+      GuestModule module,
+      String moduleName,
+      Invocation newInvocation,
+      Slice oldState,
+      Slice oldTimers,
+      LogSink newLogSink) {
+    invocation = newInvocation;
+    logSink = newLogSink;
+    randomState = invocation.getSeed();
+    discardEffects(oldState, oldTimers);
+    Trap trap =
+        executor.run(
+            module,
+            invocation.getCallback(),
+            invocation.getArgument(),
+            GuestExecutor.DEFAULT_FUEL_LIMIT,
+            this);
+    if (trap != null) {
+      discardEffects(oldState, oldTimers);
+      texts.writeString(String.valueOf(trap.getMessage()));
+      textCount = 1;
+    }
+    effects.truncate(0);
+    state.writeDelta(effects);
+    timers.writeDelta(effects);
+    effects.writeVarint(textCount);
+    if (textCount > 0) {
+      effects.writeString(moduleName).writeRaw(texts.getArray(), 0, texts.getSize());
+    }
+    return trap;
+  }
+
+  private void discardEffects(Slice oldState, Slice oldTimers) {
+    state.reset(oldState);
+    timers.reset(oldTimers);
+    texts.truncate(0);
+    textCount = 0;
+    if (invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted()) {
+      cancelTimer(invocation.getArgument());
+    }
+  }
+
+  /** Returns the last callback's effects, in the form of a {@link RecordType#CHECKPOINT}. */
+  public WireWriter getEffects() {
+    return effects;
+  }
+
+  public long getFuelUsed() {
+    return executor.getFuelUsed();
+  }
+
+  @Override
+  public int getInputSize() {
+    return invocation.getInput().getLength();
+  }
+
+  @Override
+  public void readInput(byte[] memory, int destination, int offset, int length) {
+    Slice input = invocation.getInput();
+    checkRange("input_read", offset, length, input.getLength());
+    System.arraycopy(input.getArray(), input.getOffset() + offset, memory, destination, length);
+  }
+
+  @Override
+  public int readKey(byte[] memory, int destination, int capacity) {
+    Slice key = invocation.getKey();
+    int length = Math.min(capacity, key.getLength());
+    System.arraycopy(key.getArray(), key.getOffset(), memory, destination, length);
+    return length;
+  }
+
+  @Override
+  public int getStateSize() {
+    return state.getSize();
+  }
+
+  @Override
+  public void resizeState(int size) {
+    if (size < 0 || size > Limits.MAX_STATE_BYTES) {
+      throw new Trap("state_resize: size " + size + " is outside 0 to " + Limits.MAX_STATE_BYTES);
+    }
+    state.resize(size);
+  }
+
+  @Override
+  public void readState(byte[] memory, int destination, int offset, int length) {
+    checkRange("state_read", offset, length, state.getSize());
+    state.read(offset, memory, destination, length);
+  }
+
+  @Override
+  public void writeState(int offset, byte[] memory, int source, int length) {
+    checkRange("state_write", offset, length, state.getSize());
+    System.arraycopy(memory, source, state.stage(offset, length), offset, length);
+  }
+
+  @Override
+  public void emit(byte[] memory, int source, int length) {
+    if (length > Limits.MAX_OUTPUT_BYTES) {
+      throw new Trap("emit: length " + length + " exceeds " + Limits.MAX_OUTPUT_BYTES + " bytes");
+    }
+    if (textCount == Limits.MAX_OUTPUTS_PER_CALLBACK) {
+      throw new Trap("emit: more than " + textCount + " outputs in one callback");
+    }
+    if (texts.getSize() + length > Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
+      throw new Trap(
+          "emit: more than " + Limits.MAX_OUTPUT_BYTES_PER_CALLBACK + " bytes in one callback");
+    }
+    texts.writeSized(memory, source, length);
+    textCount++;
+  }
+
+  @Override
+  public long getNowMillis() {
+    return invocation.getTimeMillis();
+  }
+
+  @Override
+  public long nextRandom() {
+    randomState += SplitMix.INCREMENT;
+    return SplitMix.mix(randomState);
+  }
+
+  @Override
+  public void setTimer(int id, long deadlineMillis) {
+    int offset = findTimer(id);
+    if (offset == Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES) {
+      throw new Trap("timer_set: more than " + Limits.MAX_TIMERS_PER_INSTANCE + " timers");
+    }
+    if (offset == timers.getSize()) {
+      timers.resize(offset + Timers.TIMER_BYTES);
+    }
+    byte[] staged = timers.stage(offset, Timers.TIMER_BYTES);
+    Bytes.putInt(staged, offset, id);
+    Bytes.putLong(staged, offset + Integer.BYTES, deadlineMillis);
+  }
+
+  @Override
+  public void cancelTimer(int id) {
+    int offset = findTimer(id);
+    if (offset < timers.getSize()) {
+      int lastOffset = timers.getSize() - Timers.TIMER_BYTES;
+      byte[] staged = timers.stage(0, timers.getSize());
+      System.arraycopy(staged, lastOffset, staged, offset, Timers.TIMER_BYTES);
+      timers.resize(lastOffset);
+    }
+  }
+
+  /** Returns the offset of the timer with {@code id}, or the size of all timers. */
+  private int findTimer(int id) {
+    byte[] staged = timers.stage(0, timers.getSize());
+    int offset = 0;
+    while (offset < timers.getSize() && Bytes.getInt(staged, offset) != id) {
+      offset += Timers.TIMER_BYTES;
+    }
+    return offset;
+  }
+
+  @Override
+  public void log(byte[] memory, int source, int length) {
+    logSink.accept(logLine.wrap(memory, source, Math.min(length, MAX_LOG_LINE_BYTES)));
+  }
+
+  private static void checkRange(String hostCall, int offset, int length, int size) {
+    if (offset < 0 || length < 0 || length > size - offset) {
+      throw new Trap(
+          hostCall + ": offset " + offset + " and length " + length + " exceed the size " + size);
+    }
+  }
+}

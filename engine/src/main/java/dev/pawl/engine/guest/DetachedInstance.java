@@ -1,0 +1,71 @@
+package dev.pawl.engine.guest;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.Trap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An instance outside any partition, for replay and for trying a module with no cluster. */
+public final class DetachedInstance {
+  /**
+   * What a callback did.
+   *
+   * @param effects in the form of a checkpoint
+   */
+  public record Result(
+      List<byte[]> outputs, @Nullable String trap, long fuelUsed, byte[] effects) {}
+
+  private byte[] state;
+  private byte[] timers;
+
+  public DetachedInstance(byte[] state, byte[] timers) {
+    this.state = state;
+    this.timers = timers;
+  }
+
+  /** Runs a callback and applies its effects. */
+  public Result run(
+      CallbackContext context,
+      GuestModule module,
+      String moduleName,
+      Invocation invocation,
+      CallbackContext.LogSink logSink) {
+    Trap trap =
+        context.run(module, moduleName, invocation, Slice.of(state), Slice.of(timers), logSink);
+    byte[] effects = context.getEffects().toByteArray();
+    WireReader reader = new WireReader(effects);
+    state = Delta.redo(reader, state);
+    timers = Delta.redo(reader, timers);
+    List<byte[]> outputs = new ArrayList<>();
+    if (reader.readCount() > 0 && trap == null) {
+      reader.readString();
+      while (reader.hasRemaining()) {
+        outputs.add(reader.readSized());
+      }
+    }
+    return new Result(
+        outputs, trap == null ? null : trap.getMessage(), context.getFuelUsed(), effects);
+  }
+
+  /** Goes back to before the checkpoint with these {@code effects}. */
+  public void undo(byte[] effects) {
+    WireReader reader = new WireReader(effects);
+    state = Delta.undo(reader, state);
+    timers = Delta.undo(reader, timers);
+  }
+
+  public byte[] getState() {
+    return state;
+  }
+
+  public List<Timer> getTimers() {
+    return Timers.toList(Slice.of(timers));
+  }
+}

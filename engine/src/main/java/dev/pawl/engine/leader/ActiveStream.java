@@ -1,0 +1,31 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamDefinition;
+import org.jspecify.annotations.Nullable;
+
+/** A stream of one catalog revision, as an event loop uses it. */
+record ActiveStream(
+    int id, boolean isHeld, Tenant tenant, ActiveModule[] modules, StreamDefinition definition) {
+  /** Returns the module with this name, or throws {@link ErrorCode#NOT_FOUND}. */
+  ActiveModule getModule(String name) {
+    for (ActiveModule module : modules) {
+      if (module.getName().equals(name)) {
+        return module;
+      }
+    }
+    throw new PawlException(
+        ErrorCode.NOT_FOUND, "stream " + definition.name() + " has no module " + name);
+  }
+
+  @Nullable ActiveModule findModule(int moduleId) {
+    for (ActiveModule module : modules) {
+      if (module.getId() == moduleId) {
+        return module;
+      }
+    }
+    return null;
+  }
+}

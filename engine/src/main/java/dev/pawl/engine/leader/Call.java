@@ -1,0 +1,58 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Principal;
+import java.util.Set;
+
+/** A request that the leader has not answered yet. It is answered once, through the commit gate. */
+final class Call {
+  private final ClientSession session;
+  private final long requestId;
+  private final LeaderContext leader;
+  private final Set<Call> openCalls;
+
+  /** The call is unanswered for as long as it is in {@code openCalls}. */
+  Call(ClientSession session, long requestId, LeaderContext leader, Set<Call> openCalls) {
+    this.session = session;
+    this.requestId = requestId;
+    this.leader = leader;
+    this.openCalls = openCalls;
+  }
+
+  Principal getPrincipal() {
+    return session.getPrincipal();
+  }
+
+  boolean isUnanswered() {
+    return openCalls.contains(this);
+  }
+
+  /** Answers a read, once a majority confirms that this leader's state is the newest. */
+  void replyAfterConfirmation(Record result) {
+    if (openCalls.remove(this)) {
+      leader.log().releaseAfterConfirmation(createReply(result));
+    }
+  }
+
+  /** Answers a write, whose own commit is that confirmation, or a read that may be stale. */
+  void replyAfterCommit(Record result) {
+    if (openCalls.remove(this)) {
+      leader.log().releaseAfterCommit(createReply(result));
+    }
+  }
+
+  void fail(Failure failure) {
+    if (openCalls.remove(this)) {
+      leader
+          .log()
+          .releaseAfterConfirmation(
+              new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), failure)));
+    }
+  }
+
+  private Reply createReply(Record result) {
+    return new Reply(session, Frames.encodeReply(requestId, leader.partitionId(), result));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.PartitionRequest.AwaitRevision;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Follows the catalog: confirms its revisions, and drops what it no longer defines or needs. */
+final class Housekeeping {
+  private record AwaitedRevision(Call call, long revision) {}
+
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
+
+  /** Unsubscribed outputs and expired sources are looked for at every this many checks. */
+  private static final int CHECKS_PER_SWEEP = 30;
+
+  private final LeaderContext leader;
+  private final Subscriptions subscriptions;
+  private final StreamDirectory directory;
+  private final List<AwaitedRevision> awaitedRevisions = new ArrayList<>();
+  private long sweptRevision = -1;
+  private long nextCheckNanos;
+  private int checksUntilSweep;
+
+  Housekeeping(LeaderContext leader, Subscriptions subscriptions) {
+    this.leader = leader;
+    this.subscriptions = subscriptions;
+    directory = leader.loop().directory();
+    // Spreads the sweeps of a loop's partitions, which often gain leadership together.
+    nextCheckNanos =
+        leader.loop().scheduler().getNowNanos()
+            + leader.loop().random().nextLong(CHECK_INTERVAL_NANOS);
+  }
+
+  void awaitRevision(Call call, long revision) {
+    awaitedRevisions.add(new AwaitedRevision(call, revision));
+    confirmRevisions();
+  }
+
+  /** Answers each {@link AwaitRevision} that this node's catalog has reached. */
+  void confirmRevisions() {
+    for (Iterator<AwaitedRevision> iterator = awaitedRevisions.iterator(); iterator.hasNext(); ) {
+      AwaitedRevision awaited = iterator.next();
+      if (awaited.revision() <= directory.getRevision()) {
+        iterator.remove();
+        if (leader.state().getRevision() < awaited.revision()) {
+          leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+        }
+        awaited.call().replyAfterCommit(new Done());
+      }
+    }
+  }
+
+  /** Checks are not worth waking an idle loop for: they run in the turns that heartbeats cause. */
+  void checkIfDue() {
+    long nowNanos = leader.loop().scheduler().getNowNanos();
+    if (nowNanos < nextCheckNanos || !leader.isCatalogCurrent()) {
+      return;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    if (--checksUntilSweep <= 0 || sweptRevision != directory.getRevision()) {
+      checksUntilSweep = CHECKS_PER_SWEEP;
+      sweptRevision = directory.getRevision();
+      leader.state().getStreams().list().forEach(this::sweep);
+      expireSources();
+    }
+  }
+
+  private void sweep(StreamState held) {
+    StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
+    if (definition == null) {
+      leader.log().append(RecordType.DROP_STREAM, held, 0, 0);
+      return;
+    }
+    for (int moduleId : held.getModuleIds()) {
+      if (definition.modules().stream().noneMatch(module -> module.id() == moduleId)) {
+        leader.log().append(RecordType.DROP_MODULE, held, moduleId, 0);
+      }
+    }
+    subscriptions.trim(held);
+  }
+
+  /** Marks outlive the retention by a minute, for senders whose clock is ahead of this one. */
+  private void expireSources() {
+    long beforeMillis = leader.log().readTimeMillis() - Sources.EPHEMERAL_RETENTION_MILLIS - 60_000;
+    if (leader.state().getMarks().hasExpiredSource(beforeMillis)) {
+      leader.log().append(RecordType.EXPIRE_SOURCES, 0, 0, 0, beforeMillis);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.pawl.engine.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+
+/** Reads and administrative writes of single instances. */
+final class InstanceRequests {
+  /** What a request does with an instance that exists and is converted. */
+  interface Action {
+    void run(ActiveStream stream, ActiveModule module, Slice key, byte[] instance);
+  }
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+
+  InstanceRequests(LeaderContext leader, Callbacks callbacks) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+  }
+
+  void get(Call call, ActiveStream target, GetInstance request) {
+    submit(
+        call,
+        target,
+        request.module(),
+        request.key(),
+        (stream, module, key, instance) ->
+            call.replyAfterConfirmation(describe(leader.state(), key, instance)));
+  }
+
+  void change(Call call, ActiveStream target, ChangeInstance request) {
+    RecordType type =
+        switch (request.change()) {
+          case RESET -> RecordType.RESET;
+          case DELETE -> RecordType.DELETE;
+          case EVICT -> RecordType.EVICT;
+        };
+    submit(
+        call,
+        target,
+        request.module(),
+        request.key(),
+        (stream, module, key, instance) -> {
+          if (request.ifGeneration() != null) {
+            checkGeneration(request.ifGeneration(), instance);
+          }
+          callbacks.change(type, stream, module, key, instance);
+          call.replyAfterCommit(new Done());
+        });
+  }
+
+  private void checkGeneration(long expected, byte[] instance) {
+    long current = leader.state().getPublishedGeneration(instance);
+    if (expected < Instances.getFirstGeneration(instance) || expected > current) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "the instance has generation "
+              + current
+              + ", and its lifetime does not include generation "
+              + expected);
+    }
+  }
+
+  /** Runs {@code action} in the tenant's turn, or fails the call if there is no such instance. */
+  void submit(Call call, ActiveStream target, String moduleName, String keyText, Action action) {
+    Slice key = Slice.of(keyText.getBytes(UTF_8));
+    int partition =
+        leader
+            .loop()
+            .directory()
+            .getDefinitions()
+            .getPartitioner()
+            .getPartition(target.id(), key.getArray());
+    if (partition != leader.partitionId() || key.getLength() > Limits.MAX_KEY_BYTES) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the key is too long, or does not belong to partition " + leader.partitionId());
+    }
+    RequestTask.submit(
+        leader,
+        call,
+        target,
+        stream -> {
+          ActiveModule module = stream.getModule(moduleName);
+          Task.Progress progress = callbacks.prepare(stream, module, key);
+          if (progress == Task.Progress.DONE) {
+            byte[] instance = callbacks.getPrepared(module, key);
+            if (!Instances.exists(instance)) {
+              throw new PawlException(
+                  ErrorCode.NOT_FOUND,
+                  "module " + moduleName + " has no instance for key " + keyText);
+            }
+            action.run(stream, module, key, instance);
+          }
+          return progress;
+        });
+  }
+
+  static Instance describe(PartitionState state, Slice key, byte[] instance) {
+    return new Instance(
+        key.decodeText(),
+        state.getPublishedGeneration(instance),
+        Instances.getModuleVersion(instance),
+        Instances.viewState(instance, new Slice()).toByteArray(),
+        Timers.toList(Instances.viewTimers(instance, new Slice())));
+  }
+}

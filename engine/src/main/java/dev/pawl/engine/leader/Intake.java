@@ -1,0 +1,257 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.Sources;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a message from its SEND frame to its outcome: checks, deduplication, callbacks, one record.
+ * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
+ */
+final class Intake {
+  private static final Failure OUT_OF_ORDER =
+      Failure.of(ErrorCode.OUT_OF_ORDER, "an earlier message of this source has not been applied");
+  private static final Failure FENCED =
+      Failure.of(ErrorCode.SOURCE_FENCED, "another producer has opened this source");
+  private static final Failure NOT_OPEN =
+      Failure.of(ErrorCode.SOURCE_EXPIRED, "this named source has not been opened with this epoch");
+  private static final Failure EXPIRED =
+      Failure.of(
+          ErrorCode.SOURCE_EXPIRED,
+          "the message is older than the retention of its source's mark, so it may have been applied");
+  private static final Failure MISMATCH =
+      Failure.of(
+          ErrorCode.SOURCE_MISMATCH,
+          "this source sent other content with the same sequence before");
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+  private final StorageQuotas quotas;
+  private final SourceMarks marks;
+  private final StreamDirectory directory;
+  private final Scheduler scheduler;
+  private final MessageCursor message = new MessageCursor();
+  private final Slice key = new Slice();
+  private final Slice payload = new Slice();
+  private final Invocation invocation = new Invocation();
+  private final List<SendBatch> batchesWithOutcomes = new ArrayList<>();
+
+  Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.quotas = quotas;
+    marks = leader.state().getMarks();
+    directory = leader.loop().directory();
+    scheduler = leader.loop().scheduler();
+  }
+
+  /** Handles a SEND frame. If it throws, no message of the frame was applied. */
+  void onSend(ClientSession session, byte[] frame) {
+    Principal principal = session.getPrincipal();
+    principal.require(Role.SEND, principal.tenantId());
+    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    message.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    while (message.advance()) {
+      checkRouting(partitioner);
+    }
+    SendBatch batch = new SendBatch(session, Frames.getRequestId(frame), leader);
+    message.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    for (int ordinal = 0; advanceMessage(); ordinal++) {
+      onMessage(batch, ordinal);
+    }
+  }
+
+  private void checkRouting(Partitioner partitioner) {
+    int partition =
+        partitioner.getPartition(
+            message.getStreamId(),
+            message.getArray(),
+            message.getKeyOffset(),
+            message.getKeyLength());
+    if (partition != leader.partitionId()) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a key of partition " + partition + " was sent to partition " + leader.partitionId());
+    }
+  }
+
+  private boolean advanceMessage() {
+    if (!message.advance()) {
+      return false;
+    }
+    key.wrap(message.getArray(), message.getKeyOffset(), message.getKeyLength());
+    payload.wrap(message.getArray(), message.getPayloadOffset(), message.getPayloadLength());
+    return true;
+  }
+
+  private void onMessage(SendBatch batch, int ordinal) {
+    ActiveStream stream = directory.find(message.getStreamId());
+    if (stream == null || !batch.getPrincipal().canReach(stream.tenant().getId())) {
+      addOutcome(batch, ordinal, Outcome.REJECTED, directory.explainMissing(message.getStreamId()));
+      return;
+    }
+    Failure violation = MessageLimits.check(message, key);
+    if (violation != null) {
+      reject(stream.tenant(), batch, ordinal, violation);
+    } else if (leader.waiting().hasMessages(stream.id())
+        || !scheduler.canRun(stream.tenant())
+        || decide(stream, batch, ordinal) != Task.Progress.DONE) {
+      callbacks.requestInstances(stream, key);
+      byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
+      leader
+          .waiting()
+          .add(
+              WaitingWork.Kind.MESSAGES,
+              stream,
+              new WaitingMessage(stream.tenant(), batch, ordinal, copy));
+    }
+  }
+
+  /** Gives the current message its outcome, unless it has to wait. */
+  private Task.Progress decide(ActiveStream stream, SendBatch batch, int ordinal) {
+    if (!leader.canRunCallbacks(stream)) {
+      return Task.Progress.BLOCKED;
+    }
+    Tenant tenant = stream.tenant();
+    int mark = marks.find(stream.id(), message.getSourceId());
+    Failure rejection = checkSource(tenant, mark);
+    if (rejection == null
+        && mark != SourceMarks.NO_SLOT
+        && message.getSequence() <= marks.getSequence(mark)) {
+      tenant.getMetrics().duplicates().add(1);
+      addOutcome(batch, ordinal, Outcome.DUPLICATE, null);
+      return Task.Progress.DONE;
+    }
+    if (rejection == null) {
+      for (ActiveModule module : stream.modules()) {
+        Task.Progress progress = callbacks.prepare(stream, module, key);
+        if (progress != Task.Progress.DONE) {
+          return progress;
+        }
+      }
+      rejection = quotas.checkMessage(tenant, stream.modules(), key);
+    }
+    if (rejection == null) {
+      apply(stream);
+      addOutcome(batch, ordinal, Outcome.APPLIED, null);
+    } else {
+      reject(tenant, batch, ordinal, rejection);
+    }
+    return Task.Progress.DONE;
+  }
+
+  /** Returns why the message is neither the next of its source nor a duplicate, or null. */
+  private @Nullable Failure checkSource(Tenant tenant, int mark) {
+    boolean isNamed = Sources.isNamed(message.getSourceId());
+    if (mark == SourceMarks.NO_SLOT) {
+      if (isNamed) {
+        return NOT_OPEN;
+      }
+      long ageMillis =
+          leader.log().readTimeMillis() - Sources.getIssueTimeMillis(message.getEpoch());
+      if (ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS) {
+        return EXPIRED;
+      }
+      return message.getPreviousSequence() == Sources.NO_SEQUENCE
+          ? quotas.checkNewSource(tenant)
+          : OUT_OF_ORDER;
+    }
+    if (isNamed && message.getEpoch() != marks.getEpoch(mark)) {
+      return message.getEpoch() < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
+    }
+    long lastSequence = marks.getSequence(mark);
+    if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {
+      return MISMATCH;
+    }
+    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
+        ? null
+        : OUT_OF_ORDER;
+  }
+
+  private void apply(ActiveStream stream) {
+    LeaderLog log = leader.log();
+    log.proposeIfFull();
+    log.apply(log.openEntry().writeMessage(stream.tenant().getId(), message, key, payload));
+    stream.tenant().chargeMessage(scheduler.getNowNanos());
+    for (ActiveModule module : stream.modules()) {
+      callbacks.run(stream, module, invocation.setMessage(key, payload));
+    }
+  }
+
+  private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
+    tenant.getMetrics().refusals().add(1);
+    addOutcome(batch, ordinal, Outcome.REJECTED, rejection);
+  }
+
+  private void addOutcome(
+      SendBatch batch, int ordinal, Outcome outcome, @Nullable Failure rejection) {
+    if (!batch.hasOutcomes()) {
+      batchesWithOutcomes.add(batch);
+    }
+    batch.addOutcome(ordinal, outcome, rejection);
+  }
+
+  /** Passes all outcomes so far to the commit gate. */
+  void releaseOutcomes() {
+    for (SendBatch batch : batchesWithOutcomes) {
+      leader.log().releaseAfterCommit(batch.takeReply());
+    }
+    batchesWithOutcomes.clear();
+  }
+
+  private final class WaitingMessage implements Task {
+    private static final int OVERHEAD_BYTES = 96;
+
+    private final Tenant tenant;
+    private final SendBatch batch;
+    private final int ordinal;
+    private final byte[] encoded;
+
+    WaitingMessage(Tenant tenant, SendBatch batch, int ordinal, byte[] encoded) {
+      this.tenant = tenant;
+      this.batch = batch;
+      this.ordinal = ordinal;
+      this.encoded = encoded;
+    }
+
+    @Override
+    public Progress run() {
+      message.wrap(encoded, 0, encoded.length);
+      advanceMessage();
+      ActiveStream stream = directory.find(message.getStreamId());
+      if (stream == null) {
+        fail(directory.explainMissing(message.getStreamId()));
+        return Progress.DONE;
+      }
+      return decide(stream, batch, ordinal);
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      reject(tenant, batch, ordinal, failure);
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return encoded.length + OVERHEAD_BYTES;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.RecordApplier;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.replication.Replica;
+
+/** One term of leading a partition. Nothing in it outlives that term, or is replicated. */
+public final class Leader {
+  private final LeaderContext context;
+  private final LeaderLog log;
+  private final WaitingWork waiting;
+  private final Intake intake;
+  private final TimerDispatch timers;
+  private final OutputReads outputs;
+  private final Housekeeping housekeeping;
+  private final RequestRouter requests;
+
+  /** Whether blocked queues may be waiting for {@link LeaderContext#canRunCallbacks}. */
+  private boolean wasStalled;
+
+  /** Starts the term with the record that gives every instance a new generation. */
+  public Leader(
+      int partitionId,
+      Replica replica,
+      PartitionState state,
+      RecordApplier applier,
+      LoopServices loop) {
+    log = new LeaderLog(replica, state, applier, loop);
+    waiting = new WaitingWork(loop.scheduler());
+    context = new LeaderContext(partitionId, replica, state, log, waiting, loop);
+    StorageQuotas quotas = new StorageQuotas(context);
+    GuestLogs logs = new GuestLogs(loop.scheduler());
+    Callbacks callbacks = new Callbacks(context, quotas, logs);
+    Subscriptions subscriptions = new Subscriptions(context);
+    intake = new Intake(context, callbacks, quotas);
+    timers = new TimerDispatch(context, callbacks, quotas);
+    outputs = new OutputReads(context, subscriptions);
+    housekeeping = new Housekeeping(context, subscriptions);
+    requests =
+        new RequestRouter(context, callbacks, quotas, logs, subscriptions, outputs, housekeeping);
+    log.append(RecordType.START_TERM, 0, 0, 0, 0);
+  }
+
+  /** Handles a SEND or CALL frame. If it throws, the frame had no effect. */
+  public void onClientFrame(ClientSession session, byte[] frame) {
+    if (Frames.getType(frame) == Frames.SEND) {
+      intake.onSend(session, frame);
+    } else if (Frames.decodeCall(frame) instanceof PartitionRequest<?> request) {
+      requests.onCall(session, Frames.getRequestId(frame), request);
+    } else {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the request is not one for a partition");
+    }
+  }
+
+  public void onDefinitionsChanged() {
+    // An entry's header has the revision that all its records were made with.
+    log.propose();
+    housekeeping.confirmRevisions();
+    waiting.wakeBlockedQueues();
+  }
+
+  /** Instances were loaded, or a flush became visible. */
+  public void onStoreEvent() {
+    waiting.wakeBlockedQueues();
+  }
+
+  /** Gives the scheduler the work that has become ready. */
+  public void prepareQueuedWork() {
+    if (canResume()) {
+      waiting.wakeBlockedQueues();
+    }
+    waiting.poll();
+    timers.dispatchDueWakeups();
+  }
+
+  public void endTurn() {
+    outputs.answerReadyPolls();
+    outputs.expirePolls();
+    housekeeping.checkIfDue();
+    wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
+    proposePending();
+  }
+
+  private boolean canResume() {
+    return wasStalled && context.canRunCallbacks();
+  }
+
+  public void proposePending() {
+    intake.releaseOutcomes();
+    log.propose();
+  }
+
+  public long getNextDeadlineNanos() {
+    if (log.hasPendingWork() || canResume()) {
+      return context.loop().scheduler().getNowNanos();
+    }
+    return Math.min(
+        waiting.getNextPollNanos(),
+        Math.min(timers.getNextDeadlineNanos(), outputs.getNextExpiryNanos()));
+  }
+
+  /** Returns whether the state has changes that no proposed entry describes. */
+  public boolean hasUnproposedChanges() {
+    return log.isEntryOpen();
+  }
+
+  /** Ends the term. Clients learn that the outcome of all unanswered work is unknown. */
+  public void close() {
+    waiting.failAll(Reply.OUTCOME_UNKNOWN);
+    requests.failOpenCalls(Reply.OUTCOME_UNKNOWN);
+    intake.releaseOutcomes();
+    log.close();
+  }
+}

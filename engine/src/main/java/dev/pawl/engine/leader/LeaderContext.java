@@ -1,0 +1,30 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.replication.Replica;
+
+/** What the parts of one {@link Leader} share. */
+record LeaderContext(
+    int partitionId,
+    Replica replica,
+    PartitionState state,
+    LeaderLog log,
+    WaitingWork waiting,
+    LoopServices loop) {
+  /** Returns whether the catalog is at least as new as any that a leader has worked with. */
+  boolean isCatalogCurrent() {
+    return loop.directory().getRevision() >= state.getRevision();
+  }
+
+  /** Returns whether the partition can take on callbacks now. */
+  boolean canRunCallbacks() {
+    return isCatalogCurrent()
+        && replica.hasCapacity()
+        && replica.isClockTrusted()
+        && !loop.budget().isExhausted();
+  }
+
+  boolean canRunCallbacks(ActiveStream stream) {
+    return !stream.isHeld() && canRunCallbacks();
+  }
+}

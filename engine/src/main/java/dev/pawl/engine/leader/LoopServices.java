@@ -1,0 +1,38 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.ModuleProvider;
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.state.MemoryBudget;
+import dev.pawl.protocol.Clock;
+import dev.pawl.sandbox.GuestExecutor;
+import java.util.random.RandomGenerator;
+
+/** What all partitions of one event loop share. */
+public record LoopServices(
+    Clock clock,
+    RandomGenerator random,
+    CallbackContext context,
+    Scheduler scheduler,
+    StreamDirectory directory,
+    MemoryBudget budget,
+    EngineMetrics metrics) {
+  public static LoopServices create(
+      Clock clock,
+      RandomGenerator random,
+      GuestExecutor executor,
+      ModuleProvider modules,
+      long memoryBudgetBytes) {
+    Scheduler scheduler = new Scheduler(clock);
+    EngineMetrics metrics = new EngineMetrics();
+    return new LoopServices(
+        clock,
+        random,
+        new CallbackContext(executor),
+        scheduler,
+        new StreamDirectory(modules, metrics, scheduler),
+        new MemoryBudget(memoryBudgetBytes),
+        metrics);
+  }
+}

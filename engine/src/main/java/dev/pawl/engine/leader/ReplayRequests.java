@@ -1,0 +1,186 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestModule;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes an instance's history again. It starts from nothing if history reaches the instance's
+ * creation, and otherwise from the stored state with each retained checkpoint undone.
+ */
+final class ReplayRequests {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int STEP_OVERHEAD_BYTES = 64;
+
+  private final LeaderContext leader;
+  private final InstanceRequests instanceRequests;
+  private final Int2ObjectHashMap<Call> lastCallsByTenantId = new Int2ObjectHashMap<>();
+
+  ReplayRequests(LeaderContext leader, InstanceRequests instanceRequests) {
+    this.leader = leader;
+    this.instanceRequests = instanceRequests;
+  }
+
+  void replay(Call call, ActiveStream target, ReplayInstance request) {
+    Call lastCall = lastCallsByTenantId.get(target.tenant().getId());
+    if (lastCall != null && lastCall.isUnanswered()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "the tenant has another replay in progress in this partition");
+    }
+    lastCallsByTenantId.put(target.tenant().getId(), call);
+    instanceRequests.submit(
+        call,
+        target,
+        request.module(),
+        request.key(),
+        (stream, module, key, instance) -> {
+          Run run = new Run(call, module, new InstanceHistory(module.getId(), key), instance);
+          leader.log().propose();
+          leader
+              .replica()
+              .readHistory(
+                  leader.replica().getAppliedIndex(),
+                  run.history,
+                  () -> {
+                    if (call.isUnanswered()) {
+                      RequestTask.submit(leader, call, stream, run::runStep);
+                    }
+                  });
+        });
+  }
+
+  private final class Run {
+    private final Call call;
+    private final int moduleId;
+    private final InstanceHistory history;
+    private final byte[] storedState;
+    private final byte[] storedTimers;
+    private final Deque<ReplayStep> steps = new ArrayDeque<>();
+    private DetachedInstance instance;
+    private @Nullable Iterator<InstanceHistory.Checkpoint> toUndo;
+    private long stepCount;
+    private int replyBytes;
+    private boolean doAllStepsMatch = true;
+
+    Run(Call call, ActiveModule module, InstanceHistory history, byte[] stored) {
+      this.call = call;
+      this.moduleId = module.getId();
+      this.history = history;
+      storedState = Instances.viewState(stored, new Slice()).toByteArray();
+      storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
+      instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
+    }
+
+    Task.Progress runStep(ActiveStream stream) {
+      if (!history.isFromCreation() && toUndo == null) {
+        instance = new DetachedInstance(storedState, storedTimers);
+        toUndo = history.getCheckpoints().descendingIterator();
+      }
+      if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
+        instance.undo(toUndo.next().effects());
+        leader
+            .loop()
+            .scheduler()
+            .chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
+        return Task.Progress.YIELDED;
+      }
+      InstanceHistory.Checkpoint next = history.getCheckpoints().peek();
+      if (next != null) {
+        return redo(stream, next);
+      }
+      boolean isMatch =
+          doAllStepsMatch
+              && Arrays.equals(instance.getState(), storedState)
+              && instance.getTimers().equals(Timers.toList(Slice.of(storedTimers)));
+      call.replyAfterConfirmation(
+          new Replay(
+              history.isFromCreation(),
+              stepCount,
+              List.copyOf(steps),
+              instance.getState(),
+              storedState,
+              isMatch));
+      return Task.Progress.DONE;
+    }
+
+    private Task.Progress redo(ActiveStream stream, InstanceHistory.Checkpoint recorded) {
+      ActiveModule module = stream.findModule(moduleId);
+      if (module == null) {
+        throw new PawlException(
+            ErrorCode.NOT_FOUND, "the module was reset or removed during the replay");
+      }
+      Invocation invocation = recorded.invocation();
+      GuestModule code = module.findCode(invocation.getModuleVersion());
+      if (code == null) {
+        return Task.Progress.BLOCKED;
+      }
+      DetachedInstance.Result result =
+          instance.run(
+              leader.loop().context(),
+              code,
+              module.getName(),
+              invocation,
+              CallbackContext.LogSink.DISCARD);
+      leader
+          .loop()
+          .scheduler()
+          .chargeFuel(stream.tenant(), result.fuelUsed() + instance.getState().length / Long.BYTES);
+      boolean isMatch =
+          recorded.isTrapped() == (result.trap() != null)
+              && Arrays.equals(recorded.effects(), result.effects());
+      doAllStepsMatch &= isMatch;
+      addStep(
+          new ReplayStep(
+              describeCallback(invocation.getCallback()),
+              invocation.getArgument(),
+              invocation.getTimeMillis(),
+              invocation.getModuleVersion(),
+              invocation.getInput().toByteArray(),
+              instance.getState().length,
+              result.outputs().size(),
+              result.trap(),
+              isMatch));
+      history.getCheckpoints().removeFirst();
+      return Task.Progress.YIELDED;
+    }
+
+    private void addStep(ReplayStep step) {
+      stepCount++;
+      steps.add(step);
+      replyBytes += getSizeBytes(step);
+      while (replyBytes > MAX_REPLY_BYTES) {
+        replyBytes -= getSizeBytes(steps.removeFirst());
+      }
+    }
+  }
+
+  private static int getSizeBytes(ReplayStep step) {
+    return STEP_OVERHEAD_BYTES
+        + step.input().length
+        + (step.trap() == null ? 0 : 3 * step.trap().length());
+  }
+
+  static String describeCallback(Callback callback) {
+    return callback.name().toLowerCase(Locale.ROOT);
+  }
+}

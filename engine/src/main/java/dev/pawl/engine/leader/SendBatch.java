@@ -1,0 +1,82 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.WireWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the outcomes of one SEND frame's messages, which need not be decided together. */
+final class SendBatch {
+  private final ClientSession session;
+  private final long requestId;
+  private final LeaderContext leader;
+  private final long arrivalNanos;
+  private final WireWriter results = new WireWriter();
+  private int acknowledgedCount;
+  private int runStart;
+  private int runLength;
+  private Outcome runOutcome = Outcome.APPLIED;
+  private @Nullable Failure runRejection;
+
+  SendBatch(ClientSession session, long requestId, LeaderContext leader) {
+    this.session = session;
+    this.requestId = requestId;
+    this.leader = leader;
+    arrivalNanos = leader.loop().scheduler().getNowNanos();
+  }
+
+  Principal getPrincipal() {
+    return session.getPrincipal();
+  }
+
+  /** Returns whether some outcomes are yet to be taken by {@link #takeReply}. */
+  boolean hasOutcomes() {
+    return runLength > 0;
+  }
+
+  void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
+    if (runLength > 0
+        && (ordinal != runStart + runLength
+            || outcome != runOutcome
+            || !Objects.equals(rejection, runRejection))) {
+      writeRun();
+    }
+    if (runLength++ == 0) {
+      runStart = ordinal;
+      runOutcome = outcome;
+      runRejection = rejection;
+    }
+    acknowledgedCount += rejection == null ? 1 : 0;
+  }
+
+  private void writeRun() {
+    if (results.getSize() == 0) {
+      Frames.writeHeader(results, Frames.SEND_RESULT, requestId, leader.partitionId());
+    }
+    SendResults.writeRun(results, runStart, runLength, runOutcome, runRejection);
+    runLength = 0;
+  }
+
+  /** Returns the outcomes since the last call, as a reply for the commit gate. */
+  Reply takeReply() {
+    writeRun();
+    int messageCount = acknowledgedCount;
+    Reply reply =
+        new Reply(session, results.toByteArray()) {
+          @Override
+          public void onCommitted() {
+            super.onCommitted();
+            long latencyNanos = leader.loop().clock().getMonotonicNanos() - arrivalNanos;
+            leader.loop().metrics().recordAcks(latencyNanos / 1000, messageCount);
+          }
+        };
+    results.truncate(0);
+    acknowledgedCount = 0;
+    return reply;
+  }
+}

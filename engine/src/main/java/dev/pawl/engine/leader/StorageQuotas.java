@@ -1,0 +1,89 @@
+package dev.pawl.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.Streams;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Quotas;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a tenant's usage in one partition against that partition's share of its quotas. */
+final class StorageQuotas {
+  private final LeaderContext leader;
+  private final Streams streams;
+
+  StorageQuotas(LeaderContext leader) {
+    this.leader = leader;
+    streams = leader.state().getStreams();
+  }
+
+  /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
+  @Nullable Failure checkMessage(Tenant tenant, ActiveModule[] modules, Slice key) {
+    Quotas quotas = tenant.getQuotas();
+    if (hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())) {
+      return describeShare(
+          "backlog-bytes",
+          quotas.backlogBytes(),
+          "; consume and commit its outputs, or delete an unused subscription");
+    }
+    if (hasReached(tenant, Resource.STATE_BYTES, quotas.stateBytes())) {
+      return describeShare("state-bytes", quotas.stateBytes(), "");
+    }
+    if (hasReached(tenant, Resource.TIMERS, quotas.timerCount())) {
+      return describeShare("timer-count", quotas.timerCount(), "");
+    }
+    if (hasReached(tenant, Resource.INSTANCES, quotas.instanceCount()) && isNewKey(modules, key)) {
+      return describeShare("instance-count", quotas.instanceCount(), "");
+    }
+    return null;
+  }
+
+  @Nullable Failure checkNewSource(Tenant tenant) {
+    long limit = tenant.getQuotas().sourceCount();
+    return streams.getTenantTally(tenant.getId()).get(Resource.SOURCES) < limit
+        ? null
+        : Tenant.describeQuota("source-count", limit);
+  }
+
+  /** Timers go on somewhat past the state quota, because they are how instances expire. */
+  boolean areTimersPaused(Tenant tenant) {
+    Quotas quotas = tenant.getQuotas();
+    return hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())
+        || hasReached(
+            tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2));
+  }
+
+  /** Dead letters have an allowance of their own, the size of the backlog quota. */
+  boolean hasTooManyDeadLetters(Tenant tenant) {
+    return hasReached(tenant, Resource.DEAD_LETTER_BYTES, tenant.getQuotas().backlogBytes());
+  }
+
+  private boolean hasReached(Tenant tenant, Resource resource, long quota) {
+    int partitionCount =
+        leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
+    // The partition's total is in the CPU cache, and is usually below one tenant's share.
+    return streams.getTotal().get(resource) * partitionCount >= quota
+        && streams.getTenantTally(tenant.getId()).get(resource) * partitionCount >= quota;
+  }
+
+  private boolean isNewKey(ActiveModule[] modules, Slice key) {
+    return Arrays.stream(modules)
+        .noneMatch(
+            module ->
+                Instances.exists(
+                    requireNonNull(leader.state().getInstances().find(module.getId(), key))));
+  }
+
+  private Failure describeShare(String name, long quota, String advice) {
+    String message = Tenant.describeQuota(name, quota).message();
+    return Failure.of(
+        ErrorCode.QUOTA_EXCEEDED,
+        message + " in the share of partition " + leader.partitionId() + advice);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.ModuleProvider;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.schedule.Scheduler;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.StreamDefinition;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's cache of the catalog's {@link Definitions}. */
+public final class StreamDirectory {
+  private static final Failure NO_CATALOG =
+      Failure.of(ErrorCode.UNAVAILABLE, "this node's copy of the catalog is behind; retry");
+
+  private final ModuleProvider provider;
+  private final EngineMetrics metrics;
+  private final Scheduler scheduler;
+  private final Int2ObjectHashMap<ActiveStream> streamsById = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<Tenant> tenantsById = new Int2ObjectHashMap<>();
+  private @Nullable Definitions definitions;
+  private long revision = -1;
+
+  StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
+    this.provider = provider;
+    this.metrics = metrics;
+    this.scheduler = scheduler;
+  }
+
+  public void setDefinitions(Definitions definitions) {
+    this.definitions = definitions;
+    if (definitions.getRevision() != revision) {
+      revision = definitions.getRevision();
+      streamsById.clear();
+    }
+  }
+
+  /** Returns the revision of the definitions, or -1 before the first. */
+  long getRevision() {
+    return revision;
+  }
+
+  Definitions getDefinitions() {
+    if (definitions == null) {
+      throw NO_CATALOG.toException();
+    }
+    return definitions;
+  }
+
+  @Nullable ActiveStream find(int streamId) {
+    ActiveStream stream = streamsById.get(streamId);
+    if (stream != null || definitions == null) {
+      return stream;
+    }
+    StreamDefinition definition = definitions.findStream(streamId);
+    if (definition == null) {
+      return null;
+    }
+    Tenant tenant =
+        tenantsById.computeIfAbsent(
+            definition.tenantId(),
+            (int id) -> new Tenant(id, metrics.getOrCreateTenant(id), scheduler.getNowNanos()));
+    tenant.setQuotas(definitions.getQuotas(tenant.getId()));
+    ActiveModule[] modules =
+        definition.modules().stream()
+            .map(module -> new ActiveModule(provider, module))
+            .toArray(ActiveModule[]::new);
+    stream = new ActiveStream(streamId, definition.isHeld(), tenant, modules, definition);
+    streamsById.put(streamId, stream);
+    return stream;
+  }
+
+  /** Returns a stream, or throws the error of {@link #explainMissing}. */
+  ActiveStream get(int streamId) {
+    ActiveStream stream = find(streamId);
+    if (stream == null) {
+      throw explainMissing(streamId).toException();
+    }
+    return stream;
+  }
+
+  /** Returns a stream after checking access. Another tenant's stream looks like a missing one. */
+  ActiveStream authorize(int streamId, Principal principal, Role role) {
+    ActiveStream stream = get(streamId);
+    if (!principal.canReach(stream.tenant().getId())) {
+      throw explainMissing(streamId).toException();
+    }
+    principal.require(role, stream.tenant().getId());
+    return stream;
+  }
+
+  Failure explainMissing(int streamId) {
+    if (definitions == null || streamId > definitions.getLastStreamId()) {
+      return NO_CATALOG;
+    }
+    return Failure.of(ErrorCode.NOT_FOUND, "there is no stream with id " + streamId);
+  }
+
+  /** Throws {@link ErrorCode#UNAVAILABLE} unless the definitions have at least this revision. */
+  void requireRevision(long requiredRevision) {
+    if (revision < requiredRevision) {
+      throw NO_CATALOG.toException();
+    }
+  }
+}

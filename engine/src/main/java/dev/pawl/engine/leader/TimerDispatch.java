@@ -1,0 +1,129 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.Wakeup;
+import dev.pawl.engine.state.Wakeups;
+import dev.pawl.protocol.Failure;
+import dev.pawl.sandbox.Callback;
+import java.util.concurrent.TimeUnit;
+
+/** Turns due {@link Wakeup}s into tasks of their tenants, which fire one timer each. */
+final class TimerDispatch {
+  private static final int MAX_WAKEUPS_PER_TURN = 512;
+
+  /** Bounds the delay after the wall clock jumps forward. */
+  private static final long MAX_WAIT_MILLIS = 1_000;
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+  private final StorageQuotas quotas;
+  private final Wakeups wakeups;
+
+  TimerDispatch(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.quotas = quotas;
+    wakeups = leader.state().getWakeups();
+  }
+
+  void dispatchDueWakeups() {
+    if (wakeups.getEarliestMillis() == Instances.NO_WAKEUP || !leader.canRunCallbacks()) {
+      return;
+    }
+    long nowMillis = leader.log().readTimeMillis();
+    for (int count = 0;
+        count < MAX_WAKEUPS_PER_TURN && wakeups.getEarliestMillis() <= nowMillis;
+        count++) {
+      Wakeup wakeup = wakeups.takeEarliest();
+      ActiveStream stream = leader.loop().directory().find(wakeup.streamId());
+      if (stream != null) {
+        callbacks.requestInstances(stream, Slice.of(wakeup.key()));
+        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeup(wakeup));
+      }
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    if (wakeups.getEarliestMillis() == Instances.NO_WAKEUP) {
+      return Long.MAX_VALUE;
+    }
+    long minWaitMillis = leader.canRunCallbacks() ? 0 : 10;
+    long waitMillis =
+        Math.clamp(
+            wakeups.getEarliestMillis() - leader.log().readTimeMillis(),
+            minWaitMillis,
+            MAX_WAIT_MILLIS);
+    return leader.loop().scheduler().getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+  }
+
+  private final class DueWakeup implements Task {
+    private final Wakeup wakeup;
+
+    DueWakeup(Wakeup wakeup) {
+      this.wakeup = wakeup;
+    }
+
+    @Override
+    public Progress run() {
+      ActiveStream stream = leader.loop().directory().find(wakeup.streamId());
+      if (stream != null
+          && (!leader.canRunCallbacks(stream) || quotas.areTimersPaused(stream.tenant()))) {
+        return Progress.BLOCKED;
+      }
+      ActiveModule module = stream == null ? null : stream.findModule(wakeup.moduleId());
+      if (stream == null || module == null) {
+        return Progress.DONE;
+      }
+      Slice key = Slice.of(wakeup.key());
+      Progress progress = callbacks.prepare(stream, module, key);
+      if (progress != Progress.DONE) {
+        return progress;
+      }
+      byte[] instance = callbacks.getPrepared(module, key);
+      if (Instances.getWakeupMillis(instance) != wakeup.timeMillis()) {
+        return Progress.DONE;
+      }
+      if (!openEntryAtWakeup()) {
+        wakeups.restore(wakeup);
+        return Progress.DONE;
+      }
+      Slice timers = Instances.viewTimers(instance, new Slice());
+      int earliest = Timers.findEarliest(timers);
+      if (Timers.getDeadlineMillis(timers, earliest) > leader.state().getTimeMillis()) {
+        callbacks.change(RecordType.REARM, stream, module, key, instance);
+      } else {
+        leader.log().appendSubject(stream, key, new Slice());
+        callbacks.run(
+            stream,
+            module,
+            new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key));
+      }
+      return Progress.DONE;
+    }
+
+    /** Returns whether the entry's time has reached the wake-up: the clock may have gone back. */
+    private boolean openEntryAtWakeup() {
+      if (leader.state().getTimeMillis() < wakeup.timeMillis()) {
+        leader.log().propose();
+      }
+      leader.log().openEntry();
+      return leader.state().getTimeMillis() >= wakeup.timeMillis();
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      wakeups.restore(wakeup);
+    }
+
+    /** The timer quota bounds these tasks, so they take no room from messages. */
+    @Override
+    public int getSizeBytes() {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.WireReader;
+import java.util.Arrays;
+
+/**
+ * The difference between two versions of a byte range.
+ *
+ * <pre>
+ * | old size | new size | runs of: length, gap since the last run, XOR bytes | 0 |
+ * </pre>
+ *
+ * <p>The shorter version counts as padded with zeros. XOR is its own inverse, so the delta that
+ * takes a follower forward also takes a replay backward, and history needs no stored snapshots.
+ */
+public final class Delta {
+  /** The size of the pages that {@link #applyRuns} reports. 64 of them hold the largest state. */
+  public static final int PAGE_BYTES = Limits.MAX_STATE_BYTES / Long.SIZE;
+
+  private Delta() {}
+
+  /**
+   * XORs the runs that {@code reader} is about to read into {@code size} bytes of {@code target}.
+   *
+   * @return a bit for each page that a run covers
+   */
+  public static long applyRuns(WireReader reader, byte[] target, int targetOffset, int size) {
+    byte[] source = reader.getArray();
+    long pages = 0;
+    int position = 0;
+    for (int length = reader.readCount(); length > 0; length = reader.readCount()) {
+      position += reader.readCount();
+      int from = reader.skip(length);
+      int to = targetOffset + position;
+      int count = Math.min(length, size - position);
+      int index = 0;
+      for (; index + Long.BYTES <= count; index += Long.BYTES) {
+        long word = Bytes.getLong(target, to + index) ^ Bytes.getLong(source, from + index);
+        Bytes.putLong(target, to + index, word);
+      }
+      for (; index < count; index++) {
+        target[to + index] ^= source[from + index];
+      }
+      pages |= getPages(position, position + length);
+      position += length;
+    }
+    return pages;
+  }
+
+  /** Returns a bit for each page that overlaps [{@code start}, {@code end}). */
+  public static long getPages(int start, int end) {
+    if (start >= end) {
+      return 0;
+    }
+    return (-1L << (start / PAGE_BYTES)) & (-1L >>> (Long.SIZE - 1 - (end - 1) / PAGE_BYTES));
+  }
+
+  /** Reads a delta, and returns the version that follows {@code older}. */
+  public static byte[] redo(WireReader reader, byte[] older) {
+    checkSize(reader.readCount(), older.length);
+    return convert(reader, older, reader.readCount());
+  }
+
+  /** Reads a delta, and returns the version that precedes {@code newer}. */
+  public static byte[] undo(WireReader reader, byte[] newer) {
+    int oldSize = reader.readCount();
+    checkSize(reader.readCount(), newer.length);
+    return convert(reader, newer, oldSize);
+  }
+
+  /** Fails unless a delta is applied to a version of the size that it was made from. */
+  public static void checkSize(int expectedSize, int actualSize) {
+    if (expectedSize != actualSize) {
+      throw new IllegalStateException(
+          "a delta for " + expectedSize + " bytes was applied to " + actualSize + " bytes");
+    }
+  }
+
+  private static byte[] convert(WireReader reader, byte[] version, int size) {
+    byte[] result = Arrays.copyOf(version, size);
+    applyRuns(reader, result, 0, size);
+    return result;
+  }
+}

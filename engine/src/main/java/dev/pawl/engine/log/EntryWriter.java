@@ -1,0 +1,105 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.WireWriter;
+
+/**
+ * Builds one entry at a time. Each write returns a cursor on the new record, so that the leader
+ * applies exactly the bytes that its followers will.
+ */
+public final class EntryWriter {
+  private static final int RETAINED_BUFFER_BYTES = 1 << 20;
+
+  private final RecordCursor cursor = new RecordCursor();
+  private WireWriter buffer = new WireWriter();
+
+  public boolean isOpen() {
+    return buffer.getSize() > 0;
+  }
+
+  public int getSizeBytes() {
+    return buffer.getSize();
+  }
+
+  public RecordCursor open(long timeMillis, long revision, long seed) {
+    buffer.writeByte(RecordCursor.FORMAT_VERSION);
+    buffer.writeVarint(timeMillis).writeVarint(revision).writeLong(seed);
+    return cursor.openEntry(buffer.getArray(), buffer.getSize());
+  }
+
+  /** Returns the finished entry. */
+  public byte[] close() {
+    byte[] entry = buffer.toByteArray();
+    buffer.truncate(0);
+    if (entry.length > RETAINED_BUFFER_BYTES) {
+      buffer = new WireWriter();
+    }
+    return entry;
+  }
+
+  /** Returns the random seed for a callback whose checkpoint is the next record. */
+  public long getNextCallbackSeed() {
+    return cursor.deriveSeed(buffer.getSize());
+  }
+
+  public RecordCursor writeMessage(int tenantId, MessageCursor message, Slice key, Slice input) {
+    writeStream(RecordType.MESSAGE, tenantId, message.getStreamId());
+    key.writeTo(buffer);
+    input.writeTo(buffer);
+    buffer.writeLong(message.getSourceId()).writeVarint(message.getSequence());
+    buffer.writeInt(message.getChecksum());
+    return readBack();
+  }
+
+  public RecordCursor writeSubject(int tenantId, int streamId, Slice key, Slice input) {
+    writeStream(RecordType.SUBJECT, tenantId, streamId);
+    key.writeTo(buffer);
+    input.writeTo(buffer);
+    return readBack();
+  }
+
+  public RecordCursor writeCheckpoint(
+      int moduleId, long generation, Invocation invocation, boolean isTrapped, WireWriter effects) {
+    writeInstance(RecordType.CHECKPOINT, moduleId, generation, invocation.getModuleVersion());
+    buffer.writeByte(
+        invocation.getCallback().ordinal()
+            | (isTrapped ? RecordCursor.TRAPPED_FLAG : 0)
+            | (invocation.isResubmitted() ? RecordCursor.RESUBMITTED_FLAG : 0));
+    buffer.writeVarint(Integer.toUnsignedLong(invocation.getArgument()));
+    buffer.writeSized(effects.getArray(), 0, effects.getSize());
+    return readBack();
+  }
+
+  /** Writes a reset, delete, evict or rearm. */
+  public RecordCursor writeInstanceRecord(
+      RecordType type, int moduleId, long generation, int version) {
+    writeInstance(type, moduleId, generation, version);
+    return readBack();
+  }
+
+  /** Writes a record of a type that has the fields {@code tenant, stream, id, value}. */
+  public RecordCursor writeStreamRecord(
+      RecordType type, int tenantId, int streamId, long id, long value) {
+    writeStream(type, tenantId, streamId);
+    buffer.writeVarint(id).writeVarint(value);
+    return readBack();
+  }
+
+  private void writeStream(RecordType type, int tenantId, int streamId) {
+    buffer.writeByte(type.ordinal()).writeVarint(tenantId).writeVarint(streamId);
+  }
+
+  private void writeInstance(RecordType type, int moduleId, long generation, int version) {
+    buffer
+        .writeByte(type.ordinal())
+        .writeVarint(moduleId)
+        .writeVarint(generation)
+        .writeVarint(version);
+  }
+
+  private RecordCursor readBack() {
+    cursor.extendEntry(buffer.getArray(), buffer.getSize());
+    cursor.advance();
+    return cursor;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.pawl.engine.log;
+
+/**
+ * The records of a log entry. Ordinals are stored. Fields are varints unless a type is given.
+ *
+ * <pre>
+ * entry: | format version u8 | time | catalog revision | random seed u64 | records |
+ * </pre>
+ *
+ * <p>An entry is atomic. A {@link #MESSAGE} or {@link #SUBJECT} names the key and input of the
+ * instance records that follow it, so a fan-out stores them once.
+ */
+public enum RecordType {
+  /**
+   * {@code tenant, stream, key, input, source u64, sequence, checksum u32}: moves a source mark.
+   */
+  MESSAGE,
+  /** {@code tenant, stream, key, input}. */
+  SUBJECT,
+  /**
+   * {@code module, generation, version, flags u8, argument, effects}: one callback. The generation
+   * is the one that it ran on, or 0 if there was no instance. The effects are a {@link Delta} of
+   * the state, one of the timers, and a count of texts: the outputs, or the trap's reason. If there
+   * are any, the module's name precedes them.
+   */
+  CHECKPOINT,
+  /** {@code module, generation, version}: empties an instance and starts a new lifetime. */
+  RESET,
+  /** {@code module, generation, version}: removes an instance. */
+  DELETE,
+  /** {@code module, generation, version}: drops an instance from memory after the next flush. */
+  EVICT,
+  /** {@code module, generation, version}: moves an instance's wake-up to its earliest timer. */
+  REARM,
+  /**
+   * {@code tenant, stream, id, value}, like all that follow. Sets the epoch of source {@code id}.
+   */
+  OPEN_SOURCE,
+  /** Drops the marks of ephemeral sources that were last used before the time {@code value}. */
+  EXPIRE_SOURCES,
+  /** Sets the cursor of subscription {@code id} to {@code value}. */
+  COMMIT_CURSOR,
+  /** Drops the stream's outputs up to the sequence {@code value}. */
+  TRIM_OUTPUTS,
+  /** Drops the dead letter with the sequence {@code id}. */
+  REMOVE_DEAD_LETTER,
+  /** Drops all instances of module {@code id}. */
+  DROP_MODULE,
+  DROP_STREAM,
+  /** A leader's first record, whose position is the lowest generation that it shows. */
+  START_TERM,
+  /** Changes nothing; its entry carries a newer catalog revision. */
+  NOTE_REVISION
+}

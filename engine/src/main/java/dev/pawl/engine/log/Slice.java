@@ -1,0 +1,61 @@
+package dev.pawl.engine.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
+
+/** A reusable view of a byte range, so that keys and payloads are passed without copying. */
+public final class Slice {
+  private byte[] array = Bytes.EMPTY;
+  private int offset;
+  private int length;
+
+  public static Slice of(byte[] array) {
+    return new Slice().wrap(array, 0, array.length);
+  }
+
+  public Slice wrap(byte[] array, int offset, int length) {
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+    return this;
+  }
+
+  /** Points this slice at the length-prefixed bytes that {@code reader} is about to read. */
+  public Slice readFrom(WireReader reader) {
+    int size = reader.readCount();
+    return wrap(reader.getArray(), reader.skip(size), size);
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeSized(array, offset, length);
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public boolean hasSameBytes(byte[] other, int otherOffset, int otherLength) {
+    return Arrays.equals(
+        array, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public String decodeText() {
+    return new String(array, offset, length, UTF_8);
+  }
+}

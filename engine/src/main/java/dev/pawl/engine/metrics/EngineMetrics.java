@@ -1,0 +1,63 @@
+package dev.pawl.engine.metrics;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** What one event loop's engine has done. Only that loop writes, and any thread may read. */
+public final class EngineMetrics {
+  /** The upper bounds of the buckets of {@link #getAckLatencyCounts}, but for the last. */
+  public static final List<Long> ACK_LATENCY_BOUNDS_MICROS =
+      List.of(
+          500L,
+          1_000L,
+          2_500L,
+          5_000L,
+          10_000L,
+          25_000L,
+          50_000L,
+          100_000L,
+          250_000L,
+          1_000_000L,
+          5_000_000L);
+
+  private final Map<Integer, TenantMetrics> metricsByTenantId = new ConcurrentHashMap<>();
+  private final List<Counter> ackLatencyCounts =
+      Stream.generate(Counter::new).limit(ACK_LATENCY_BOUNDS_MICROS.size() + 1L).toList();
+  private final Counter ackLatencySumMicros = new Counter();
+  private final Counter instanceMemoryBytes = new Counter();
+  private final Counter queuedBytes = new Counter();
+
+  public TenantMetrics getOrCreateTenant(int tenantId) {
+    return metricsByTenantId.computeIfAbsent(tenantId, _ -> new TenantMetrics());
+  }
+
+  public Map<Integer, TenantMetrics> getMetricsByTenantId() {
+    return Collections.unmodifiableMap(metricsByTenantId);
+  }
+
+  /** Records the time from the arrival of messages on the loop to their acknowledgement. */
+  public void recordAcks(long latencyMicros, int messageCount) {
+    int index = Collections.binarySearch(ACK_LATENCY_BOUNDS_MICROS, latencyMicros);
+    ackLatencyCounts.get(index < 0 ? -index - 1 : index).add(messageCount);
+    ackLatencySumMicros.add(latencyMicros * messageCount);
+  }
+
+  public List<Counter> getAckLatencyCounts() {
+    return ackLatencyCounts;
+  }
+
+  public Counter getAckLatencySumMicros() {
+    return ackLatencySumMicros;
+  }
+
+  public Counter getInstanceMemoryBytes() {
+    return instanceMemoryBytes;
+  }
+
+  public Counter getQueuedBytes() {
+    return queuedBytes;
+  }
+}

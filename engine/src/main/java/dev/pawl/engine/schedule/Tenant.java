@@ -1,0 +1,119 @@
+package dev.pawl.engine.schedule;
+
+import dev.pawl.engine.metrics.TenantMetrics;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.sandbox.GuestExecutor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A tenant's share of one event loop: its rate quotas, its fuel in this turn and its queues. */
+public final class Tenant {
+  /** The fuel that a tenant may use in a turn before the others have theirs. */
+  private static final long TURN_FUEL = 500_000;
+
+  /**
+   * A callback cannot be preempted, so a long one delays every other tenant on the loop. Each
+   * multiple of this much fuel adds the callback's whole cost again to the tenant's quota.
+   */
+  private static final long LONG_CALLBACK_FUEL = 50_000;
+
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final int LOG_LINES_PER_SECOND = 100;
+
+  private final int id;
+  private final TenantMetrics metrics;
+  private final RateLimit fuelRate;
+  private final RateLimit messageRate;
+  private final RateLimit logRate;
+  private Quotas quotas = Quotas.DEFAULT;
+  private long fuelDebt;
+  private long debtTurn;
+
+  final Deque<WorkQueue> readyQueues = new ArrayDeque<>();
+  long queuedBytes;
+  boolean isScheduled;
+
+  public Tenant(int id, TenantMetrics metrics, long nowNanos) {
+    this.id = id;
+    this.metrics = metrics;
+    fuelRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
+    messageRate = new RateLimit(SECOND_NANOS, nowNanos);
+    logRate = new RateLimit(SECOND_NANOS, nowNanos);
+    logRate.setRate(LOG_LINES_PER_SECOND);
+  }
+
+  public void setQuotas(Quotas quotas) {
+    this.quotas = quotas;
+    fuelRate.setRate(quotas.fuelPerSecond());
+    messageRate.setRate(quotas.messagesPerSecond());
+  }
+
+  boolean canRun(long turn, long nowNanos) {
+    if (turn != debtTurn) {
+      fuelDebt = Math.max(0, fuelDebt - (turn - debtTurn) * TURN_FUEL);
+      debtTurn = turn;
+    }
+    return fuelDebt < TURN_FUEL && getReadyNanos() <= nowNanos;
+  }
+
+  /** Returns the time from which the tenant is within its rate quotas. */
+  long getReadyNanos() {
+    return Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos());
+  }
+
+  void chargeFuel(long fuel, long nowNanos) {
+    fuelDebt += fuel;
+    fuelRate.charge(
+        fuel * (1 + Math.min(fuel, GuestExecutor.DEFAULT_FUEL_LIMIT) / LONG_CALLBACK_FUEL),
+        nowNanos);
+    metrics.fuel().add(fuel);
+  }
+
+  public void chargeMessage(long nowNanos) {
+    messageRate.charge(1, nowNanos);
+    metrics.applied().add(1);
+  }
+
+  /** Returns whether the tenant may log a line now, and charges it if so. */
+  public boolean tryChargeLogLine(long nowNanos) {
+    if (logRate.getReadyNanos() > nowNanos) {
+      return false;
+    }
+    logRate.charge(1, nowNanos);
+    return true;
+  }
+
+  /** Returns why the tenant's work cannot wait any longer. */
+  Failure explainDelay(long nowNanos) {
+    // A throttled tenant is briefly ready after each pause, and an unthrottled one has its burst.
+    long recentNanos = nowNanos - SECOND_NANOS / 100;
+    if (messageRate.getReadyNanos() > recentNanos) {
+      return describeQuota("messages-per-second", quotas.messagesPerSecond());
+    }
+    if (fuelRate.getReadyNanos() > recentNanos) {
+      return describeQuota("fuel-per-second", quotas.fuelPerSecond());
+    }
+    return Failure.of(
+        ErrorCode.UNAVAILABLE,
+        "the partition cannot keep up, or its replicas cannot confirm; retry");
+  }
+
+  public static Failure describeQuota(String name, long limit) {
+    return Failure.of(
+        ErrorCode.QUOTA_EXCEEDED, "the tenant has reached its " + name + " quota of " + limit);
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public TenantMetrics getMetrics() {
+    return metrics;
+  }
+
+  public Quotas getQuotas() {
+    return quotas;
+  }
+}

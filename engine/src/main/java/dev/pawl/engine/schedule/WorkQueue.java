@@ -1,0 +1,86 @@
+package dev.pawl.engine.schedule;
+
+import dev.pawl.protocol.Failure;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** Tasks of one tenant and partition that run in order. A blocked task blocks only this queue. */
+public final class WorkQueue {
+  private record Entry(Task task, long enqueuedNanos) {}
+
+  private final Scheduler scheduler;
+  private final Tenant tenant;
+  private final Consumer<WorkQueue> onBlocked;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+
+  /** Whether the queue is among its tenant's ready queues, or was passed to {@code onBlocked}. */
+  private boolean isListed;
+
+  /** {@code onBlocked} must arrange for {@link #wake} to be called. */
+  public WorkQueue(Scheduler scheduler, Tenant tenant, Consumer<WorkQueue> onBlocked) {
+    this.scheduler = scheduler;
+    this.tenant = tenant;
+    this.onBlocked = onBlocked;
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** Adds a task, or fails it if the tenant has too much work waiting. */
+  public void add(Task task) {
+    if (task.getSizeBytes() > 0 && !scheduler.hasRoom(tenant)) {
+      task.fail(tenant.explainDelay(scheduler.getNowNanos()));
+      return;
+    }
+    entries.add(new Entry(task, scheduler.getNowNanos()));
+    scheduler.addQueuedBytes(tenant, task.getSizeBytes());
+    if (!isListed) {
+      wake();
+    }
+  }
+
+  /** Makes a blocked queue ready again. */
+  public void wake() {
+    isListed = !entries.isEmpty();
+    if (isListed) {
+      scheduler.addReadyQueue(tenant, this);
+    }
+  }
+
+  /** Takes a step of the first task, and returns whether the queue is still ready. */
+  boolean runStep() {
+    Entry first = entries.peek();
+    Task.Progress progress = first == null ? Task.Progress.DONE : first.task().run();
+    if (progress == Task.Progress.BLOCKED) {
+      onBlocked.accept(this);
+      return false;
+    }
+    if (first != null && progress == Task.Progress.DONE) {
+      removeFirst();
+    }
+    isListed = !entries.isEmpty();
+    return isListed;
+  }
+
+  /** Fails the tasks that have waited for longer than {@code timeoutNanos}. */
+  public void expire(long timeoutNanos) {
+    long nowNanos = scheduler.getNowNanos();
+    while (!entries.isEmpty() && nowNanos - entries.getFirst().enqueuedNanos() > timeoutNanos) {
+      removeFirst().fail(tenant.explainDelay(nowNanos));
+    }
+  }
+
+  public void failAll(Failure failure) {
+    while (!entries.isEmpty()) {
+      removeFirst().fail(failure);
+    }
+  }
+
+  private Task removeFirst() {
+    Task task = entries.removeFirst().task();
+    scheduler.addQueuedBytes(tenant, -task.getSizeBytes());
+    return task;
+  }
+}

@@ -1,0 +1,261 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.replication.Replica;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.WriteBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a partition's instances are in memory: it loads, flushes and evicts them.
+ *
+ * <p>An instance leaves memory only when it is clean and no flush is in progress, so the store has
+ * the current version of every instance that the table lacks. Store callbacks run in call order, so
+ * a load cannot deliver a version older than one that was evicted.
+ */
+public final class InstanceCache {
+  private static final int WARM_CHUNK_BYTES = 128 << 10;
+  private static final int MAX_BYTES_PER_LOAD = 1 << 20;
+  private static final int EVICTION_SWEEP_SLOTS = 4096;
+
+  private final Replica replica;
+  private final MemoryBudget budget;
+  private final IntPredicate isLiveModule;
+  private final Runnable onLoaded;
+  private final InstanceTable table;
+  private final InstanceRows rows = new InstanceRows();
+  private final Slice keyView = new Slice();
+  private final IntHashSet droppedModuleIds = new IntHashSet();
+
+  /** The identities of instances that are requested or being read, as absent instances. */
+  private final Set<ByteBuffer> pendingLoads = new LinkedHashSet<>();
+
+  private boolean isLoadInProgress;
+  private boolean isFlushInProgress;
+
+  /** Instances that exist only in the store. While there are none, a miss needs no read. */
+  private long nonResidentCount;
+
+  private long droppedInstanceCount;
+  private int evictionSlot;
+
+  InstanceCache(
+      Replica replica,
+      MemoryBudget budget,
+      long hashSeed,
+      IntPredicate isLiveModule,
+      Runnable onLoaded) {
+    this.replica = replica;
+    this.budget = budget;
+    this.isLiveModule = isLiveModule;
+    this.onLoaded = onLoaded;
+    table = new InstanceTable(hashSeed, budget);
+  }
+
+  /** Starts to load the store's {@code instanceCount} instances, as far as the budget has room. */
+  void open(long instanceCount) {
+    nonResidentCount = instanceCount;
+    warm(Table.INSTANCES.getRange());
+  }
+
+  private void warm(KeyRange range) {
+    if (isComplete() || !budget.hasRoomToWarm()) {
+      return;
+    }
+    replica
+        .getStore()
+        .read(
+            store ->
+                readUpToLimit(
+                    store.scan(range, WARM_CHUNK_BYTES), row -> InstanceRows.read(store, row)),
+            instances -> {
+              instances.forEach(instance -> admit(instance, 0));
+              if (!instances.isEmpty()) {
+                byte[] last = instances.getLast();
+                warm(
+                    range.startAfter(
+                        InstanceRows.createKey(
+                            Instances.getModuleId(last), Instances.viewKey(last, keyView), 0)));
+              }
+            });
+  }
+
+  public boolean isComplete() {
+    return nonResidentCount == 0;
+  }
+
+  /**
+   * Returns an instance, which may be absent. If only the store can tell, it requests a load and
+   * returns null. The array is valid until the next record is applied.
+   */
+  public byte @Nullable [] find(int moduleId, Slice key) {
+    int slot = table.find(moduleId, key);
+    if (slot != InstanceTable.NO_SLOT) {
+      table.setFlags(slot, InstanceTable.REFERENCED);
+      return table.get(slot);
+    }
+    if (isComplete() || !isLiveModule.test(moduleId)) {
+      return Instances.ABSENT;
+    }
+    pendingLoads.add(ByteBuffer.wrap(Instances.createAbsent(moduleId, key)));
+    return null;
+  }
+
+  /** Reads requested instances from the store, in one batch at a time. */
+  public void startLoads() {
+    if (isLoadInProgress || pendingLoads.isEmpty()) {
+      return;
+    }
+    isLoadInProgress = true;
+    List<ByteBuffer> batch = pendingLoads.stream().limit(1024).toList();
+    replica
+        .getStore()
+        .read(
+            store -> readUpToLimit(batch, absent -> InstanceRows.read(store, absent.array())),
+            instances -> {
+              for (int index = 0; index < instances.size(); index++) {
+                pendingLoads.remove(batch.get(index));
+                admit(instances.get(index), InstanceTable.REFERENCED);
+              }
+              isLoadInProgress = false;
+              onLoaded.run();
+              startLoads();
+            });
+  }
+
+  private static <T> List<byte[]> readUpToLimit(List<T> sources, Function<T, byte[]> reader) {
+    List<byte[]> instances = new ArrayList<>();
+    for (int bytes = 0; instances.size() < sources.size() && bytes < MAX_BYTES_PER_LOAD; ) {
+      instances.add(reader.apply(sources.get(instances.size())));
+      bytes += instances.getLast().length;
+    }
+    return instances;
+  }
+
+  private void admit(byte[] instance, int flags) {
+    int moduleId = Instances.getModuleId(instance);
+    if (!isLiveModule.test(moduleId)
+        || table.find(moduleId, Instances.viewKey(instance, keyView)) != InstanceTable.NO_SLOT) {
+      return;
+    }
+    if (Instances.exists(instance)) {
+      nonResidentCount--;
+      table.insert(instance, flags);
+    } else {
+      table.insert(instance, flags | InstanceTable.EXPENDABLE);
+    }
+  }
+
+  /** Reads, in order, the next keys that the store has for a module; none at the end. */
+  public void readStoredKeys(
+      int moduleId, byte @Nullable [] afterKey, Consumer<List<Slice>> callback) {
+    KeyRange all = Table.INSTANCES.getModuleRange(moduleId);
+    KeyRange range =
+        afterKey == null
+            ? all
+            : all.startAfter(InstanceRows.createKey(moduleId, Slice.of(afterKey), 0));
+    replica
+        .getStore()
+        .read(
+            store ->
+                store.scan(range, WARM_CHUNK_BYTES).stream().map(InstanceRows::viewKey).toList(),
+            callback);
+  }
+
+  InstanceTable getTable() {
+    return table;
+  }
+
+  /** Forgets a module's instances. They stay in the table, unreachable, until the next flush. */
+  void dropModule(int moduleId, long instanceCount) {
+    droppedModuleIds.add(moduleId);
+    droppedInstanceCount += instanceCount;
+    replica.requestFlush();
+  }
+
+  void collectChanges(WriteBatch batch) {
+    isFlushInProgress = true;
+    if (!droppedModuleIds.isEmpty()) {
+      purgeDroppedModules(batch);
+    }
+    for (int slot = 0; slot < table.getCapacity(); slot++) {
+      if (table.hasFlag(slot, InstanceTable.DIRTY)) {
+        rows.write(table.get(slot), batch);
+        Instances.setDirtyPages(table.get(slot), 0);
+        table.clearFlags(slot, InstanceTable.DIRTY);
+      }
+    }
+  }
+
+  private void purgeDroppedModules(WriteBatch batch) {
+    table.removeIf(
+        slot ->
+            droppedModuleIds.contains(Instances.getModuleId(table.get(slot)))
+                && prepareRemoval(slot));
+    nonResidentCount -= droppedInstanceCount;
+    droppedInstanceCount = 0;
+    for (int moduleId : droppedModuleIds) {
+      batch.deleteRange(Table.INSTANCES.getModuleRange(moduleId));
+      batch.deleteRange(Table.PAGES.getModuleRange(moduleId));
+    }
+    droppedModuleIds.clear();
+  }
+
+  void onChangesStored() {
+    isFlushInProgress = false;
+    table.removeIf(
+        slot ->
+            table.hasFlag(slot, InstanceTable.EXPENDABLE)
+                && !table.hasFlag(slot, InstanceTable.DIRTY)
+                && prepareRemoval(slot));
+  }
+
+  /**
+   * Sweeps a bounded part of the table while the budget is exceeded, and evicts clean instances
+   * that were not used since the last sweep. It asks for a flush if much of the part is dirty.
+   */
+  public void evict() {
+    int sweptCount = 0;
+    int dirtyCount = 0;
+    int slotCount = isFlushInProgress ? 0 : Math.min(EVICTION_SWEEP_SLOTS, table.getCapacity());
+    for (int step = 0; step < slotCount && budget.isExceeded(); step++) {
+      evictionSlot = (evictionSlot + 1) & (table.getCapacity() - 1);
+      if (!table.isOccupied(evictionSlot)) {
+        continue;
+      }
+      sweptCount++;
+      if (table.hasFlag(evictionSlot, InstanceTable.DIRTY)) {
+        dirtyCount++;
+      } else if (!table.hasFlag(evictionSlot, InstanceTable.REFERENCED)
+          && prepareRemoval(evictionSlot)) {
+        table.remove(evictionSlot);
+        continue;
+      }
+      table.clearFlags(evictionSlot, InstanceTable.REFERENCED);
+    }
+    if (budget.isExceeded() && dirtyCount * 2 > sweptCount) {
+      replica.requestFlush();
+    }
+  }
+
+  /** Counts the instance in {@code slot} as no longer resident, and returns true. */
+  private boolean prepareRemoval(int slot) {
+    if (Instances.exists(table.get(slot))) {
+      nonResidentCount++;
+    }
+    return true;
+  }
+
+  public long getUsedBytes() {
+    return table.getUsedBytes();
+  }
+}

@@ -1,0 +1,220 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.replication.Replica;
+import dev.pawl.sandbox.Callback;
+
+/** Applies the records that change one instance, and keeps usage and wake-ups in step with it. */
+final class InstanceRecordApplier {
+  private static final long HEAD_PAGE = 1;
+
+  private final PartitionState state;
+  private final Replica replica;
+  private final InstanceTable table;
+  private final WireReader effects = new WireReader(Bytes.EMPTY);
+  private final Slice timersView = new Slice();
+
+  InstanceRecordApplier(PartitionState state, Replica replica) {
+    this.state = state;
+    this.replica = replica;
+    table = state.getInstances().getTable();
+  }
+
+  void apply(RecordCursor record) {
+    int slot = table.find(record.getModuleId(), record.getKey());
+    boolean wasInTable = slot != InstanceTable.NO_SLOT;
+    if (!wasInTable) {
+      slot = table.insert(Instances.createAbsent(record.getModuleId(), record.getKey()), 0);
+    }
+    byte[] before = table.get(slot);
+    checkGeneration(record, Instances.getGeneration(before));
+    boolean didExist = Instances.exists(before);
+    int oldStateSize = Instances.getStateSize(before);
+    int oldTimersSize = Instances.getTimersSize(before);
+    boolean hadFailedUpgrade = hasFailedUpgrade(before);
+    table.setFlags(slot, InstanceTable.DIRTY | InstanceTable.REFERENCED);
+    table.clearFlags(slot, InstanceTable.EXPENDABLE);
+
+    switch (record.getType()) {
+      case CHECKPOINT -> applyCheckpoint(record, slot);
+      case RESET -> startLifetime(resize(slot, 0, 0), record.getModuleVersion());
+      case DELETE -> endLifetime(slot);
+      case EVICT -> {
+        Instances.setGeneration(markDirty(before, HEAD_PAGE), state.position);
+        table.setFlags(slot, InstanceTable.EXPENDABLE);
+        replica.requestFlush();
+      }
+      default -> {}
+    }
+
+    byte[] after = table.get(slot);
+    updateWakeup(record, after);
+    int addedInstances = Boolean.compare(Instances.exists(after), didExist);
+    int addedStateBytes = Instances.getStateSize(after) - oldStateSize;
+    int addedTimers = (Instances.getTimersSize(after) - oldTimersSize) / Timers.TIMER_BYTES;
+    int addedFailures = Boolean.compare(hasFailedUpgrade(after), hadFailedUpgrade);
+    if ((addedInstances | addedStateBytes | addedTimers | addedFailures) != 0) {
+      Tally tally = state.getStreams().getModuleTally(editStream(record), record.getModuleId());
+      tally.add(Resource.INSTANCES, addedInstances);
+      if (addedInstances > 0) {
+        tally.lastCreationPosition = state.position;
+      }
+      tally.add(Resource.STATE_BYTES, addedStateBytes);
+      tally.add(Resource.TIMERS, addedTimers);
+      tally.add(Resource.FAILED_UPGRADES, addedFailures);
+    }
+    if (!wasInTable && !Instances.exists(after)) {
+      // A stateless callback leaves no row to delete.
+      table.remove(slot);
+    }
+  }
+
+  private void checkGeneration(RecordCursor record, long generation) {
+    if (generation != record.getGeneration()) {
+      throw new IllegalStateException(
+          "%s at position %d is for generation %d of an instance of module %d, which has generation %d"
+              .formatted(
+                  record.getType(),
+                  state.position,
+                  record.getGeneration(),
+                  record.getModuleId(),
+                  generation));
+    }
+  }
+
+  private void applyCheckpoint(RecordCursor record, int slot) {
+    Slice encoded = record.getEffects();
+    effects.wrap(
+        encoded.getArray(), encoded.getOffset(), encoded.getOffset() + encoded.getLength());
+    byte[] instance = table.get(slot);
+
+    Delta.checkSize(effects.readCount(), Instances.getStateSize(instance));
+    int stateSize = effects.readCount();
+    instance = resize(slot, stateSize, Instances.getTimersSize(instance));
+    markDirty(
+        instance,
+        Delta.applyRuns(effects, instance, Instances.getStateOffset(instance), stateSize));
+
+    Delta.checkSize(effects.readCount(), Instances.getTimersSize(instance));
+    int timersSize = effects.readCount();
+    instance = resize(slot, stateSize, timersSize);
+    markDirty(
+        instance,
+        Delta.applyRuns(effects, instance, Instances.getTimersOffset(instance), timersSize));
+
+    boolean isCreated = !Instances.exists(instance);
+    if (isCreated || (record.getCallback() == Callback.UPGRADE && !record.isTrapped())) {
+      startLifetime(instance, record.getModuleVersion());
+    } else if (record.getCallback() == Callback.UPGRADE) {
+      Instances.setAttemptedVersion(markDirty(instance, HEAD_PAGE), record.getModuleVersion());
+    }
+    int textCount = effects.readCount();
+    if (textCount > 0) {
+      retainTexts(record, textCount, state.getPublishedGeneration(instance));
+    }
+    if (Instances.isEmpty(instance)) {
+      endLifetime(slot);
+    }
+  }
+
+  private void retainTexts(RecordCursor record, int textCount, long generation) {
+    StreamState stream = editStream(record);
+    String module = effects.readString();
+    String key = record.getKey().decodeText();
+    for (int index = 0; index < textCount; index++) {
+      Record body =
+          record.isTrapped()
+              ? new RetainedLog.DeadLetterBody(
+                  module,
+                  key,
+                  record.getModuleVersion(),
+                  record.getCallback(),
+                  record.getArgument(),
+                  record.getTimeMillis(),
+                  record.copyCallbackInput(),
+                  effects.readString())
+              : new RetainedLog.OutputBody(
+                  module, key, generation, record.getTimeMillis(), effects.readSized());
+      state.getRetained().append(stream, body);
+    }
+  }
+
+  private void startLifetime(byte[] instance, int moduleVersion) {
+    Instances.setGeneration(markDirty(instance, HEAD_PAGE), state.position);
+    Instances.setFirstGeneration(instance, state.position);
+    Instances.setModuleVersion(instance, moduleVersion);
+    Instances.setAttemptedVersion(instance, moduleVersion);
+  }
+
+  private void endLifetime(int slot) {
+    Instances.setGeneration(markDirty(resize(slot, 0, 0), HEAD_PAGE), Instances.NO_GENERATION);
+    table.setFlags(slot, InstanceTable.EXPENDABLE);
+  }
+
+  private byte[] resize(int slot, int stateSize, int timersSize) {
+    byte[] instance = table.get(slot);
+    byte[] resized = Instances.resize(instance, stateSize, timersSize);
+    if (resized.length != instance.length || stateSize != Instances.getStateSize(instance)) {
+      int oldSize = Instances.getStateSize(instance);
+      markDirty(
+          resized,
+          HEAD_PAGE | Delta.getPages(Math.min(oldSize, stateSize), Math.max(oldSize, stateSize)));
+      table.replace(slot, resized);
+    }
+    return resized;
+  }
+
+  /** Moves the wake-up if a timer now precedes it, or if it has been handled. */
+  private void updateWakeup(RecordCursor record, byte[] instance) {
+    long oldMillis = Instances.getWakeupMillis(instance);
+    long newMillis = Instances.NO_WAKEUP;
+    if (Instances.viewTimers(instance, timersView).getLength() > 0) {
+      long deadlineMillis = Timers.getDeadlineMillis(timersView, Timers.findEarliest(timersView));
+      // A guest that keeps setting timers in the past gets one callback per millisecond.
+      newMillis = Math.max(deadlineMillis, record.getTimeMillis() + 1);
+      boolean isHandled =
+          record.getType() == RecordType.REARM
+              || (record.getType() == RecordType.CHECKPOINT
+                  && record.getCallback() == Callback.TIMER
+                  && !record.isResubmitted());
+      if (!isHandled) {
+        newMillis = Math.min(newMillis, oldMillis);
+      }
+    }
+    if (newMillis == oldMillis) {
+      return;
+    }
+    byte[] key = record.getKey().toByteArray();
+    if (oldMillis != Instances.NO_WAKEUP) {
+      state
+          .getWakeups()
+          .remove(new Wakeup(oldMillis, record.getStreamId(), record.getModuleId(), key));
+    }
+    if (newMillis != Instances.NO_WAKEUP) {
+      state
+          .getWakeups()
+          .add(new Wakeup(newMillis, record.getStreamId(), record.getModuleId(), key));
+    }
+    Instances.setWakeupMillis(markDirty(instance, HEAD_PAGE), newMillis);
+  }
+
+  private StreamState editStream(RecordCursor record) {
+    return state.getStreams().edit(record.getTenantId(), record.getStreamId());
+  }
+
+  private static byte[] markDirty(byte[] instance, long pages) {
+    Instances.setDirtyPages(instance, Instances.getDirtyPages(instance) | pages);
+    return instance;
+  }
+
+  private static boolean hasFailedUpgrade(byte[] instance) {
+    return Instances.exists(instance)
+        && Instances.getAttemptedVersion(instance) != Instances.getModuleVersion(instance);
+  }
+}

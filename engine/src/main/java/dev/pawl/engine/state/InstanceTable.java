@@ -1,0 +1,180 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.SplitMix;
+import dev.pawl.protocol.Bytes;
+import java.util.function.IntPredicate;
+
+/**
+ * A hash table of the {@link Instances} in memory, with linear probing.
+ *
+ * <p>Each slot has a tag: the high bits of the hash, and flags. So a probe, a flush and an eviction
+ * sweep read only the tags of the instances that they pass. Removal and insertion move slots.
+ */
+final class InstanceTable {
+  static final int NO_SLOT = -1;
+
+  /** The instance has changes that no flush has collected. */
+  static final int DIRTY = 1;
+
+  /** The instance was used since the eviction sweep last passed it. */
+  static final int REFERENCED = 2;
+
+  /** The instance leaves memory once it is stored. */
+  static final int EXPENDABLE = 4;
+
+  private static final int OCCUPIED = 8;
+  private static final int HASH_MASK = -16;
+  private static final int MIN_CAPACITY = 16;
+
+  /** The array's header and alignment, and two slots. */
+  private static final int OVERHEAD_BYTES = 40;
+
+  private final long hashSeed;
+  private final MemoryBudget budget;
+  private final Slice keyView = new Slice();
+  private int[] tags = new int[MIN_CAPACITY];
+  private byte[][] instances = new byte[MIN_CAPACITY][];
+  private int size;
+  private long usedBytes;
+
+  InstanceTable(long hashSeed, MemoryBudget budget) {
+    this.hashSeed = hashSeed;
+    this.budget = budget;
+  }
+
+  int find(int moduleId, Slice key) {
+    int hash = computeHash(moduleId, key);
+    for (int slot = getHomeSlot(hash); tags[slot] != 0; slot = getNextSlot(slot)) {
+      if ((tags[slot] & HASH_MASK) == hash
+          && Instances.hasIdentity(instances[slot], moduleId, key)) {
+        return slot;
+      }
+    }
+    return NO_SLOT;
+  }
+
+  /** Adds an instance that is not in the table, and returns its slot. */
+  int insert(byte[] instance, int flags) {
+    if (++size > tags.length / 2 + tags.length / 8) {
+      rehash(tags.length * 2);
+    }
+    addUsedBytes(instance.length + OVERHEAD_BYTES);
+    int hash = computeHash(Instances.getModuleId(instance), Instances.viewKey(instance, keyView));
+    return store(hash | OCCUPIED | flags, instance);
+  }
+
+  byte[] get(int slot) {
+    return instances[slot];
+  }
+
+  /** Puts a resized copy in the slot of its original. */
+  void replace(int slot, byte[] instance) {
+    addUsedBytes(instance.length - instances[slot].length);
+    instances[slot] = instance;
+  }
+
+  /** Empties a slot. A later instance may move into it. */
+  void remove(int slot) {
+    addUsedBytes(-instances[slot].length - OVERHEAD_BYTES);
+    size--;
+    int mask = tags.length - 1;
+    int gap = slot;
+    for (int next = getNextSlot(gap); tags[next] != 0; next = getNextSlot(next)) {
+      if (((next - getHomeSlot(tags[next])) & mask) >= ((next - gap) & mask)) {
+        tags[gap] = tags[next];
+        instances[gap] = instances[next];
+        gap = next;
+      }
+    }
+    tags[gap] = 0;
+    instances[gap] = Bytes.EMPTY;
+  }
+
+  /** Removes each instance whose slot passes {@code filter}, which may see a kept one twice. */
+  void removeIf(IntPredicate filter) {
+    for (int slot = 0; slot < tags.length; slot++) {
+      while (isOccupied(slot) && filter.test(slot)) {
+        remove(slot);
+      }
+    }
+    if (tags.length > MIN_CAPACITY && size < tags.length / 8) {
+      rehash(Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 4));
+    }
+  }
+
+  /** Returns this table's memory to the budget. The table is not used afterwards. */
+  void close() {
+    addUsedBytes(-usedBytes);
+  }
+
+  int getCapacity() {
+    return tags.length;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  boolean isOccupied(int slot) {
+    return tags[slot] != 0;
+  }
+
+  boolean hasFlag(int slot, int flag) {
+    return (tags[slot] & flag) != 0;
+  }
+
+  void setFlags(int slot, int flags) {
+    tags[slot] |= flags;
+  }
+
+  void clearFlags(int slot, int flags) {
+    tags[slot] &= ~flags;
+  }
+
+  private int store(int tag, byte[] instance) {
+    int slot = getHomeSlot(tag);
+    while (tags[slot] != 0) {
+      slot = getNextSlot(slot);
+    }
+    tags[slot] = tag;
+    instances[slot] = instance;
+    return slot;
+  }
+
+  private void rehash(int capacity) {
+    int[] oldTags = tags;
+    byte[][] oldInstances = instances;
+    tags = new int[capacity];
+    instances = new byte[capacity][];
+    for (int slot = 0; slot < oldTags.length; slot++) {
+      if (oldTags[slot] != 0) {
+        store(oldTags[slot], oldInstances[slot]);
+      }
+    }
+  }
+
+  private int getHomeSlot(int tag) {
+    return (tag >>> Integer.numberOfTrailingZeros(HASH_MASK)) & (tags.length - 1);
+  }
+
+  private int getNextSlot(int slot) {
+    return (slot + 1) & (tags.length - 1);
+  }
+
+  /** The seed is secret, so a tenant cannot choose keys that collide. */
+  private int computeHash(int moduleId, Slice key) {
+    byte[] array = key.getArray();
+    int length = key.getLength();
+    long hash = SplitMix.mix(hashSeed + ((long) moduleId << Integer.SIZE | length));
+    for (int index = 0; index + Long.BYTES <= length; index += Long.BYTES) {
+      hash = SplitMix.mix(hash ^ Bytes.getLong(array, key.getOffset() + index));
+    }
+    return (int) SplitMix.mix(hash ^ Bytes.getTail(array, key.getOffset(), length)) & HASH_MASK;
+  }
+
+  private void addUsedBytes(long bytes) {
+    usedBytes += bytes;
+    budget.add(bytes);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.pawl.engine.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.protocol.Sources;
+import dev.pawl.replication.Replica;
+
+/** Applies log records to a {@link PartitionState}. It runs no guest code and reads no clock. */
+public final class RecordApplier {
+  private final PartitionState state;
+  private final Streams streams;
+  private final SourceMarks marks;
+  private final InstanceRecordApplier instanceApplier;
+  private final RecordCursor entryCursor = new RecordCursor();
+
+  public RecordApplier(PartitionState state, Replica replica) {
+    this.state = state;
+    streams = state.getStreams();
+    marks = state.getMarks();
+    instanceApplier = new InstanceRecordApplier(state, replica);
+  }
+
+  /** Applies a whole entry or, if instances must be loaded first, nothing; returns which. */
+  public boolean applyEntry(byte[] entry) {
+    if (!state.getInstances().isComplete() && !requestInstances(entry)) {
+      return false;
+    }
+    applyHeader(entryCursor.openEntry(entry, entry.length));
+    while (entryCursor.advance()) {
+      apply(entryCursor);
+    }
+    return true;
+  }
+
+  /** Starts to load the instances that an entry changes, and returns whether all are in memory. */
+  private boolean requestInstances(byte[] entry) {
+    boolean areAllResident = true;
+    entryCursor.openEntry(entry, entry.length);
+    while (entryCursor.advance()) {
+      if (entryCursor.isInstanceRecord()
+          && entryCursor.getGeneration() != Instances.NO_GENERATION) {
+        areAllResident &=
+            state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey()) != null;
+      }
+    }
+    state.getInstances().startLoads();
+    return areAllResident;
+  }
+
+  public void applyHeader(RecordCursor entry) {
+    state.timeMillis = entry.getTimeMillis();
+    state.revision = entry.getRevision();
+  }
+
+  /** Applies one record. An existing instance that it changes must be in memory. */
+  public void apply(RecordCursor record) {
+    state.position++;
+    switch (record.getType()) {
+      case MESSAGE -> moveMark(record);
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM -> instanceApplier.apply(record);
+      case OPEN_SOURCE -> marks.setStamp(findOrAddMark(record), record.getValue());
+      case EXPIRE_SOURCES -> expireSources(record.getValue());
+      case COMMIT_CURSOR ->
+          editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
+      case TRIM_OUTPUTS -> trimOutputs(editStream(record), record.getValue());
+      case REMOVE_DEAD_LETTER -> {
+        StreamState stream = editStream(record);
+        state
+            .getRetained()
+            .remove(stream, stream.getDeadLetters(), record.getId() - 1, record.getId());
+      }
+      case DROP_MODULE -> dropModule(editStream(record), (int) record.getId());
+      case DROP_STREAM -> dropStream(editStream(record));
+      case START_TERM -> state.termStartPosition = state.position;
+      case SUBJECT, NOTE_REVISION -> {}
+    }
+  }
+
+  private StreamState editStream(RecordCursor record) {
+    return streams.edit(record.getTenantId(), record.getStreamId());
+  }
+
+  private void moveMark(RecordCursor record) {
+    int slot = findOrAddMark(record);
+    marks.setMessage(slot, record.getValue(), record.getChecksum());
+    if (!Sources.isNamed(record.getId())) {
+      marks.setStamp(slot, record.getTimeMillis());
+    }
+  }
+
+  private int findOrAddMark(RecordCursor record) {
+    int slot = marks.find(record.getStreamId(), record.getId());
+    if (slot != SourceMarks.NO_SLOT) {
+      return slot;
+    }
+    editStream(record).getTally().add(Resource.SOURCES, 1);
+    return marks.insert(record.getStreamId(), record.getId());
+  }
+
+  private void expireSources(long beforeMillis) {
+    marks.retain(
+        slot -> {
+          if (!marks.isExpired(slot, beforeMillis)) {
+            return true;
+          }
+          StreamState stream = requireNonNull(streams.find(marks.getStreamId(slot)));
+          streams.edit(stream).getTally().add(Resource.SOURCES, -1);
+          return false;
+        });
+  }
+
+  private void trimOutputs(StreamState stream, long throughSequence) {
+    state.getRetained().remove(stream, stream.getOutputs(), 0, throughSequence);
+    stream.lastTrimmedSequence = throughSequence;
+    StreamState allStreams = streams.edit(streams.getAllStreams());
+    allStreams.lastTrimmedSequence = Math.max(allStreams.lastTrimmedSequence, throughSequence);
+  }
+
+  private void dropModule(StreamState stream, int moduleId) {
+    long instanceCount = streams.getModuleTally(stream, moduleId).get(Resource.INSTANCES);
+    state.getInstances().dropModule(moduleId, instanceCount);
+    state.getWakeups().dropModule(moduleId);
+    streams.removeModule(stream, moduleId);
+  }
+
+  private void dropStream(StreamState stream) {
+    stream.getModuleIds().forEach(moduleId -> dropModule(stream, moduleId));
+    state.getRetained().remove(stream, stream.getOutputs(), 0, Long.MAX_VALUE);
+    state.getRetained().remove(stream, stream.getDeadLetters(), 0, Long.MAX_VALUE);
+    marks.retain(slot -> marks.getStreamId(slot) != stream.getId());
+    streams.remove(stream);
+  }
+}

@@ -1,0 +1,164 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.SplitMix;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.WriteBatch;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/**
+ * The last applied message of each source in a partition: a hash table in one array, so that a
+ * lookup is one cache miss. Pages of slots are stored as rows.
+ *
+ * <pre>
+ * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or time of last use |
+ * </pre>
+ */
+public final class SourceMarks {
+  public static final int NO_SLOT = -1;
+
+  private static final int SLOT_BYTES = 32;
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int SOURCE_ID_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 16;
+  private static final int STAMP_OFFSET = 24;
+  private static final int PAGE_BYTES = 64 * SLOT_BYTES;
+  private static final int MIN_BYTES = 8 * SLOT_BYTES;
+
+  private final long hashSeed;
+  private final BitSet dirtyPages = new BitSet();
+  private byte[] slots = new byte[MIN_BYTES];
+  private int size;
+
+  /** Whether the stored pages are those of this array, so that one can be rewritten alone. */
+  private boolean isLayoutStored;
+
+  SourceMarks(long hashSeed) {
+    this.hashSeed = hashSeed;
+  }
+
+  /** Returns the slot of a source's mark, which is valid until the next record is applied. */
+  public int find(int streamId, long sourceId) {
+    int slot = probe(streamId, sourceId);
+    return getStreamId(slot) == 0 ? NO_SLOT : slot;
+  }
+
+  private int probe(int streamId, long sourceId) {
+    int mask = slots.length - SLOT_BYTES;
+    int slot = (int) SplitMix.mix(SplitMix.mix(hashSeed + streamId) ^ sourceId) & mask;
+    while (getStreamId(slot) != 0
+        && (getStreamId(slot) != streamId || getSourceId(slot) != sourceId)) {
+      slot = (slot + SLOT_BYTES) & mask;
+    }
+    return slot;
+  }
+
+  /** Adds a source that has no mark, and returns its slot. */
+  int insert(int streamId, long sourceId) {
+    if ((size + 1L) * SLOT_BYTES > slots.length / 2 + slots.length / 4) {
+      rebuild(slots.length * 2, slot -> true);
+    }
+    size++;
+    int slot = probe(streamId, sourceId);
+    Bytes.putInt(slots, slot, streamId);
+    Bytes.putLong(slots, slot + SOURCE_ID_OFFSET, sourceId);
+    Bytes.putLong(slots, slot + SEQUENCE_OFFSET, Sources.NO_SEQUENCE);
+    return slot;
+  }
+
+  void setMessage(int slot, long sequence, int checksum) {
+    Bytes.putLong(slots, slot + SEQUENCE_OFFSET, sequence);
+    Bytes.putInt(slots, slot + CHECKSUM_OFFSET, checksum);
+    dirtyPages.set(slot / PAGE_BYTES);
+  }
+
+  /** Sets the epoch of a named source, or the time at which an ephemeral one was last used. */
+  void setStamp(int slot, long stamp) {
+    Bytes.putLong(slots, slot + STAMP_OFFSET, stamp);
+    dirtyPages.set(slot / PAGE_BYTES);
+  }
+
+  public long getEpoch(int slot) {
+    return Bytes.getLong(slots, slot + STAMP_OFFSET);
+  }
+
+  public long getSequence(int slot) {
+    return Bytes.getLong(slots, slot + SEQUENCE_OFFSET);
+  }
+
+  public int getChecksum(int slot) {
+    return Bytes.getInt(slots, slot + CHECKSUM_OFFSET);
+  }
+
+  int getStreamId(int slot) {
+    return Bytes.getInt(slots, slot);
+  }
+
+  private long getSourceId(int slot) {
+    return Bytes.getLong(slots, slot + SOURCE_ID_OFFSET);
+  }
+
+  /** Returns whether a slot holds an ephemeral source that was last used before a time. */
+  boolean isExpired(int slot, long beforeMillis) {
+    return !Sources.isNamed(getSourceId(slot))
+        && Bytes.getLong(slots, slot + STAMP_OFFSET) < beforeMillis;
+  }
+
+  public boolean hasExpiredSource(long beforeMillis) {
+    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+      if (getStreamId(slot) != 0 && isExpired(slot, beforeMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps only the marks whose slots pass {@code filter}, which sees each once. */
+  void retain(IntPredicate filter) {
+    rebuild(Math.max(MIN_BYTES, Integer.highestOneBit(size) * 4 * SLOT_BYTES), filter);
+  }
+
+  private void rebuild(int capacityBytes, IntPredicate filter) {
+    byte[] kept = copyMarks(0, slots.length, filter);
+    slots = new byte[capacityBytes];
+    size = 0;
+    load(kept);
+    isLayoutStored = false;
+    dirtyPages.set(0);
+  }
+
+  /** Adds the marks of a stored page. */
+  void load(byte[] marks) {
+    for (int offset = 0; offset < marks.length; offset += SLOT_BYTES) {
+      int slot =
+          insert(Bytes.getInt(marks, offset), Bytes.getLong(marks, offset + SOURCE_ID_OFFSET));
+      System.arraycopy(marks, offset, slots, slot, SLOT_BYTES);
+    }
+  }
+
+  void collectChanges(WriteBatch batch) {
+    if (!isLayoutStored && !dirtyPages.isEmpty()) {
+      batch.deleteRange(Table.MARKS.getRange());
+      dirtyPages.clear();
+      dirtyPages.set(0, Math.ceilDiv(slots.length, PAGE_BYTES));
+      isLayoutStored = true;
+    }
+    for (int page = dirtyPages.nextSetBit(0); page >= 0; page = dirtyPages.nextSetBit(page + 1)) {
+      int end = Math.min(slots.length, (page + 1) * PAGE_BYTES);
+      batch.put(Table.MARKS.createKey(page), copyMarks(page * PAGE_BYTES, end, slot -> true));
+    }
+    dirtyPages.clear();
+  }
+
+  private byte[] copyMarks(int start, int end, IntPredicate filter) {
+    WireWriter marks = new WireWriter(end - start);
+    for (int slot = start; slot < end; slot += SLOT_BYTES) {
+      if (getStreamId(slot) != 0 && filter.test(slot)) {
+        marks.writeRaw(slots, slot, SLOT_BYTES);
+      }
+    }
+    return marks.toByteArray();
+  }
+}

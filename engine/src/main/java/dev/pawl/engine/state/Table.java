@@ -1,0 +1,56 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.storage.KeyRange;
+import java.nio.ByteBuffer;
+
+/**
+ * The kinds of rows in a partition's key space. A key is the table's byte and big-endian fields.
+ */
+enum Table {
+  /** One row: the format version, the position and other counters. */
+  HEADER('h'),
+  /** By stream: its usage and cursors. */
+  STREAMS('s'),
+  /** By page of the table of source marks. */
+  MARKS('m'),
+  /** By module and key: an instance's fields, timers and first page. */
+  INSTANCES('i'),
+  /** By module, key length, key and page index: the further pages of a state. */
+  PAGES('p'),
+  /** By module, time and key: the stream of an instance that has timers. */
+  WAKEUPS('w'),
+  /** By sequence: the stream and size of an output or dead letter. */
+  RETAINED_INDEX('r'),
+  /** By sequence: its body. */
+  RETAINED_BODIES('b');
+
+  /** The offset in a key of its first field. */
+  static final int FIELDS_OFFSET = 1;
+
+  private final byte prefix;
+
+  Table(char prefix) {
+    this.prefix = (byte) prefix;
+  }
+
+  /** Starts a key that has {@code fieldBytes} more bytes. */
+  ByteBuffer startKey(int fieldBytes) {
+    return ByteBuffer.allocate(FIELDS_OFFSET + fieldBytes).put(prefix);
+  }
+
+  byte[] createKey(long id) {
+    return startKey(Long.BYTES).putLong(id).array();
+  }
+
+  static long readId(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(FIELDS_OFFSET);
+  }
+
+  KeyRange getRange() {
+    return KeyRange.ofPrefix(new byte[] {prefix});
+  }
+
+  KeyRange getModuleRange(int moduleId) {
+    return KeyRange.ofPrefix(startKey(Integer.BYTES).putInt(moduleId).array());
+  }
+}
