@@ -1,7 +1,7 @@
 /* The module of the hostile tenant. The first payload byte selects how it wastes resources. */
 #include "bench_guest.h"
 
-enum { ENDLESS_LOOP, ENDLESS_RECURSION, OUTPUT_FLOOD, TIMER_FLOOD, LARGE_STATE };
+enum { ENDLESS_LOOP, ENDLESS_RECURSION, OUTPUT_FLOOD, TIMER_FLOOD, LARGE_STATE, SMALL_STATE };
 
 #define MAX_OUTPUT_COUNT 256
 #define MAX_TIMER_COUNT 64
@@ -32,6 +32,9 @@ void on_message(void) {
     case LARGE_STATE:
       pawl_state_resize(PAWL_MAX_STATE_SIZE);
       scramble_state(0, PAWL_MAX_STATE_SIZE, pawl_random_u64(), 0);
+      break;
+    case SMALL_STATE:
+      pawl_state_resize(64);
       break;
   }
 }

@@ -28,7 +28,7 @@ void on_message(void) {
   pawl_state_write(0, accumulators, sizeof accumulators);
 
   if (payload.selector % 100 == 0) {
-    uint64_t output[] = {accumulators[0], payload.masked_send_time ^ payload.words[0]};
+    uint64_t output[] = {accumulators[0], payload.masked_send_time ^ (payload.words[0] * GOLDEN_GAMMA)};
     pawl_emit(output, sizeof output);
   }
 }

@@ -1,4 +1,4 @@
-/** Load generator. */
+/** The open-loop load generator and its checker. {@link dev.pawl.bench.Benchmark} is the entry. */
 @NullMarked
 package dev.pawl.bench;
 

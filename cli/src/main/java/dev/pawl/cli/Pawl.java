@@ -3,6 +3,7 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.bench.BenchCommand;
 import dev.pawl.cli.cluster.ClusterCommand;
 import dev.pawl.cli.cluster.NodeCommand;
 import dev.pawl.protocol.ErrorCode;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       ClusterCommand.class,
       NodeCommand.class,
+      BenchCommand.class,
       VerifyCommand.class,
       GenerateCompletion.class,
       HelpCommand.class,

@@ -1,5 +1,6 @@
 package dev.pawl.bench.workload;
 
+import java.time.Duration;
 import java.util.Locale;
 
 /** The named workloads, which {@code docs/benchmarks.md} defines. */
@@ -15,6 +16,16 @@ public enum WorkloadKind {
 
   public int getDefaultKeyCount() {
     return this == ZIPF ? 1_000_000 : 2_000_000;
+  }
+
+  /** Returns the default number of messages per second. */
+  public long getDefaultRate() {
+    return this == REWRITE ? 50_000 : 400_000;
+  }
+
+  /** Returns the default timed duration, which for a burst includes its 60 s outage. */
+  public Duration getDefaultDuration() {
+    return Duration.ofSeconds(this == BURST ? 120 : 60);
   }
 
   /** Creates the workload, with at least one tenant for each of {@code clientCount} clients. */

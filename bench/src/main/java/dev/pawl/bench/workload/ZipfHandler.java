@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * a peer system runs.
  *
  * <pre>
- * payload  0: send time XOR word 0   8: 11 random words   96: u32 selector
+ * payload  0: masked send time       8: 11 random words   96: u32 selector
  * state    0: 4 accumulators        32: 224 constant random bytes
  * output   0: accumulator 0          8: send time          (when selector % 100 == 0)
  * </pre>
@@ -47,7 +47,12 @@ public final class ZipfHandler {
     }
     byte[] output = new byte[2 * Long.BYTES];
     putLong(output, 0, getLong(state, 0));
-    putLong(output, Long.BYTES, getLong(payload, 0) ^ getLong(payload, WORDS_OFFSET));
+    putLong(output, Long.BYTES, getLong(payload, 0) ^ getSendTimeMask(payload));
     return output;
+  }
+
+  /** Returns the mask that makes the send time as incompressible as the rest of the payload. */
+  static long getSendTimeMask(byte[] payload) {
+    return getLong(payload, WORDS_OFFSET) * GuestMath.GOLDEN_GAMMA;
   }
 }

@@ -68,12 +68,12 @@ public final class ZipfWorkload implements Workload {
   @Override
   public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
     long messageSeed = getRandom(getRandom(seed, key), ordinal);
-    putLong(payload, 0, sendTime ^ getRandom(messageSeed, 0));
     for (int index = 0; index < ZipfHandler.WORD_COUNT; index++) {
       putLong(
           payload, ZipfHandler.WORDS_OFFSET + index * Long.BYTES, getRandom(messageSeed, index));
     }
     GuestMath.putInt(payload, ZipfHandler.SELECTOR_OFFSET, (int) messageSeed);
+    putLong(payload, 0, sendTime ^ ZipfHandler.getSendTimeMask(payload));
   }
 
   @Override

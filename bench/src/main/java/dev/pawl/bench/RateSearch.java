@@ -1,0 +1,32 @@
+package dev.pawl.bench;
+
+/** Finds the highest rate that passes a trial: doubles or halves it, then bisects to within 6%. */
+final class RateSearch {
+  private static final long MIN_MESSAGES_PER_SECOND = 1_000;
+  private static final double PRECISION = 1.06;
+
+  /** Runs at one rate, and returns whether the latency limits held. */
+  interface Trial {
+    boolean run(long messagesPerSecond) throws InterruptedException;
+  }
+
+  private RateSearch() {}
+
+  /** Returns the highest rate that passed or, if none did, the lowest that was tried. */
+  static long findMaxRate(long initialRate, Trial trial) throws InterruptedException {
+    long passed = 0;
+    long failed = Long.MAX_VALUE;
+    long rate = initialRate;
+    while (failed > passed * PRECISION && failed > MIN_MESSAGES_PER_SECOND) {
+      // One pause can fail a short trial, so a rate must fail twice.
+      boolean hasPassed = trial.run(rate);
+      if (hasPassed || trial.run(rate)) {
+        passed = rate;
+      } else {
+        failed = rate;
+      }
+      rate = failed == Long.MAX_VALUE ? rate * 2 : (passed + failed) / 2;
+    }
+    return passed > 0 ? passed : failed;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.pawl.bench;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Formats results for programs and for people. */
+final class ResultFormat {
+  static final ObjectMapper JSON =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
+
+  private ResultFormat() {}
+
+  static String formatText(BenchmarkResult result) {
+    List<String> rows = new ArrayList<>();
+    addRow(
+        rows,
+        "workload",
+        "%s, %,d keys, %,d tenants, %d nodes, seed %d",
+        result.workload(),
+        result.keyCount(),
+        result.tenantCount(),
+        result.nodeCount(),
+        result.seed());
+    addRow(
+        rows,
+        "throughput",
+        "%,d messages/s of %,d offered, for %.0f s",
+        result.acknowledgedPerSecond(),
+        result.offeredPerSecond(),
+        result.durationSeconds());
+    addRow(
+        rows,
+        "acknowledgement",
+        "p50 %.2f ms, p99 %.2f ms",
+        result.ackP50Millis(),
+        result.ackP99Millis());
+    addRow(rows, "send to output", "p99 %.2f ms", result.outputP99Millis());
+    addRow(rows, "longest stall", "%.0f ms", result.longestStallMillis());
+    if (result.fault() != null) {
+      addRow(
+          rows,
+          "fault",
+          "%s: p99 %.2f ms before, %.2f ms during",
+          result.fault(),
+          result.ackP99BeforeFaultMillis(),
+          result.ackP99DuringFaultMillis());
+    }
+    if (result.backlogDrainSeconds() != null) {
+      addRow(rows, "backlog drained in", "%.1f s", result.backlogDrainSeconds());
+    }
+    addRow(
+        rows,
+        "CPU per message",
+        "%.2f us on servers, %.2f us on clients",
+        result.serverCpuMicrosPerMessage(),
+        result.clientCpuMicrosPerMessage());
+    addRow(rows, "disk per message", "%,d bytes over all replicas", result.diskBytesPerMessage());
+    addRow(
+        rows,
+        "server memory",
+        "%,d MiB resident over all nodes",
+        result.serverResidentBytes() >> 20);
+    addRow(
+        rows,
+        "limits",
+        "%s: %,d refused, %,d unsent, %d of %d windows and %d of %d tenants slow",
+        result.meetsLimits() ? "met" : "NOT MET",
+        result.refusedCount(),
+        result.unsentCount(),
+        result.slowWindowCount(),
+        result.windowAckP99Millis().size(),
+        result.slowTenantCount(),
+        result.checkedTenantCount());
+    addRow(
+        rows,
+        "verified",
+        "%s: %,d instances, %,d outputs, %,d mismatches",
+        result.verified() ? "yes" : "NO",
+        result.verifiedInstanceCount(),
+        result.verifiedOutputCount(),
+        result.mismatchCount());
+    result.mismatches().forEach(mismatch -> addRow(rows, "", "%s", mismatch));
+    return String.join("\n", rows);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void addRow(
+      List<String> rows, String label, String format, @Nullable Object... values) {
+    rows.add("%-20s".formatted(label) + format.formatted(values));
+  }
+}

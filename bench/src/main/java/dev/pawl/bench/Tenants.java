@@ -1,0 +1,97 @@
+package dev.pawl.bench;
+
+import dev.pawl.bench.workload.Workload;
+import dev.pawl.client.Admin;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Subscription;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The tenants that one client owns, and its subscription to all tenants' outputs.
+ *
+ * <p>Their names share a random prefix, so a run touches nothing that the cluster already has. For
+ * the same reason, only their own {@code default} subscriptions are deleted.
+ */
+final class Tenants {
+  static final String STREAM = "telemetry";
+
+  private static final int CATALOG_CONCURRENCY = 256;
+
+  private final Admin admin;
+  private final Workload workload;
+  private final List<Integer> ownedTenants;
+  private final int[] streamIds;
+  private final String prefix = "bench-%08x".formatted(ThreadLocalRandom.current().nextInt());
+  private final Set<String> createdNames = ConcurrentHashMap.newKeySet();
+  private boolean hasSubscription;
+
+  Tenants(Admin admin, Workload workload, int clientIndex, int clientCount) {
+    this.admin = admin;
+    this.workload = workload;
+    streamIds = new int[workload.getTenantCount()];
+    ownedTenants =
+        IntStream.iterate(
+                clientIndex, tenant -> tenant < streamIds.length, tenant -> tenant + clientCount)
+            .boxed()
+            .toList();
+  }
+
+  /** Creates the tenants, their modules and the subscription. */
+  void deploy() {
+    admin.createSubscription(
+        PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* replacesDefault= */ false);
+    hasSubscription = true;
+    Concurrently.forEach(ownedTenants, CATALOG_CONCURRENCY, this::deployTenant);
+  }
+
+  private void deployTenant(int tenant) {
+    String name = createTenant(Integer.toString(tenant));
+    List<String> moduleNames = workload.getModuleNames();
+    for (int index = 0; index < moduleNames.size(); index++) {
+      byte[] wasm = workload.createModule(tenant, index);
+      admin.deployModule(name, STREAM, moduleNames.get(index), wasm, /* resetState= */ false);
+    }
+    streamIds[tenant] = admin.describeStream(name, STREAM).id();
+    admin.deleteSubscription(streamIds[tenant], Subscription.DEFAULT_NAME);
+  }
+
+  /** Creates a tenant that {@link #removeAll} removes, and returns its full name. */
+  String createTenant(String suffix) {
+    String name = admin.createTenant(prefix + "-" + suffix).name();
+    createdNames.add(name);
+    return name;
+  }
+
+  void removeTenant(String name) {
+    admin.removeTenant(name);
+    createdNames.remove(name);
+  }
+
+  /** Removes everything that this object created. */
+  void removeAll() {
+    if (hasSubscription) {
+      admin.deleteSubscription(PartitionRequest.ALL_STREAMS, getSubscriptionName());
+    }
+    Concurrently.forEach(List.copyOf(createdNames), CATALOG_CONCURRENCY, this::removeTenant);
+  }
+
+  List<Integer> getOwnedTenants() {
+    return ownedTenants;
+  }
+
+  String getName(int tenant) {
+    return prefix + "-" + tenant;
+  }
+
+  String getSubscriptionName() {
+    return prefix;
+  }
+
+  int getStreamId(int tenant) {
+    return streamIds[tenant];
+  }
+}

@@ -1,0 +1,73 @@
+package dev.pawl.bench;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What the senders of some tenants saw in one timed run. Those of other tenants can be merged in.
+ *
+ * @param elapsedNanos the duration, extended if the last acknowledgement exceeded the latency limit
+ * @param refusedCount messages that were rejected, or whose outcome is unknown
+ * @param unsentCount messages that backpressure kept from being sent before the run ended
+ * @param checkedTenantCount tenants with enough messages to have their own p99 checked
+ * @param drainNanos from the start of the backlog upload to its last acknowledgement, or 0
+ */
+public record TrafficMeasurements(
+    long acknowledgedCount,
+    long elapsedNanos,
+    long refusedCount,
+    long unsentCount,
+    List<Window> windows,
+    Latencies acksBeforeDisturbance,
+    Latencies acksDuringDisturbance,
+    int checkedTenantCount,
+    int slowTenantCount,
+    long drainNanos) {
+  static final long ACK_P99_LIMIT_MILLIS = 50;
+  static final long OUTPUT_P99_LIMIT_MILLIS = 250;
+
+  /** The messages whose intended send time is in one 10-second interval. */
+  public record Window(boolean isDisturbed, Latencies acks, Latencies outputs) {
+    boolean exceedsLimits() {
+      return !isDisturbed
+          && (acks.getPercentileMillis(99) > ACK_P99_LIMIT_MILLIS
+              || outputs.getPercentileMillis(99) > OUTPUT_P99_LIMIT_MILLIS);
+    }
+
+    Window merge(Window other) {
+      return new Window(
+          isDisturbed || other.isDisturbed,
+          Latencies.merge(acks, other.acks),
+          Latencies.merge(outputs, other.outputs));
+    }
+  }
+
+  TrafficMeasurements merge(TrafficMeasurements other) {
+    return new TrafficMeasurements(
+        acknowledgedCount + other.acknowledgedCount,
+        Math.max(elapsedNanos, other.elapsedNanos),
+        refusedCount + other.refusedCount,
+        unsentCount + other.unsentCount,
+        IntStream.range(0, windows.size())
+            .mapToObj(index -> windows.get(index).merge(other.windows.get(index)))
+            .toList(),
+        Latencies.merge(acksBeforeDisturbance, other.acksBeforeDisturbance),
+        Latencies.merge(acksDuringDisturbance, other.acksDuringDisturbance),
+        checkedTenantCount + other.checkedTenantCount,
+        slowTenantCount + other.slowTenantCount,
+        Math.max(drainNanos, other.drainNanos));
+  }
+
+  /** Returns the union of all windows. */
+  Window mergeWindows() {
+    return windows.stream().reduce(Window::merge).orElseThrow();
+  }
+
+  int countSlowWindows() {
+    return (int) windows.stream().filter(Window::exceedsLimits).count();
+  }
+
+  boolean meetsLimits() {
+    return refusedCount == 0 && unsentCount == 0 && slowTenantCount == 0 && countSlowWindows() == 0;
+  }
+}

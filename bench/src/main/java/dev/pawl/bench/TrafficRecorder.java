@@ -1,0 +1,125 @@
+package dev.pawl.bench;
+
+import dev.pawl.bench.TrafficMeasurements.Window;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Records what one thread observes in a timed run. Read it only after that thread is done. */
+final class TrafficRecorder {
+  private static final long ACK_LIMIT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(TrafficMeasurements.ACK_P99_LIMIT_MILLIS);
+  private static final int MIN_CHECKED_TENANT_MESSAGES = 1_000;
+
+  private final Timeline timeline;
+  private final List<Latencies> acksByWindow;
+  private final List<Latencies> outputsByWindow;
+  private final Latencies acksBeforeDisturbance = new Latencies();
+  private final Latencies acksDuringDisturbance = new Latencies();
+
+  // A tenant's p99 is within the limit if at most 1% of its acknowledgements exceed the limit.
+  private final long[] ackCountByTenant;
+  private final long[] lateAckCountByTenant;
+
+  private long acknowledgedCount;
+  private long refusedCount;
+  private long lastAckNanos;
+  private long lastBacklogAckNanos;
+
+  TrafficRecorder(Timeline timeline, int tenantCount) {
+    this.timeline = timeline;
+    acksByWindow = Stream.generate(Latencies::new).limit(timeline.getWindowCount()).toList();
+    outputsByWindow = Stream.generate(Latencies::new).limit(timeline.getWindowCount()).toList();
+    ackCountByTenant = new long[tenantCount];
+    lateAckCountByTenant = new long[tenantCount];
+  }
+
+  /** Records the end of a send. A refusal has a latency too, because its key made no progress. */
+  void recordCompletion(int tenant, long sendTimeNanos, boolean isAcknowledged, long nowNanos) {
+    if (sendTimeNanos == Timeline.BACKLOG) {
+      lastBacklogAckNanos = nowNanos;
+    } else if (timeline.isTimed(sendTimeNanos)) {
+      recordLatency(tenant, sendTimeNanos, nowNanos - sendTimeNanos);
+    } else {
+      return;
+    }
+    if (isAcknowledged) {
+      acknowledgedCount++;
+      lastAckNanos = nowNanos;
+    } else {
+      refusedCount++;
+    }
+  }
+
+  private void recordLatency(int tenant, long sendTimeNanos, long latencyNanos) {
+    int windowIndex = timeline.getWindowIndex(sendTimeNanos);
+    acksByWindow.get(windowIndex).recordNanos(latencyNanos);
+    if (timeline.isDisturbed(sendTimeNanos)) {
+      acksDuringDisturbance.recordNanos(latencyNanos);
+    } else if (sendTimeNanos < timeline.disturbanceStartNanos()) {
+      acksBeforeDisturbance.recordNanos(latencyNanos);
+    }
+    if (!timeline.isWindowDisturbed(windowIndex)) {
+      ackCountByTenant[tenant]++;
+      lateAckCountByTenant[tenant] += latencyNanos > ACK_LIMIT_NANOS ? 1 : 0;
+    }
+  }
+
+  void recordOutput(long sendTimeNanos, long nowNanos) {
+    if (timeline.isTimed(sendTimeNanos)) {
+      outputsByWindow
+          .get(timeline.getWindowIndex(sendTimeNanos))
+          .recordNanos(nowNanos - sendTimeNanos);
+    }
+  }
+
+  /** Adds the observations of another thread in the same run. */
+  void add(TrafficRecorder other) {
+    for (int index = 0; index < acksByWindow.size(); index++) {
+      acksByWindow.get(index).add(other.acksByWindow.get(index));
+      outputsByWindow.get(index).add(other.outputsByWindow.get(index));
+    }
+    acksBeforeDisturbance.add(other.acksBeforeDisturbance);
+    acksDuringDisturbance.add(other.acksDuringDisturbance);
+    for (int tenant = 0; tenant < ackCountByTenant.length; tenant++) {
+      ackCountByTenant[tenant] += other.ackCountByTenant[tenant];
+      lateAckCountByTenant[tenant] += other.lateAckCountByTenant[tenant];
+    }
+    acknowledgedCount += other.acknowledgedCount;
+    refusedCount += other.refusedCount;
+    lastAckNanos = Math.max(lastAckNanos, other.lastAckNanos);
+    lastBacklogAckNanos = Math.max(lastBacklogAckNanos, other.lastBacklogAckNanos);
+  }
+
+  TrafficMeasurements createMeasurements(long unsentCount) {
+    boolean hasBacklog = lastBacklogAckNanos > 0;
+    Timeline actual = hasBacklog ? timeline.withDisturbanceEnd(lastBacklogAckNanos) : timeline;
+    int[] checkedTenants =
+        IntStream.range(0, ackCountByTenant.length)
+            .filter(tenant -> ackCountByTenant[tenant] >= MIN_CHECKED_TENANT_MESSAGES)
+            .toArray();
+    return new TrafficMeasurements(
+        acknowledgedCount,
+        Math.max(timeline.endNanos(), lastAckNanos - ACK_LIMIT_NANOS) - timeline.startNanos(),
+        refusedCount,
+        unsentCount,
+        IntStream.range(0, acksByWindow.size())
+            .mapToObj(
+                index ->
+                    new Window(
+                        actual.isWindowDisturbed(index),
+                        acksByWindow.get(index),
+                        outputsByWindow.get(index)))
+            .toList(),
+        acksBeforeDisturbance,
+        acksDuringDisturbance,
+        checkedTenants.length,
+        (int) IntStream.of(checkedTenants).filter(this::isSlow).count(),
+        hasBacklog ? lastBacklogAckNanos - timeline.disturbanceStartNanos() : 0);
+  }
+
+  private boolean isSlow(int tenant) {
+    return lateAckCountByTenant[tenant] * 100 > ackCountByTenant[tenant];
+  }
+}

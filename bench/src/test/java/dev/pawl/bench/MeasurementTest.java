@@ -1,0 +1,104 @@
+package dev.pawl.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.pawl.bench.workload.WorkloadKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MeasurementTest {
+  private static final long MILLIS = 1_000_000;
+  private static final Timeline TIMELINE =
+      Timeline.create(1, Duration.ofSeconds(1), Duration.ofSeconds(60));
+
+  private static void recordAcks(
+      TrafficRecorder recorder, int tenant, int second, int count, long latencyMillis) {
+    long sendTimeNanos = TIMELINE.startNanos() + second * 1_000L * MILLIS;
+    for (int index = 0; index < count; index++) {
+      recorder.recordCompletion(
+          tenant, sendTimeNanos, true, sendTimeNanos + latencyMillis * MILLIS);
+    }
+  }
+
+  private static ClientReport writeAndReadReport(int clientIndex, int count, long latencyMillis)
+      throws IOException {
+    var recorder = new TrafficRecorder(TIMELINE, 1);
+    recordAcks(recorder, 0, 0, count, latencyMillis);
+    var report =
+        new ClientReport(
+            new ClientReport.Run(
+                WorkloadKind.FLEET, 1, 100, 2, 100, 60_000, Fault.HOSTILE_TENANT, 2, "start"),
+            clientIndex,
+            recorder.createMeasurements(0),
+            new ResourceUsage(3, 30 * MILLIS, 1, 6_000_000, 3 * MILLIS),
+            new Verification(50, 5, 0, List.of()));
+    return ResultFormat.JSON.readValue(
+        ResultFormat.JSON.writeValueAsBytes(report), ClientReport.class);
+  }
+
+  @Test
+  void oneSlowWindowFailsTheLimits() {
+    var recorder = new TrafficRecorder(TIMELINE, 1);
+    recordAcks(recorder, 0, 5, 100_000, 1);
+    recordAcks(recorder, 0, 15, 100, 60);
+    recordAcks(recorder, 0, -1, 100_000, 900);
+    TrafficMeasurements traffic = recorder.createMeasurements(0);
+    assertThat(traffic.acknowledgedCount()).isEqualTo(100_100);
+    assertThat(traffic.countSlowWindows()).isEqualTo(1);
+    assertThat(traffic.slowTenantCount()).isZero();
+    assertThat(traffic.meetsLimits()).isFalse();
+  }
+
+  @Test
+  void oneSlowTenantWithEnoughMessagesFailsTheLimits() {
+    var recorder = new TrafficRecorder(TIMELINE, 3);
+    recordAcks(recorder, 0, 5, 200_000, 1);
+    recordAcks(recorder, 1, 5, 989, 1);
+    recordAcks(recorder, 1, 5, 11, 60);
+    recordAcks(recorder, 2, 5, 999, 60);
+    TrafficMeasurements traffic = recorder.createMeasurements(0);
+    assertThat(traffic.countSlowWindows()).isZero();
+    assertThat(traffic.checkedTenantCount()).isEqualTo(2);
+    assertThat(traffic.slowTenantCount()).isEqualTo(1);
+    assertThat(traffic.meetsLimits()).isFalse();
+  }
+
+  @Test
+  void limitsSkipOnlyTheWindowsOfTheFault() {
+    var recorder = new TrafficRecorder(TIMELINE.withFault(), 1);
+    recordAcks(recorder, 0, 20, 5_000, 400);
+    TrafficMeasurements traffic = recorder.createMeasurements(0);
+    assertThat(traffic.windows())
+        .extracting(TrafficMeasurements.Window::isDisturbed)
+        .containsExactly(false, false, true, true, true, false);
+    assertThat(traffic.meetsLimits()).isTrue();
+  }
+
+  @Test
+  void resultFilesMergeTheirHistograms() throws IOException {
+    ClientReport first = writeAndReadReport(0, 5_900, 2);
+    BenchmarkResult result = BenchmarkResult.merge(List.of(writeAndReadReport(1, 100, 30), first));
+    assertThat(result.acknowledgedPerSecond()).isEqualTo(100);
+    assertThat(result.ackP50Millis()).isCloseTo(2, withinPercentage(1));
+    assertThat(result.ackP99Millis()).isCloseTo(30, withinPercentage(1));
+    assertThat(result.serverCpuMicrosPerMessage()).isEqualTo(5);
+    assertThat(result.clientCpuMicrosPerMessage()).isEqualTo(1);
+    assertThat(result.diskBytesPerMessage()).isEqualTo(1_000);
+    assertThat(result.verifiedInstanceCount()).isEqualTo(100);
+    assertThatThrownBy(() -> BenchmarkResult.merge(List.of(first, first)))
+        .hasMessageContaining("client indexes are [0, 0]");
+  }
+
+  @Test
+  void searchEndsJustBelowTheCapacity() throws InterruptedException {
+    for (long capacity : new long[] {5_000, 400_000, 2_345_678}) {
+      assertThat(RateSearch.findMaxRate(400_000, rate -> rate <= capacity))
+          .isBetween(capacity * 94 / 100, capacity);
+    }
+    assertThat(RateSearch.findMaxRate(400_000, _ -> false)).isBetween(500L, 1_000L);
+  }
+}

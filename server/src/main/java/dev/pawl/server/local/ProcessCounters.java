@@ -1,0 +1,35 @@
+package dev.pawl.server.local;
+
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads a process's resource use from the operating system. A counter that it lacks is 0. */
+public final class ProcessCounters {
+  private static final Pattern RESIDENT_KIB = Pattern.compile("(?m)^VmRSS:\\s*([0-9]+)");
+  private static final Pattern WRITTEN_BYTES = Pattern.compile("(?m)^write_bytes:\\s*([0-9]+)");
+
+  private ProcessCounters() {}
+
+  public static ProcessUsage readUsage(ProcessHandle process) {
+    Path directory = Path.of("/proc", Long.toString(process.pid()));
+    return new ProcessUsage(
+        process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        readCounter(directory.resolve("status"), RESIDENT_KIB) * 1024,
+        readCounter(directory.resolve("io"), WRITTEN_BYTES));
+  }
+
+  private static long readCounter(Path file, Pattern pattern) {
+    try {
+      Matcher matcher = pattern.matcher(Files.readString(file));
+      return matcher.find() ? Long.parseLong(Objects.requireNonNull(matcher.group(1))) : 0;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}
