@@ -44,7 +44,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodeCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
-      GenerateCompletion.class,
+      TenantCommand.class, TokenCommand.class, ModuleCommand.class, StreamCommand.class, SendCommand.class, OutputsCommand.class, SubscriptionCommand.class, InstanceCommand.class, DeadLetterCommand.class, LogsCommand.class,
+GenerateCompletion.class,
       HelpCommand.class,
     })
 public final class Pawl {
@@ -67,7 +68,7 @@ public final class Pawl {
     return new CommandLine(new Pawl())
         .setOut(out)
         .setErr(err)
-        .setExpandAtFiles(false)
+        .registerConverter(StreamName.class, StreamName::parse).registerConverter(ModuleName.class, ModuleName::parse).setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportFailure(error, command))

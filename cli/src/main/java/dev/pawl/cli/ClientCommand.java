@@ -1,0 +1,54 @@
+import dev.pawl.server.local.ClusterOptions;
+
+/** A command that connects to a cluster, and prints text or JSON. */
+@SuppressWarnings("NullAway.Init")
+abstract class ClientCommand implements Callable<Integer> {
+  /** Short, so that a wrong address or a stopped cluster is reported promptly. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--json", description = "Prints JSON, one object per line.")
+  private boolean printsJson;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = TimeoutConverter.class,
+      description = "How long to retry a request or message, such as 500ms or 2m (default: 30s).")
+  private Duration timeout = Duration.ofSeconds(30);
+
+  abstract void run(PawlClient client, Printer printer) throws IOException;
+
+  /** Throws {@link #createUsageError} for a combination of arguments that picocli cannot check. */
+  void validateArguments() {}
+
+  @Override
+  public final Integer call() throws IOException {
+    validateArguments();
+    PrintWriter out = spec.commandLine().getOut();
+    Printer printer = printsJson ? new JsonPrinter(out) : new TextPrinter(out);
+    ClientOptions options = cluster.getClientOptions().withTimeout(timeout);
+    try (PawlClient client =
+        PawlClient.connect(options, Collections.min(List.of(timeout, CONNECT_TIMEOUT)))) {
+      run(client, printer);
+    } finally {
+      printer.drain();
+    }
+    printer.flush();
+    return CommandLine.ExitCode.OK;
+  }
+
+  final Duration getTimeout() {
+    return timeout;
+  }
+
+  final PrintWriter getErr() {
+    return spec.commandLine().getErr();
+  }
+
+  final ParameterException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+}

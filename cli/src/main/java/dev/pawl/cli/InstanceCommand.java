@@ -1,0 +1,151 @@
+@Command(
+    name = "instance",
+    description = "Inspects and changes instances: one per module and key.",
+    subcommands = {
+      InstanceCommand.ListAll.class,
+      InstanceCommand.Get.class,
+      InstanceCommand.Reset.class,
+      InstanceCommand.Delete.class,
+      InstanceCommand.Evict.class,
+      InstanceCommand.ReplayHistory.class
+    })
+@SuppressWarnings("NullAway.Init")
+final class InstanceCommand {
+  private InstanceCommand() {}
+
+  private static Row createRow(Instance instance) {
+    List<Row> timers =
+        instance.timers().stream()
+            .map(timer -> new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
+            .toList();
+    return new Row()
+        .add("key", instance.key())
+        .add("generation", instance.generation())
+        .add("module_version", instance.moduleVersion())
+        .add("timers", timers)
+        .add("state", instance.state());
+  }
+
+  private abstract static class OneInstance extends ClientCommand {
+    @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
+    ModuleName name;
+
+    @Parameters(index = "1", paramLabel = "KEY", description = "Put -- before one that starts with -.")
+    String key;
+  }
+
+  private abstract static class ChangeOneInstance extends OneInstance {
+    private final Change change;
+    private final String pastTense;
+
+    @Option(
+        names = "--if-generation",
+        paramLabel = "N",
+        description = "Fails if the instance was created, reset or converted after generation N.")
+    private @Nullable Long ifGeneration;
+
+    ChangeOneInstance(Change change, String pastTense) {
+      this.change = change;
+      this.pastTense = pastTense;
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().changeInstance(name.tenant(), name.stream(), name.module(), key, change, ifGeneration);
+      printer.printOutcome(
+          pastTense + " instance " + key + " of " + name + ".",
+          new Row().add("key", key).add("change", change.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  @Command(name = "list", description = "Lists a module's instances with their state.")
+  static final class ListAll extends ClientCommand {
+    @Parameters(paramLabel = ModuleName.LABEL, description = "The module.")
+    private ModuleName name;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      AtomicLong listedCount = new AtomicLong();
+      try (var _ = Progress.startBesideRows(getErr(), () -> "%,d instances listed".formatted(listedCount.get()))) {
+        client.getAdmin().forEachInstance(
+            name.tenant(),
+            name.stream(),
+            name.module(),
+            instance -> {
+              printer.printRow(createRow(instance));
+              listedCount.incrementAndGet();
+            });
+      }
+    }
+  }
+
+  @Command(name = "get", description = "Shows an instance's committed state and timers.")
+  static final class Get extends OneInstance {
+    @Override
+    void run(PawlClient client, Printer printer) {
+      printer.printRecord(
+          createRow(client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
+    }
+  }
+
+  @Command(name = "reset", description = "Empties an instance's state, and cancels its timers.")
+  static final class Reset extends ChangeOneInstance {
+    Reset() {
+      super(Change.RESET, "Reset");
+    }
+  }
+
+  @Command(name = "delete", description = "Deletes an instance. A later message creates a new one.")
+  static final class Delete extends ChangeOneInstance {
+    Delete() {
+      super(Change.DELETE, "Deleted");
+    }
+  }
+
+  @Command(name = "evict", description = "Drops an instance from memory. Its state is kept.")
+  static final class Evict extends ChangeOneInstance {
+    Evict() {
+      super(Change.EVICT, "Evicted");
+    }
+  }
+
+  @Command(
+      name = "replay",
+      description = "Executes an instance's retained history again, and fails if the result differs.")
+  static final class ReplayHistory extends OneInstance {
+    @Override
+    void run(PawlClient client, Printer printer) {
+      Replay replay = client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
+      List<Row> steps = new ArrayList<>();
+      long firstNumber = replay.stepCount() - replay.steps().size() + 1;
+      replay.steps().forEach(step -> steps.add(createStepRow(firstNumber + steps.size(), step)));
+      printer.printRecordWithRows(
+          new Row()
+              .add("key", key)
+              .add("matches", replay.isMatch())
+              .add("from_creation", replay.isFromCreation())
+              .add("step_count", replay.stepCount())
+              .add("replayed_state", replay.replayedState())
+              .add("stored_state", replay.storedState()),
+          "steps",
+          steps);
+      if (!replay.isMatch()) {
+        throw new PawlException(ErrorCode.INTERNAL, "the replay differs from the recorded history");
+      }
+    }
+
+    private static Row createStepRow(long number, ReplayStep step) {
+      return new Row()
+          .add("step", number)
+          .addTime("time", step.timeMillis())
+          .add("callback", step.callback())
+          .add("argument", step.argument())
+          .add("module_version", step.moduleVersion())
+          .add("state_size", step.stateSize())
+          .add("output_count", step.outputCount())
+          .add("matches", step.isMatch())
+          .add("trap", step.trap())
+          .add("input", step.input());
+    }
+  }
+}

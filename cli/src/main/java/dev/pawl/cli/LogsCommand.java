@@ -1,0 +1,14 @@
+@Command(name = "logs", description = "Prints the recent log lines of a stream's modules.")
+final class LogsCommand extends OneStreamCommand {
+  @Override
+  void run(PawlClient client, Printer printer) {
+    for (LogLine line : client.getAdmin().readLogs(name.tenant(), name.stream())) {
+      printer.printRow(
+          new Row()
+              .addTime("time", line.timeMillis())
+              .add("module", line.module())
+              .add("key", line.key())
+              .add("text", line.text()));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
+
+/** Reads a module from a {@code .wasm} or {@code .wat} file. */
+final class ModuleFiles {
+  /** Text is several times larger than its binary. */
+  private static final int MAX_TEXT_BYTES = 8 * Limits.MAX_MODULE_BYTES;
+
+  private ModuleFiles() {}
+
+  static byte[] readBinary(Path file) throws IOException {
+    if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".wat")) {
+      return readBytes(file, Limits.MAX_MODULE_BYTES);
+    }
+    String text = new String(readBytes(file, MAX_TEXT_BYTES), UTF_8);
+    try {
+      return WatCompiler.compile(text.startsWith("\uFEFF") ? text.substring(1) : text);
+    } catch (InvalidModuleException e) {
+      throw new PawlException(ErrorCode.INVALID_MODULE, file + ": " + e.getMessage());
+    }
+  }
+
+  private static byte[] readBytes(Path file, int maxBytes) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] bytes = input.readNBytes(maxBytes + 1);
+      if (bytes.length > maxBytes) {
+        throw new PawlException(
+            ErrorCode.TOO_LARGE, file + " exceeds the module limit of " + maxBytes + " bytes");
+      }
+      return bytes;
+    }
+  }
+}

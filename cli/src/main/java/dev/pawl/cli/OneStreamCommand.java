@@ -1,0 +1,6 @@
+/** A command whose first argument is a stream. */
+@SuppressWarnings("NullAway.Init")
+abstract class OneStreamCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = StreamName.LABEL, description = "The stream.")
+  StreamName name;
+}

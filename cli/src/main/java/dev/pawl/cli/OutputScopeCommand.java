@@ -1,0 +1,37 @@
+/** A command on the outputs of one stream, or of all tenants. */
+abstract class OutputScopeCommand extends ClientCommand {
+  @Option(names = "--all-tenants", description = "Covers every stream of every tenant.")
+  private boolean coversAllTenants;
+
+  /** The arguments, of which the stream is the first unless all tenants are covered. */
+  abstract List<String> getArguments();
+
+  /** Returns how many arguments follow the stream. */
+  int getTrailingArgumentCount() {
+    return 0;
+  }
+
+  @Override
+  final void validateArguments() {
+    if (getArguments().size() != getTrailingArgumentCount() + (coversAllTenants ? 0 : 1)) {
+      throw createUsageError(
+          "Specify either TENANT/STREAM or --all-tenants"
+              + (getTrailingArgumentCount() == 0 ? "" : ", and then NAME"));
+    }
+    try {
+      findStreamName();
+    } catch (TypeConversionException e) {
+      throw createUsageError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns null if all tenants are covered. */
+  final @Nullable StreamName findStreamName() {
+    return coversAllTenants ? null : StreamName.parse(getArguments().getFirst());
+  }
+
+  final int findStreamId(PawlClient client) {
+    StreamName name = findStreamName();
+    return name == null ? PartitionRequest.ALL_STREAMS : name.find(client).id();
+  }
+}

@@ -1,0 +1,100 @@
+@Command(name = "outputs", description = "Prints what modules have emitted, in order per key.")
+final class OutputsCommand extends OutputScopeCommand {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final long COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  @Parameters(arity = "0..1", paramLabel = StreamName.LABEL, description = "The stream.")
+  private List<String> arguments = new ArrayList<>();
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Keeps waiting for new outputs, instead of exiting after the current ones.")
+  private boolean follows;
+
+  @Option(
+      names = "--subscription",
+      paramLabel = "NAME",
+      description =
+          "Resumes this subscription, which is created if needed, and commits what is printed."
+              + " Without it, all retained outputs are printed and nothing is committed.")
+  private @Nullable String subscription;
+
+  private final AtomicLong printedCount = new AtomicLong();
+  private CompletableFuture<Done> lastCommit = CompletableFuture.completedFuture(new Done());
+  private long lastCommitNanos = System.nanoTime();
+
+  @Override
+  List<String> getArguments() {
+    return arguments;
+  }
+
+  @Override
+  void run(PawlClient client, Printer printer) {
+    int streamId = findStreamId(client);
+    if (subscription != null) {
+      ensureSubscription(client, streamId, subscription);
+    }
+    ConsumerOptions options =
+        ConsumerOptions.of(streamId).withSubscription(subscription).withStopAtEnd(!follows);
+    try (OutputConsumer consumer = client.createConsumer(options);
+        var _ =
+            follows
+                ? null
+                : Progress.startBesideRows(
+                    getErr(), () -> "%,d outputs printed".formatted(printedCount.get()))) {
+      while (!consumer.isAtEnd()) {
+        List<Output> outputs = consumer.poll(POLL_TIMEOUT);
+        outputs.forEach(output -> printer.printRow(createRow(output)));
+        printedCount.addAndGet(outputs.size());
+        if (follows || subscription != null) {
+          printer.flush();
+        }
+        if (subscription != null) {
+          commitIfDue(consumer);
+        }
+      }
+      if (subscription != null) {
+        consumer.commit();
+      }
+    }
+  }
+
+  /** Looks first, because a token that may only read can resume but not create. */
+  private void ensureSubscription(PawlClient client, int streamId, String name) {
+    StreamName stream = findStreamName();
+    List<Subscription> existing =
+        stream == null
+            ? client.getAdmin().listSubscriptions(streamId)
+            : stream.find(client).subscriptions();
+    if (existing.stream().noneMatch(candidate -> candidate.name().equals(name))) {
+      client.getAdmin().createSubscription(streamId, name, /* replacesDefault= */ false);
+    }
+  }
+
+  private void commitIfDue(OutputConsumer consumer) {
+    if (!lastCommit.isDone() || System.nanoTime() - lastCommitNanos < COMMIT_INTERVAL_NANOS) {
+      return;
+    }
+    try {
+      PawlClient.await(lastCommit);
+    } catch (PawlException e) {
+      // The next commit covers one that timed out.
+      if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw e;
+      }
+    }
+    lastCommitNanos = System.nanoTime();
+    lastCommit = consumer.commitAsync(consumer.getCursor());
+  }
+
+  private Row createRow(Output output) {
+    Row row = new Row().add("id", output.getId()).addTime("time", output.timeMillis());
+    if (arguments.isEmpty()) {
+      row.add("tenant", output.tenant()).add("stream", output.stream());
+    }
+    return row.add("module", output.module())
+        .add("key", output.key())
+        .add("generation", output.generation())
+        .add("payload", output.payload());
+  }
+}

@@ -1,0 +1,103 @@
+import dev.pawl.cli.input.InputRow;
+import dev.pawl.cli.input.RowReader;
+
+/**
+ * Sends an input through a named source, with line numbers as sequences.
+ *
+ * <p>Each message carries a checksum of the whole input up to its line, so a partition's mark
+ * vouches for every line before it. Nothing is sent until the input has matched all marks. The
+ * lines before the last mark that an interrupted run left unapplied wait in memory until then.
+ */
+final class ResumableSend {
+  private record CheckedRow(InputRow row, int checksum) {}
+
+  /** More than an interrupted run can have had in flight. */
+  private static final long MAX_HELD_BYTES = ProducerOptions.DEFAULT.bufferBytes();
+
+  private static final int HELD_ROW_OVERHEAD_BYTES = 80;
+
+  private final String sourceName;
+  private final int streamId;
+  private final Partitioner partitioner;
+  private final NamedSource source;
+  private final SendTracker tracker;
+  private final CRC32C runningChecksum = new CRC32C();
+
+  ResumableSend(
+      PawlClient client, Producer producer, int streamId, String sourceName, SendTracker tracker) {
+    this.sourceName = sourceName;
+    this.streamId = streamId;
+    this.tracker = tracker;
+    partitioner = client.getRouting().partitioner();
+    source = producer.openSource(streamId, sourceName);
+  }
+
+  void sendAll(RowReader reader) throws IOException {
+    for (CheckedRow held : verifyMarks(reader)) {
+      if (!sendRow(held)) {
+        return;
+      }
+    }
+    for (InputRow row; (row = reader.readRow()) != null; ) {
+      if (!sendRow(addChecksum(row))) {
+        return;
+      }
+    }
+  }
+
+  /** Reads up to the last mark, and returns the rows until there that are not applied yet. */
+  private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
+    PriorityQueue<SourceMark> unmatchedMarks =
+        new PriorityQueue<>(Comparator.comparingLong(SourceMark::sequence));
+    source.getMarks().stream().filter(mark -> mark.sequence() != Sources.NO_SEQUENCE).forEach(unmatchedMarks::add);
+    List<CheckedRow> heldRows = new ArrayList<>();
+    long heldBytes = 0;
+    long appliedCount = 0;
+    for (SourceMark nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
+      InputRow row = reader.readRow();
+      if (row == null) {
+        throw createMismatch("ends before line " + nextMark.sequence() + " of");
+      }
+      CheckedRow checked = addChecksum(row);
+      SourceMark mark = source.getMarks().get(partitioner.getPartition(streamId, row.key()) - 1);
+      if (row.lineNumber() > mark.sequence()) {
+        heldRows.add(checked);
+        heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
+      } else {
+        appliedCount++;
+      }
+      if (row.lineNumber() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
+        unmatchedMarks.remove();
+      } else if (row.lineNumber() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
+        throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
+      }
+    }
+    tracker.addSkipped(appliedCount);
+    return heldRows;
+  }
+
+  private CheckedRow addChecksum(InputRow row) {
+    byte[] lineNumber = new byte[Long.BYTES];
+    Bytes.putLong(lineNumber, 0, row.lineNumber());
+    runningChecksum.update(lineNumber);
+    row.toMessage().updateChecksum(runningChecksum);
+    return new CheckedRow(row, (int) runningChecksum.getValue());
+  }
+
+  private boolean sendRow(CheckedRow checked) {
+    if (!tracker.acquirePermit()) {
+      return false;
+    }
+    long lineNumber = checked.row().lineNumber();
+    source.send(lineNumber, checked.checksum(), checked.row().toMessage(), tracker, lineNumber);
+    return true;
+  }
+
+  private PawlException createMismatch(String relation) {
+    return new PawlException(
+        ErrorCode.SOURCE_MISMATCH,
+        ("this input %s the one that source '%s' sent before, so nothing was sent;"
+                + " use another --source for a different input")
+            .formatted(relation, sourceName));
+  }
+}

@@ -1,0 +1,97 @@
+import dev.pawl.cli.input.InputOptions;
+import dev.pawl.cli.input.InputRow;
+import dev.pawl.cli.input.RowReader;
+
+@Command(
+    name = "send",
+    description = {
+      "Sends messages, and exits with 0 only when every one is acknowledged.",
+      "Each line is {\"key\": \"...\", \"payload\": text or any JSON} or"
+          + " {\"key\": \"...\", \"payload_base64\": \"...\"}. With --key-field, the input is any"
+          + " JSON Lines or CSV."
+    })
+@SuppressWarnings("NullAway.Init")
+final class SendCommand extends OneStreamCommand {
+  private static final long UNKNOWN_ROW_COUNT = -1;
+
+  @Option(
+      names = "--file",
+      required = true,
+      paramLabel = "FILE|-",
+      description = "A file is checked before anything is sent; standard input is sent as it arrives.")
+  private Path file;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "Numbers messages by line under this name, so that sending the same or a grown input"
+              + " again applies nothing twice. Any other input under the name is an error.")
+  private @Nullable String sourceName;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Sends at most N messages per second.")
+  private double messagesPerSecond = Double.POSITIVE_INFINITY;
+
+  @Mixin private InputOptions input;
+
+  @Override
+  void validateArguments() {
+    if (Double.isNaN(messagesPerSecond) || messagesPerSecond <= 0) {
+      throw createUsageError("--rate must be positive, but is " + messagesPerSecond);
+    } else if (sourceName != null && sourceName.isEmpty()) {
+      throw createUsageError("--source must not be empty");
+    }
+  }
+
+  @Override
+  void run(PawlClient client, Printer printer) throws IOException {
+    int streamId = name.find(client).id();
+    boolean isRereadable = !InputOptions.isStandardInput(file) && Files.isRegularFile(file);
+    long rowCount = isRereadable ? validateFile() : UNKNOWN_ROW_COUNT;
+    String total = rowCount == UNKNOWN_ROW_COUNT ? "" : " of %,d".formatted(rowCount);
+    SendTracker tracker = new SendTracker(messagesPerSecond);
+    ProducerOptions options =
+        ProducerOptions.DEFAULT.withDeliveryTimeout(getTimeout()).withQuotaRetries(true);
+    try (var _ =
+            Progress.start(
+                getErr(),
+                () -> "%,d%s messages acknowledged".formatted(tracker.getAcknowledgedCount(), total));
+        Producer producer = client.createProducer(options);
+        RowReader reader = input.open(file)) {
+      if (sourceName == null) {
+        sendEphemeral(reader, producer.createSource(streamId), tracker);
+      } else {
+        new ResumableSend(client, producer, streamId, sourceName, tracker).sendAll(reader);
+      }
+    } finally {
+      if (tracker.hasStarted()) {
+        tracker.printSummary(printer);
+      }
+    }
+    tracker.requireSuccess(sourceName != null);
+    if (!tracker.hasStarted()) {
+      tracker.printSummary(printer);
+    }
+  }
+
+  /** Reads the whole file, so that a bad line leaves nothing half sent. Returns its row count. */
+  private long validateFile() throws IOException {
+    AtomicLong rowCount = new AtomicLong();
+    try (var _ = Progress.start(getErr(), () -> "%,d rows checked".formatted(rowCount.get()));
+        RowReader reader = input.open(file)) {
+      while (reader.readRow() != null) {
+        rowCount.incrementAndGet();
+      }
+    } catch (PawlException e) {
+      throw new PawlException(e.getCode(), file + ": " + e.getMessage() + " (nothing was sent)");
+    }
+    return rowCount.get();
+  }
+
+  private static void sendEphemeral(RowReader reader, EphemeralSource source, SendTracker tracker)
+      throws IOException {
+    for (InputRow row; (row = reader.readRow()) != null && tracker.acquirePermit(); ) {
+      source.send(row.toMessage(), tracker, row.lineNumber());
+    }
+  }
+}

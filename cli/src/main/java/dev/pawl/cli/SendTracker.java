@@ -1,0 +1,126 @@
+/**
+ * Paces the sends of one command, and counts how they end. Tags are line numbers. The command's
+ * thread acquires permits, and the producer's thread reports outcomes.
+ */
+final class SendTracker implements SendCallback {
+  private record LineFailure(long lineNumber, Failure failure) {}
+
+  private static final int MIN_WINDOW = 1000;
+  private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long WINDOW_POLL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** How far the rate limit lets a sender catch up after a delay. */
+  private static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(20);
+
+  private final double intervalNanos;
+  private final long startNanos = System.nanoTime();
+  private final AtomicLongArray countsByStatus = new AtomicLongArray(SendStatus.values().length);
+  private volatile @Nullable LineFailure firstFailure;
+
+  // Used by the command's thread only.
+  private long permitCount;
+  private long permitLimit;
+  private long skippedCount;
+  private double nextPermitNanos;
+  private long sampleStartNanos;
+  private long sampleStartCount;
+  private long previousSampleCount;
+
+  SendTracker(double messagesPerSecond) {
+    intervalNanos = SECONDS.toNanos(1) / messagesPerSecond;
+  }
+
+  /** Waits until the next message may be sent. Returns false once an earlier one has failed. */
+  boolean acquirePermit() {
+    if (intervalNanos > 0) {
+      nextPermitNanos = Math.max(nextPermitNanos, (double) (getElapsedNanos() - MAX_BURST_NANOS));
+      while (nextPermitNanos > (double) getElapsedNanos()) {
+        LockSupport.parkNanos((long) nextPermitNanos - getElapsedNanos());
+      }
+      nextPermitNanos += intervalNanos;
+    }
+    while (firstFailure == null && permitCount >= permitLimit && !extendWindow()) {
+      LockSupport.parkNanos(WINDOW_POLL_NANOS);
+    }
+    permitCount++;
+    return firstFailure == null;
+  }
+
+  /** Counts messages that an earlier run has applied. */
+  void addSkipped(long messageCount) {
+    skippedCount += messageCount;
+    countsByStatus.addAndGet(SendStatus.DUPLICATE.ordinal(), messageCount);
+  }
+
+  @Override
+  public void onComplete(long lineNumber, SendStatus status, @Nullable Failure failure) {
+    countsByStatus.incrementAndGet(status.ordinal());
+    LineFailure earlier = firstFailure;
+    if (failure != null && (earlier == null || lineNumber < earlier.lineNumber())) {
+      firstFailure = new LineFailure(lineNumber, failure);
+    }
+  }
+
+  boolean hasStarted() {
+    return permitCount + skippedCount > 0;
+  }
+
+  long getAcknowledgedCount() {
+    return getCount(SendStatus.APPLIED) + getCount(SendStatus.DUPLICATE);
+  }
+
+  void printSummary(Printer printer) {
+    String sentence =
+        "Acknowledged %,d messages: %,d applied, %,d duplicate."
+            .formatted(
+                getAcknowledgedCount(), getCount(SendStatus.APPLIED), getCount(SendStatus.DUPLICATE));
+    Row row = new Row().add("acknowledged_count", getAcknowledgedCount());
+    for (SendStatus status : SendStatus.values()) {
+      row.add(status.name().toLowerCase(Locale.ROOT) + "_count", getCount(status));
+    }
+    printer.printOutcome(sentence, row);
+  }
+
+  /** Throws the failure of the earliest line, if there is one. */
+  void requireSuccess(boolean isResumable) {
+    LineFailure first = firstFailure;
+    if (first != null) {
+      throw new PawlException(
+          first.failure().code(),
+          "line %d: %s\nSending stopped, with %,d messages rejected and %,d of unknown outcome. %s"
+              .formatted(
+                  first.lineNumber(),
+                  first.failure().message(),
+                  getCount(SendStatus.REJECTED),
+                  getCount(SendStatus.UNKNOWN),
+                  isResumable
+                      ? "Run the same command again to resume."
+                      : "With --source, a send can be resumed without duplicates."));
+    }
+  }
+
+  /**
+   * Allows about a second of messages in flight, at the rate that the cluster has recently shown,
+   * so that a slow module or a low quota does not let queued messages time out.
+   */
+  private boolean extendWindow() {
+    long acknowledgedCount = getAcknowledgedCount() - skippedCount;
+    if (getElapsedNanos() - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
+      long elapsedNanos = getElapsedNanos() - sampleStartNanos;
+      previousSampleCount = (acknowledgedCount - sampleStartCount) / (elapsedNanos / SAMPLE_INTERVAL_NANOS);
+      sampleStartCount = acknowledgedCount;
+      sampleStartNanos += elapsedNanos;
+    }
+    long window = MIN_WINDOW + Math.max(previousSampleCount, acknowledgedCount - sampleStartCount);
+    permitLimit = acknowledgedCount + window;
+    return permitCount < permitLimit;
+  }
+
+  private long getCount(SendStatus status) {
+    return countsByStatus.get(status.ordinal());
+  }
+
+  private long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+}

@@ -1,0 +1,38 @@
+@Command(
+    name = "stream",
+    description = "Lists and removes streams. Deploying a module creates one.",
+    subcommands = {StreamCommand.ListAll.class, StreamCommand.Remove.class})
+final class StreamCommand {
+  private StreamCommand() {}
+
+  private static Row createRow(StreamName name) {
+    return new Row().add("tenant", name.tenant()).add("stream", name.stream());
+  }
+
+  @Command(name = "list", description = "Lists streams with their modules and subscriptions.")
+  static final class ListAll extends ClientCommand {
+    @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Lists only this tenant's.")
+    private @Nullable String tenant;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      for (StreamDefinition stream : client.getAdmin().listStreams(tenant)) {
+        printer.printRow(
+            createRow(StreamName.of(stream))
+                .add("modules", stream.modules().stream().map(ModuleDefinition::name).toList())
+                .add("subscriptions", stream.subscriptions().stream().map(Subscription::name).toList()));
+      }
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Removes a stream with its modules, instances, outputs and sources.")
+  static final class Remove extends OneStreamCommand {
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().removeStream(name.tenant(), name.stream());
+      printer.printOutcome("Removed stream " + name + ".", createRow(name));
+    }
+  }
+}

@@ -1,0 +1,30 @@
+/** A {@code TENANT/STREAM} argument. */
+record StreamName(String tenant, String stream) {
+  static final String LABEL = "TENANT/STREAM";
+
+  static StreamName parse(String text) {
+    List<String> parts = splitPath(text, LABEL, 2);
+    return new StreamName(parts.get(0), parts.get(1));
+  }
+
+  static StreamName of(StreamDefinition definition) {
+    return new StreamName(definition.tenant(), definition.name());
+  }
+
+  static List<String> splitPath(String text, String label, int partCount) {
+    List<String> parts = List.of(text.split("/", -1));
+    if (parts.size() != partCount || parts.contains("")) {
+      throw new TypeConversionException("expected " + label + ", but got '" + text + "'");
+    }
+    return parts;
+  }
+
+  StreamDefinition find(PawlClient client) {
+    return client.findStream(tenant, stream);
+  }
+
+  @Override
+  public String toString() {
+    return tenant + "/" + stream;
+  }
+}

@@ -1,0 +1,78 @@
+@Command(
+    name = "subscription",
+    description = "Manages durable cursors, which retain outputs until they are committed.",
+    subcommands = {
+      SubscriptionCommand.Create.class,
+      SubscriptionCommand.ListAll.class,
+      SubscriptionCommand.Delete.class
+    })
+final class SubscriptionCommand {
+  private SubscriptionCommand() {}
+
+  private static Row createRow(String name) {
+    return new Row().add("name", name);
+  }
+
+  private abstract static class OneSubscription extends OutputScopeCommand {
+    @Parameters(
+        arity = "1..2",
+        paramLabel = "[TENANT/STREAM] NAME",
+        hideParamSyntax = true,
+        description = "The stream, unless --all-tenants is given, and the subscription.")
+    private List<String> arguments = new ArrayList<>();
+
+    @Override
+    List<String> getArguments() {
+      return arguments;
+    }
+
+    @Override
+    int getTrailingArgumentCount() {
+      return 1;
+    }
+
+    String getName() {
+      return arguments.getLast();
+    }
+  }
+
+  @Command(name = "create", description = "Creates a subscription at the oldest retained output.")
+  static final class Create extends OneSubscription {
+    @Option(
+        names = "--replace-default",
+        description = "Deletes the 'default' subscriptions in scope, so that they retain nothing.")
+    private boolean replacesDefault;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().createSubscription(findStreamId(client), getName(), replacesDefault);
+      printer.printOutcome("Subscription " + getName() + " is ready.", createRow(getName()));
+    }
+  }
+
+  @Command(name = "list", description = "Lists subscriptions.")
+  static final class ListAll extends OutputScopeCommand {
+    @Parameters(arity = "0..1", paramLabel = StreamName.LABEL, description = "The stream.")
+    private List<String> arguments = new ArrayList<>();
+
+    @Override
+    List<String> getArguments() {
+      return arguments;
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().listSubscriptions(findStreamId(client))
+          .forEach(subscription -> printer.printRow(createRow(subscription.name())));
+    }
+  }
+
+  @Command(name = "delete", description = "Deletes a subscription, and releases its outputs.")
+  static final class Delete extends OneSubscription {
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().deleteSubscription(findStreamId(client), getName());
+      printer.printOutcome("Deleted subscription " + getName() + ".", createRow(getName()));
+    }
+  }
+}

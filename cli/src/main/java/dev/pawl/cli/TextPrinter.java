@@ -1,0 +1,80 @@
+/** Prints results for people: lists as tables, whose columns widen as rows arrive. */
+final class TextPrinter extends Printer {
+  private static final int MAX_COLUMN_WIDTH = 48;
+  private static final int COLUMN_GAP = 2;
+
+  private final List<List<String>> bufferedLines = new ArrayList<>();
+  private int[] columnWidths = {};
+
+  TextPrinter(PrintWriter out) {
+    super(out);
+  }
+
+  @Override
+  void printRecord(Row row) {
+    int nameWidth = row.getFields().stream().mapToInt(field -> field.name().length()).max().orElse(0);
+    for (Row.Field field : row.getFields()) {
+      String padding = " ".repeat(nameWidth + COLUMN_GAP - field.name().length());
+      out.println(field.name() + padding + formatValue(field.value()));
+    }
+  }
+
+  @Override
+void printRecordWithRows(Row record, String listName, List<Row> rows) {
+rows.forEach(this::writeRow);
+drain();
+out.println();
+printRecord(record);
+}
+
+@Override void printOutcome(String sentence, Row row) {
+    out.println(TerminalText.escape(sentence));
+  }
+
+  @Override
+  void writeRow(Row row) {
+    List<Row.Field> fields = row.getFields();
+    if (columnWidths.length == 0) {
+      columnWidths = new int[fields.size()];
+      bufferLine(fields.stream().map(field -> field.name().toUpperCase(Locale.ROOT)).toList());
+    }
+    bufferLine(fields.stream().map(field -> formatValue(field.value())).toList());
+  }
+
+  @Override
+  void drain() {
+    StringBuilder line = new StringBuilder();
+    for (List<String> cells : bufferedLines) {
+      line.setLength(0);
+      for (int index = 0; index < cells.size() - 1; index++) {
+        String cell = cells.get(index);
+        line.append(cell).repeat(' ', Math.max(0, columnWidths[index] - cell.length()) + COLUMN_GAP);
+      }
+      out.append(line.append(cells.getLast()).append('\n'));
+    }
+    bufferedLines.clear();
+  }
+
+  private void bufferLine(List<String> cells) {
+    for (int index = 0; index < cells.size(); index++) {
+      columnWidths[index] = Math.clamp(cells.get(index).length(), columnWidths[index], MAX_COLUMN_WIDTH);
+    }
+    bufferedLines.add(cells);
+  }
+
+  private static String formatValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> "-";
+      case byte[] bytes -> TerminalText.formatBytes(bytes);
+      case List<?> items ->
+          items.isEmpty()
+              ? "-"
+              : items.stream().map(TextPrinter::formatValue).collect(Collectors.joining(", "));
+      case Row row ->
+          row.getFields().stream()
+              .map(field -> field.name() + "=" + formatValue(field.value()))
+              .collect(Collectors.joining(" "));
+      default -> TerminalText.escape(value.toString());
+    };
+  }
+}

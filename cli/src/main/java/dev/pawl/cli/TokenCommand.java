@@ -1,0 +1,68 @@
+@Command(
+    name = "token",
+    description = "Manages access tokens.",
+    subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+@SuppressWarnings("NullAway.Init")
+final class TokenCommand {
+  private TokenCommand() {}
+
+  private static Row createRow(Token token) {
+    return new Row()
+        .add("id", token.id())
+        .add("tenant", token.tenant())
+        .add("role", token.role().name().toLowerCase(Locale.ROOT))
+        .addTime("created_at", token.createdAtMillis());
+  }
+
+  @Command(name = "create", description = "Creates a token, and shows it this once.")
+  static final class Create extends ClientCommand {
+    @Parameters(paramLabel = "TENANT", arity = "0..1", description = "The only tenant it reaches.")
+    private @Nullable String tenant;
+
+    @Option(names = "--all-tenants", description = "Lets it reach every tenant instead.")
+    private boolean reachesAllTenants;
+
+    @Option(
+        names = "--role",
+        required = true,
+        paramLabel = "send|read|admin",
+        description = "What it may do.")
+    private Principal.Role role;
+
+    @Override
+    void validateArguments() {
+      if (reachesAllTenants == (tenant != null)) {
+        throw createUsageError("Specify either TENANT or --all-tenants");
+      }
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      IssuedToken issued = client.getAdmin().createToken(tenant, role);
+      printer.printRecord(createRow(issued.token()).add("token", issued.secret()));
+    }
+  }
+
+  @Command(name = "list", description = "Lists tokens, without their secrets.")
+  static final class ListAll extends ClientCommand {
+    @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Lists only this tenant's.")
+    private @Nullable String tenant;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().listTokens(tenant).forEach(token -> printer.printRow(createRow(token)));
+    }
+  }
+
+  @Command(name = "revoke", description = "Revokes a token.")
+  static final class Revoke extends ClientCommand {
+    @Parameters(paramLabel = "ID", description = "The id that 'token list' shows.")
+    private String id;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      client.getAdmin().revokeToken(id);
+      printer.printOutcome("Revoked token " + id + ".", new Row().add("id", id));
+    }
+  }
+}
