@@ -1,4 +1,21 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.ClientOptions;
+import dev.pawl.client.PawlClient;
+import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** A command that connects to a cluster, and prints text or JSON. */
 @SuppressWarnings("NullAway.Init")
@@ -15,8 +32,8 @@ abstract class ClientCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      converter = TimeoutConverter.class,
-      description = "How long to retry a request or message, such as 500ms or 2m (default: 30s).")
+      converter = DurationConverter.class,
+      description = "How long to retry a request or message, such as 5s or 2m (default: 30s).")
   private Duration timeout = Duration.ofSeconds(30);
 
   abstract void run(PawlClient client, Printer printer) throws IOException;
@@ -26,6 +43,9 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    if (timeout.toMillis() < 1) {
+      throw createUsageError("--timeout must be positive");
+    }
     validateArguments();
     PrintWriter out = spec.commandLine().getOut();
     Printer printer = printsJson ? new JsonPrinter(out) : new TextPrinter(out);

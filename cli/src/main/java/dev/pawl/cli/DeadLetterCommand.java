@@ -1,3 +1,12 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.DeadLetter;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "dead-letter",
     description = "Lists, resubmits and discards callbacks that trapped.",
@@ -13,7 +22,10 @@ final class DeadLetterCommand {
   static final class ListAll extends OneStreamCommand {
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().forEachDeadLetter(name.tenant(), name.stream(), letter -> printer.printRow(createRow(letter)));
+      client
+          .getAdmin()
+          .forEachDeadLetter(
+              name.tenant(), name.stream(), letter -> printer.printRow(createRow(letter)));
     }
 
     private static Row createRow(DeadLetter letter) {
@@ -30,8 +42,12 @@ final class DeadLetterCommand {
     }
   }
 
-  private abstract static class SomeDeadLetters extends OneStreamCommand {
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "ID", description = "From 'dead-letter list'.")
+  abstract static class SomeDeadLetters extends OneStreamCommand {
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "From 'dead-letter list'.")
     List<String> ids = new ArrayList<>();
   }
 

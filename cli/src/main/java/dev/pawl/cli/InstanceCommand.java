@@ -1,3 +1,21 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PawlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "instance",
     description = "Inspects and changes instances: one per module and key.",
@@ -16,7 +34,9 @@ final class InstanceCommand {
   private static Row createRow(Instance instance) {
     List<Row> timers =
         instance.timers().stream()
-            .map(timer -> new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
+            .map(
+                timer ->
+                    new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
             .toList();
     return new Row()
         .add("key", instance.key())
@@ -26,15 +46,18 @@ final class InstanceCommand {
         .add("state", instance.state());
   }
 
-  private abstract static class OneInstance extends ClientCommand {
+  abstract static class OneInstance extends ClientCommand {
     @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
     ModuleName name;
 
-    @Parameters(index = "1", paramLabel = "KEY", description = "Put -- before one that starts with -.")
+    @Parameters(
+        index = "1",
+        paramLabel = "KEY",
+        description = "Put -- before one that starts with -.")
     String key;
   }
 
-  private abstract static class ChangeOneInstance extends OneInstance {
+  abstract static class ChangeOneInstance extends OneInstance {
     private final Change change;
     private final String pastTense;
 
@@ -51,7 +74,9 @@ final class InstanceCommand {
 
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().changeInstance(name.tenant(), name.stream(), name.module(), key, change, ifGeneration);
+      client
+          .getAdmin()
+          .changeInstance(name.tenant(), name.stream(), name.module(), key, change, ifGeneration);
       printer.printOutcome(
           pastTense + " instance " + key + " of " + name + ".",
           new Row().add("key", key).add("change", change.name().toLowerCase(Locale.ROOT)));
@@ -66,15 +91,19 @@ final class InstanceCommand {
     @Override
     void run(PawlClient client, Printer printer) {
       AtomicLong listedCount = new AtomicLong();
-      try (var _ = Progress.startBesideRows(getErr(), () -> "%,d instances listed".formatted(listedCount.get()))) {
-        client.getAdmin().forEachInstance(
-            name.tenant(),
-            name.stream(),
-            name.module(),
-            instance -> {
-              printer.printRow(createRow(instance));
-              listedCount.incrementAndGet();
-            });
+      try (var _ =
+          Progress.startBesideRows(
+              getErr(), () -> "%,d instances listed".formatted(listedCount.get()))) {
+        client
+            .getAdmin()
+            .forEachInstance(
+                name.tenant(),
+                name.stream(),
+                name.module(),
+                instance -> {
+                  printer.printRow(createRow(instance));
+                  listedCount.incrementAndGet();
+                });
       }
     }
   }
@@ -84,7 +113,8 @@ final class InstanceCommand {
     @Override
     void run(PawlClient client, Printer printer) {
       printer.printRecord(
-          createRow(client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
+          createRow(
+              client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
     }
   }
 
@@ -111,11 +141,13 @@ final class InstanceCommand {
 
   @Command(
       name = "replay",
-      description = "Executes an instance's retained history again, and fails if the result differs.")
+      description =
+          "Executes an instance's retained history again, and fails if the result differs.")
   static final class ReplayHistory extends OneInstance {
     @Override
     void run(PawlClient client, Printer printer) {
-      Replay replay = client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
+      Replay replay =
+          client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
       List<Row> steps = new ArrayList<>();
       long firstNumber = replay.stepCount() - replay.steps().size() + 1;
       replay.steps().forEach(step -> steps.add(createStepRow(firstNumber + steps.size(), step)));

@@ -1,6 +1,15 @@
+package dev.pawl.cli;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Prints each result as one line of JSON. */
 final class JsonPrinter extends Printer {
@@ -21,11 +30,12 @@ final class JsonPrinter extends Printer {
   }
 
   @Override
-void printRecordWithRows(Row record, String listName, List<Row> rows) {
-writeRow(record.add(listName, rows));
-}
+  void printRecordWithRows(Row record, String listName, List<Row> rows) {
+    writeRow(record.add(listName, rows));
+  }
 
-@Override void printOutcome(String sentence, Row row) {
+  @Override
+  void printOutcome(String sentence, Row row) {
     writeRow(row);
   }
 

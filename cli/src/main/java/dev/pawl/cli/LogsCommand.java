@@ -1,3 +1,9 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest.LogLine;
+import picocli.CommandLine.Command;
+
 @Command(name = "logs", description = "Prints the recent log lines of a stream's modules.")
 final class LogsCommand extends OneStreamCommand {
   @Override

@@ -1,3 +1,17 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.Admin;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.StreamDefinition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "module",
     description = "Deploys and manages modules.",
@@ -27,7 +41,7 @@ final class ModuleCommand {
         .add("sha256", version.sha256());
   }
 
-  private abstract static class OneModule extends ClientCommand {
+  abstract static class OneModule extends ClientCommand {
     @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
     ModuleName name;
 
@@ -53,7 +67,9 @@ final class ModuleCommand {
       byte[] wasm = ModuleFiles.readBinary(file);
       printDeployment(
           printer,
-          client.getAdmin().deployModule(name.tenant(), name.stream(), name.module(), wasm, resetsState));
+          client
+              .getAdmin()
+              .deployModule(name.tenant(), name.stream(), name.module(), wasm, resetsState));
     }
   }
 
@@ -85,7 +101,10 @@ final class ModuleCommand {
   static final class ListVersions extends OneModule {
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().getModule(name.tenant(), name.stream(), name.module()).versions()
+      client
+          .getAdmin()
+          .getModule(name.tenant(), name.stream(), name.module())
+          .versions()
           .forEach(version -> printer.printRow(createRow(name, version)));
     }
   }

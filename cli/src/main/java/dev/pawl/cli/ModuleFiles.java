@@ -1,5 +1,17 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
 
 /** Reads a module from a {@code .wasm} or {@code .wat} file. */
 final class ModuleFiles {

@@ -1,3 +1,7 @@
+package dev.pawl.cli;
+
+import java.util.List;
+
 /** A {@code TENANT/STREAM/MODULE} argument. */
 record ModuleName(String tenant, String stream, String module) {
   static final String LABEL = "TENANT/STREAM/MODULE";

@@ -1,3 +1,7 @@
+package dev.pawl.cli;
+
+import picocli.CommandLine.Parameters;
+
 /** A command whose first argument is a stream. */
 @SuppressWarnings("NullAway.Init")
 abstract class OneStreamCommand extends ClientCommand {

@@ -1,3 +1,12 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
 /** A command on the outputs of one stream, or of all tenants. */
 abstract class OutputScopeCommand extends ClientCommand {
   @Option(names = "--all-tenants", description = "Covers every stream of every tenant.")

@@ -1,3 +1,25 @@
+package dev.pawl.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Subscription;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(name = "outputs", description = "Prints what modules have emitted, in order per key.")
 final class OutputsCommand extends OutputScopeCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);

@@ -44,8 +44,17 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodeCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
-      TenantCommand.class, TokenCommand.class, ModuleCommand.class, StreamCommand.class, SendCommand.class, OutputsCommand.class, SubscriptionCommand.class, InstanceCommand.class, DeadLetterCommand.class, LogsCommand.class,
-GenerateCompletion.class,
+      TenantCommand.class,
+      TokenCommand.class,
+      ModuleCommand.class,
+      StreamCommand.class,
+      SendCommand.class,
+      OutputsCommand.class,
+      SubscriptionCommand.class,
+      InstanceCommand.class,
+      DeadLetterCommand.class,
+      LogsCommand.class,
+      GenerateCompletion.class,
       HelpCommand.class,
     })
 public final class Pawl {
@@ -68,7 +77,9 @@ public final class Pawl {
     return new CommandLine(new Pawl())
         .setOut(out)
         .setErr(err)
-        .registerConverter(StreamName.class, StreamName::parse).registerConverter(ModuleName.class, ModuleName::parse).setExpandAtFiles(false)
+        .registerConverter(StreamName.class, StreamName::parse)
+        .registerConverter(ModuleName.class, ModuleName::parse)
+        .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportFailure(error, command))

@@ -1,3 +1,10 @@
+package dev.pawl.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+
 /** Prints a command's results on standard output. */
 abstract sealed class Printer permits JsonPrinter, TextPrinter {
   private static final int ROWS_PER_FLUSH = 1000;
@@ -13,9 +20,9 @@ abstract sealed class Printer permits JsonPrinter, TextPrinter {
   abstract void printRecord(Row row);
 
   /** Prints a command's only result, which contains a list under {@code listName}. */
-abstract void printRecordWithRows(Row record, String listName, List<Row> rows);
+  abstract void printRecordWithRows(Row record, String listName, List<Row> rows);
 
-/** Prints a confirmation: {@code sentence} as text, or {@code row} as JSON. */
+  /** Prints a confirmation: {@code sentence} as text, or {@code row} as JSON. */
   abstract void printOutcome(String sentence, Row row);
 
   /** Prints one of a list of results, which all have the same fields. */

@@ -1,5 +1,13 @@
+package dev.pawl.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.Console;
+import java.io.PrintWriter;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the progress of a long command on standard error, from its own thread: as one line that
@@ -46,6 +54,7 @@ final class Progress implements AutoCloseable {
     err.append(rewritesLine ? CLEAR_LINE + status : status + "\n").flush();
   }
 
+  @SuppressWarnings("SystemConsoleNull") // It is null again in JDK 25, when output is redirected.
   private static boolean isTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();

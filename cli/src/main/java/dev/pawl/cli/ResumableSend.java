@@ -1,5 +1,23 @@
+package dev.pawl.cli;
+
 import dev.pawl.cli.input.InputRow;
 import dev.pawl.cli.input.RowReader;
+import dev.pawl.client.NamedSource;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.zip.CRC32C;
 
 /**
  * Sends an input through a named source, with line numbers as sequences.
@@ -49,7 +67,9 @@ final class ResumableSend {
   private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
     PriorityQueue<SourceMark> unmatchedMarks =
         new PriorityQueue<>(Comparator.comparingLong(SourceMark::sequence));
-    source.getMarks().stream().filter(mark -> mark.sequence() != Sources.NO_SEQUENCE).forEach(unmatchedMarks::add);
+    source.getMarks().stream()
+        .filter(mark -> mark.sequence() != Sources.NO_SEQUENCE)
+        .forEach(unmatchedMarks::add);
     List<CheckedRow> heldRows = new ArrayList<>();
     long heldBytes = 0;
     long appliedCount = 0;

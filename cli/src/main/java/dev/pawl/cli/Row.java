@@ -1,3 +1,10 @@
+package dev.pawl.cli;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The named values of one result, which a {@link Printer} shows as text or JSON. A value is a
  * string, number, boolean, {@link Instant}, byte array, row, list of these, or null.

@@ -1,6 +1,21 @@
+package dev.pawl.cli;
+
 import dev.pawl.cli.input.InputOptions;
 import dev.pawl.cli.input.InputRow;
 import dev.pawl.cli.input.RowReader;
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.PawlException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "send",
@@ -18,7 +33,8 @@ final class SendCommand extends OneStreamCommand {
       names = "--file",
       required = true,
       paramLabel = "FILE|-",
-      description = "A file is checked before anything is sent; standard input is sent as it arrives.")
+      description =
+          "A file is checked before anything is sent; standard input is sent as it arrives.")
   private Path file;
 
   @Option(
@@ -55,7 +71,9 @@ final class SendCommand extends OneStreamCommand {
     try (var _ =
             Progress.start(
                 getErr(),
-                () -> "%,d%s messages acknowledged".formatted(tracker.getAcknowledgedCount(), total));
+                () ->
+                    "%,d%s messages acknowledged"
+                        .formatted(tracker.getAcknowledgedCount(), total));
         Producer producer = client.createProducer(options);
         RowReader reader = input.open(file)) {
       if (sourceName == null) {

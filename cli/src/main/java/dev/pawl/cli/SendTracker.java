@@ -1,3 +1,17 @@
+package dev.pawl.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.pawl.client.SendCallback;
+import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Paces the sends of one command, and counts how they end. Tags are line numbers. The command's
  * thread acquires permits, and the producer's thread reports outcomes.
@@ -73,7 +87,9 @@ final class SendTracker implements SendCallback {
     String sentence =
         "Acknowledged %,d messages: %,d applied, %,d duplicate."
             .formatted(
-                getAcknowledgedCount(), getCount(SendStatus.APPLIED), getCount(SendStatus.DUPLICATE));
+                getAcknowledgedCount(),
+                getCount(SendStatus.APPLIED),
+                getCount(SendStatus.DUPLICATE));
     Row row = new Row().add("acknowledged_count", getAcknowledgedCount());
     for (SendStatus status : SendStatus.values()) {
       row.add(status.name().toLowerCase(Locale.ROOT) + "_count", getCount(status));
@@ -107,7 +123,8 @@ final class SendTracker implements SendCallback {
     long acknowledgedCount = getAcknowledgedCount() - skippedCount;
     if (getElapsedNanos() - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
       long elapsedNanos = getElapsedNanos() - sampleStartNanos;
-      previousSampleCount = (acknowledgedCount - sampleStartCount) / (elapsedNanos / SAMPLE_INTERVAL_NANOS);
+      previousSampleCount =
+          (acknowledgedCount - sampleStartCount) / (elapsedNanos / SAMPLE_INTERVAL_NANOS);
       sampleStartCount = acknowledgedCount;
       sampleStartNanos += elapsedNanos;
     }

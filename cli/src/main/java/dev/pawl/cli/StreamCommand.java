@@ -1,3 +1,13 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "stream",
     description = "Lists and removes streams. Deploying a module creates one.",
@@ -20,7 +30,9 @@ final class StreamCommand {
         printer.printRow(
             createRow(StreamName.of(stream))
                 .add("modules", stream.modules().stream().map(ModuleDefinition::name).toList())
-                .add("subscriptions", stream.subscriptions().stream().map(Subscription::name).toList()));
+                .add(
+                    "subscriptions",
+                    stream.subscriptions().stream().map(Subscription::name).toList()));
       }
     }
   }

@@ -1,3 +1,10 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.List;
+import picocli.CommandLine.TypeConversionException;
+
 /** A {@code TENANT/STREAM} argument. */
 record StreamName(String tenant, String stream) {
   static final String LABEL = "TENANT/STREAM";

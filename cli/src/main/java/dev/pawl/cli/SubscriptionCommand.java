@@ -1,3 +1,12 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "subscription",
     description = "Manages durable cursors, which retain outputs until they are committed.",
@@ -13,7 +22,7 @@ final class SubscriptionCommand {
     return new Row().add("name", name);
   }
 
-  private abstract static class OneSubscription extends OutputScopeCommand {
+  abstract static class OneSubscription extends OutputScopeCommand {
     @Parameters(
         arity = "1..2",
         paramLabel = "[TENANT/STREAM] NAME",
@@ -62,7 +71,9 @@ final class SubscriptionCommand {
 
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().listSubscriptions(findStreamId(client))
+      client
+          .getAdmin()
+          .listSubscriptions(findStreamId(client))
           .forEach(subscription -> printer.printRow(createRow(subscription.name())));
     }
   }

@@ -1,4 +1,16 @@
+package dev.pawl.cli;
+
 import static java.util.Objects.requireNonNullElse;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "tenant",
@@ -17,7 +29,7 @@ final class TenantCommand {
     return new Row().add("tenant", tenant.name()).add("id", tenant.id());
   }
 
-  private abstract static class OneTenant extends ClientCommand {
+  abstract static class OneTenant extends ClientCommand {
     @Parameters(paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
   }

@@ -1,3 +1,12 @@
+package dev.pawl.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Prints results for people: lists as tables, whose columns widen as rows arrive. */
 final class TextPrinter extends Printer {
   private static final int MAX_COLUMN_WIDTH = 48;
@@ -12,7 +21,8 @@ final class TextPrinter extends Printer {
 
   @Override
   void printRecord(Row row) {
-    int nameWidth = row.getFields().stream().mapToInt(field -> field.name().length()).max().orElse(0);
+    int nameWidth =
+        row.getFields().stream().mapToInt(field -> field.name().length()).max().orElse(0);
     for (Row.Field field : row.getFields()) {
       String padding = " ".repeat(nameWidth + COLUMN_GAP - field.name().length());
       out.println(field.name() + padding + formatValue(field.value()));
@@ -20,14 +30,15 @@ final class TextPrinter extends Printer {
   }
 
   @Override
-void printRecordWithRows(Row record, String listName, List<Row> rows) {
-rows.forEach(this::writeRow);
-drain();
-out.println();
-printRecord(record);
-}
+  void printRecordWithRows(Row record, String listName, List<Row> rows) {
+    rows.forEach(this::writeRow);
+    drain();
+    out.println();
+    printRecord(record);
+  }
 
-@Override void printOutcome(String sentence, Row row) {
+  @Override
+  void printOutcome(String sentence, Row row) {
     out.println(TerminalText.escape(sentence));
   }
 
@@ -48,7 +59,8 @@ printRecord(record);
       line.setLength(0);
       for (int index = 0; index < cells.size() - 1; index++) {
         String cell = cells.get(index);
-        line.append(cell).repeat(' ', Math.max(0, columnWidths[index] - cell.length()) + COLUMN_GAP);
+        line.append(cell)
+            .repeat(' ', Math.max(0, columnWidths[index] - cell.length()) + COLUMN_GAP);
       }
       out.append(line.append(cells.getLast()).append('\n'));
     }
@@ -57,7 +69,8 @@ printRecord(record);
 
   private void bufferLine(List<String> cells) {
     for (int index = 0; index < cells.size(); index++) {
-      columnWidths[index] = Math.clamp(cells.get(index).length(), columnWidths[index], MAX_COLUMN_WIDTH);
+      columnWidths[index] =
+          Math.clamp(cells.get(index).length(), columnWidths[index], MAX_COLUMN_WIDTH);
     }
     bufferedLines.add(cells);
   }

@@ -1,7 +1,23 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.Principal;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "token",
     description = "Manages access tokens.",
-    subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+    subcommands = {
+      TokenCommand.Create.class,
+      TokenCommand.ListAll.class,
+      TokenCommand.Revoke.class
+    })
 @SuppressWarnings("NullAway.Init")
 final class TokenCommand {
   private TokenCommand() {}

@@ -55,11 +55,11 @@ public final class PawlClient implements AutoCloseable {
 
   /** Connects, and waits until one of the addresses has answered with the routing table. */
   public static PawlClient connect(ClientOptions options) {
-return connect(options, options.timeout());
-}
+    return connect(options, options.timeout());
+  }
 
-/** Like {@link #connect(ClientOptions)}, with its own timeout for that first answer. */
-public static PawlClient connect(ClientOptions options, Duration connectTimeout) {
+  /** Like {@link #connect(ClientOptions)}, with its own timeout for that first answer. */
+  public static PawlClient connect(ClientOptions options, Duration connectTimeout) {
     PawlClient client = new PawlClient(options);
     try {
       client.router.updateRouting(await(client.callAnyNode(new GetRouting(), connectTimeout)));

@@ -1,3 +1,5 @@
+package dev.pawl.cli.input;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -5,6 +7,17 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PawlException;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads CSV with a header line. Each row becomes a JSON object whose values are all strings. */
 final class CsvRowReader implements RowReader {
@@ -99,7 +112,8 @@ final class CsvRowReader implements RowReader {
     try {
       while (records.hasNext()) {
         CsvRecord record = records.next();
-        if (!record.getField(0).isBlank() || !record.getFields().stream().allMatch(String::isBlank)) {
+        if (!record.getField(0).isBlank()
+            || !record.getFields().stream().allMatch(String::isBlank)) {
           builder.startRow(record.getStartingLineNumber());
           return record;
         }

@@ -1,5 +1,22 @@
+package dev.pawl.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The picocli mixin that says how to read an input of messages. */
 public final class InputOptions {
@@ -81,7 +98,9 @@ public final class InputOptions {
   private static Format detectFormat(BufferedReader reader) throws IOException {
     reader.mark(MAX_LEADING_WHITESPACE_CHARS + 1);
     int first = reader.read();
-    for (int count = 1; count < MAX_LEADING_WHITESPACE_CHARS && Character.isWhitespace(first); count++) {
+    for (int count = 1;
+        count < MAX_LEADING_WHITESPACE_CHARS && Character.isWhitespace(first);
+        count++) {
       first = reader.read();
     }
     reader.reset();

@@ -1,3 +1,7 @@
+package dev.pawl.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -5,6 +9,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import dev.pawl.protocol.Limits;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads JSON Lines: either envelopes of a key and a payload, or whole rows with a key field. JSON
@@ -55,7 +64,8 @@ final class JsonLinesReader implements RowReader {
       if (!isInsideRow) {
         builder.startRow(parser.currentLocation().getLineNr());
       }
-      String cause = e.getOriginalMessage().replaceFirst("(?s) \\((start marker|for \\w+ starting) at.*", "");
+      String cause =
+          e.getOriginalMessage().replaceFirst("(?s) \\((start marker|for \\w+ starting) at.*", "");
       throw builder.createError("invalid JSON: " + builder.checkText(cause));
     }
   }

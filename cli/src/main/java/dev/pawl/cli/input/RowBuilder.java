@@ -1,7 +1,17 @@
+package dev.pawl.cli.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PawlException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 
 /** Writes one row's JSON payload at a time, and checks the row's text and size. */
 final class RowBuilder {

@@ -1,3 +1,10 @@
+package dev.pawl.cli.input;
+
+import dev.pawl.protocol.PawlException;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /** Reads an input's messages as they arrive, in bounded memory. */
 public interface RowReader extends Closeable {
   /**

@@ -1,0 +1,292 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client commands, end to end on one cluster of three processes. Each test has a tenant. */
+@Timeout(120)
+class ClientCommandsTest {
+  /** Appends each payload to the state, then emits and logs it. Traps if it starts with %d. */
+  private static final String APPENDER =
+      """
+      (module
+        (import "pawl" "input_size" (func $input_size (result i32)))
+        (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
+        (import "pawl" "state_size" (func $state_size (result i32)))
+        (import "pawl" "state_resize" (func $state_resize (param i32)))
+        (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+        (import "pawl" "emit" (func $emit (param i32 i32)))
+        (import "pawl" "log" (func $log (param i32 i32)))
+        (memory (export "memory") 1)
+        (func (export "on_message") (local $length i32) (local $offset i32)
+          (local.set $length (call $input_size))
+          (local.set $offset (call $state_size))
+          (call $input_read (i32.const 0) (i32.const 0) (local.get $length))
+          (if (i32.eq (i32.load8_u (i32.const 0)) (i32.const %d)) (then unreachable))
+          (call $state_resize (i32.add (local.get $offset) (local.get $length)))
+          (call $state_write (local.get $offset) (i32.const 0) (local.get $length))
+          (call $emit (i32.const 0) (local.get $length))
+          (call $log (i32.const 0) (local.get $length))))
+      """;
+
+  private static LocalCluster cluster;
+
+  @TempDir Path directory;
+  private String tenant;
+  private String stream;
+  private String module;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(6));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTenant(TestInfo test) throws IOException {
+    tenant = "tenant-" + Integer.toHexString(test.getDisplayName().hashCode());
+    stream = tenant + "/gps";
+    module = stream + "/appender";
+    run("tenant", "create", tenant).assertSuccess();
+    deployAppender('!').assertSuccess();
+  }
+
+  @Test
+  void sentMessagesReachStateOutputsAndLogs() throws IOException {
+    sendPayloads("truck", "a", "b", "c");
+    sendPayloads("@van", "d");
+
+    assertThat(getState("truck")).isEqualTo("abc");
+    assertThat(getState("@van")).isEqualTo("d");
+    assertThat(run("instance", "list", module, "--json").parseColumn("key"))
+        .containsExactlyInAnyOrder("truck", "@van");
+    List<JsonNode> outputs = run("outputs", stream, "--json").parseRows();
+    assertThat(outputs)
+        .filteredOn(output -> output.get("key").asText().equals("truck"))
+        .map(output -> decodeField(output, "payload_base64"))
+        .containsExactly("a", "b", "c");
+    assertThat(outputs.getFirst().fieldNames()).toIterable().contains("id", "module", "generation");
+    assertThat(run("logs", stream, "--json").parseColumn("text")).contains("a", "d");
+    assertThat(run("tenant", "usage", tenant, "--json").parseColumn("instance_count"))
+        .containsExactly("2");
+    JsonNode replay = run("instance", "replay", module, "truck", "--json").parseRecord();
+    assertThat(replay.get("matches").asBoolean()).isTrue();
+    assertThat(replay.get("steps")).hasSize(3);
+  }
+
+  @Test
+  void sourceAppliesEachRowOnceAcrossANodeFailure() throws IOException {
+    assertThat(sendCsv(0, 500).parseRecord().get("applied_count").asInt()).isEqualTo(500);
+    cluster.kill(1);
+    try {
+      JsonNode grown = sendCsv(0, 800).parseRecord();
+      assertThat(grown.get("applied_count").asInt()).isEqualTo(300);
+      assertThat(grown.get("duplicate_count").asInt()).isEqualTo(500);
+    } finally {
+      cluster.start(1);
+      cluster.waitUntilReady();
+    }
+
+    sendCsv(0, 799).assertFailure("SOURCE_MISMATCH", "ends before line 801");
+    sendCsv(1, 900).assertFailure("SOURCE_MISMATCH", "differs");
+    assertThat(run("outputs", stream, "--json").parseColumn("payload_base64"))
+        .hasSize(800)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void badLineLeavesNothingSent() throws IOException {
+    Path file = writeFile("bad.jsonl", "{\"key\": \"a\", \"payload\": 1}\n{\"key\": \"b\"}\n");
+
+    run("send", stream, "--file", file.toString()).assertFailure("INVALID_ARGUMENT", "line 2");
+    run("send", stream, "--file", directory.resolve("absent").toString())
+        .assertFailure("NOT_FOUND");
+    run("send", tenant + "/absent", "--file", file.toString()).assertFailure("NOT_FOUND");
+    assertThat(run("outputs", stream, "--json").parseRows()).isEmpty();
+  }
+
+  @Test
+  void onlyASubscriptionConsumesOutputs() throws IOException {
+    sendPayloads("truck", "a", "b");
+    assertThat(run("outputs", stream, "--json").parseRows()).hasSize(2);
+    assertThat(run("outputs", stream, "--subscription", "alerts", "--json").parseRows()).hasSize(2);
+    sendPayloads("truck", "c");
+
+    assertThat(run("outputs", stream, "--subscription", "alerts", "--json").parseRows()).hasSize(1);
+    assertThat(run("outputs", stream, "--json").parseRows()).hasSize(3);
+    assertThat(run("outputs", "--all-tenants", "--json").parseColumn("tenant")).contains(tenant);
+    run("subscription", "delete", stream, "alerts").assertSuccess();
+    run("subscription", "create", stream, "sink", "--replace-default").assertSuccess();
+    assertThat(run("subscription", "list", stream, "--json").parseColumn("name"))
+        .containsExactly("sink");
+  }
+
+  @Test
+  void changesInstances() throws IOException {
+    sendPayloads("truck", "a");
+    run("instance", "evict", module, "truck").assertSuccess();
+    assertThat(getState("truck")).isEqualTo("a");
+    String generation =
+        run("instance", "get", module, "truck", "--json").parseColumn("generation").getFirst();
+
+    run("instance", "reset", module, "truck", "--if-generation", generation).assertSuccess();
+    sendPayloads("truck", "b");
+    run("instance", "delete", module, "truck", "--if-generation", generation)
+        .assertFailure("GENERATION_MISMATCH");
+    assertThat(getState("truck")).isEqualTo("b");
+    run("instance", "delete", module, "truck").assertSuccess();
+    run("instance", "get", module, "truck").assertFailure("NOT_FOUND");
+  }
+
+  @Test
+  void resubmitsADeadLetterToAFixedModule() throws IOException {
+    sendPayloads("truck", "a", "!b", "!c");
+    List<String> ids = run("dead-letter", "list", stream, "--json").parseColumn("id");
+    assertThat(ids).hasSize(2);
+    deployAppender('?').assertSuccess();
+
+    run("dead-letter", "resubmit", stream, ids.get(0)).assertSuccess();
+    run("dead-letter", "discard", stream, ids.get(1)).assertSuccess();
+    assertThat(getState("truck")).isEqualTo("a!b");
+    run("dead-letter", "resubmit", stream, ids.get(0)).assertFailure("NOT_FOUND");
+    assertThat(run("dead-letter", "list", stream, "--json").parseRows()).isEmpty();
+  }
+
+  @Test
+  void managesModulesStreamsAndTenants() throws IOException {
+    sendPayloads("truck", "a");
+    deployAppender('?').assertSuccess();
+    run("module", "rollback", module).assertSuccess();
+    List<String> hashes = run("module", "versions", module, "--json").parseColumn("sha256");
+    assertThat(hashes).hasSize(3).endsWith(hashes.getFirst());
+    assertThat(getState("truck")).isEqualTo("a");
+
+    deployAppender('?', "--reset-state").assertSuccess();
+    run("instance", "get", module, "truck").assertFailure("NOT_FOUND");
+    run("module", "deploy", module, writeFile("bad.wasm", "text").toString())
+        .assertFailure("INVALID_MODULE");
+    run("module", "deploy", module, writeFile("bad.wat", "(module").toString())
+        .assertFailure("INVALID_MODULE");
+    assertThat(run("module", "list", stream, "--json").parseColumn("module"))
+        .containsExactly("appender");
+    run("module", "remove", module).assertSuccess();
+    assertThat(run("module", "list", tenant, "--json").parseRows()).isEmpty();
+    run("stream", "remove", stream).assertSuccess();
+    assertThat(run("stream", "list", tenant, "--json").parseRows()).isEmpty();
+    run("tenant", "remove", tenant).assertSuccess();
+    assertThat(run("tenant", "list", "--json").parseColumn("tenant")).doesNotContain(tenant);
+  }
+
+  @Test
+  void quotaRefusalNamesTheQuotaAndResumesOnceItIsRaised() throws IOException {
+    run("tenant", "quota", tenant, "--instance-count", "6").assertSuccess();
+    sendCsv(0, 200, "--timeout", "3s").assertFailure("QUOTA_EXCEEDED", "instance", "resume");
+
+    run("tenant", "quota", tenant, "--instance-count", "6000").assertSuccess();
+    assertThat(sendCsv(0, 200).parseRecord().get("acknowledged_count").asInt()).isEqualTo(200);
+    assertThat(run("outputs", stream, "--json").parseColumn("payload_base64"))
+        .hasSize(200)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void tokenIsLimitedToItsRoleUntilItIsRevoked() throws IOException {
+    JsonNode issued = run("token", "create", tenant, "--role", "send", "--json").parseRecord();
+    String token = issued.get("token").asText();
+    assertThat(run("token", "list", tenant, "--json").assertSuccess().out())
+        .contains(issued.get("id").asText())
+        .doesNotContain(token);
+
+    sendCsv(0, 10, "--token", token).assertSuccess();
+    run("outputs", stream, "--token", token).assertFailure("PERMISSION_DENIED");
+    run("token", "revoke", issued.get("id").asText()).assertSuccess();
+    sendCsv(0, 20, "--token", token).assertFailure("UNAUTHENTICATED");
+  }
+
+  @Test
+  void keysAndPayloadsCannotControlTheTerminal() throws IOException {
+    sendPayloads("\\u001b[2J", "\\u009b\\u202e");
+
+    for (CommandResult result :
+        List.of(
+            run("outputs", stream),
+            run("instance", "list", module),
+            run("logs", stream),
+            run("logs", stream, "--json"))) {
+      assertThat(result.assertSuccess().out())
+          .containsIgnoringCase("\\u001b[2J")
+          .matches("[ -~\n]+");
+    }
+  }
+
+  private static CommandResult run(String... arguments) {
+    return CommandResult.execute(
+        concatenate(arguments, "--data-dir", cluster.getDirectory().toString()));
+  }
+
+  private static String[] concatenate(String[] first, String... second) {
+    return Stream.concat(Stream.of(first), Stream.of(second)).toArray(String[]::new);
+  }
+
+  private CommandResult deployAppender(char trappingPrefix, String... options) throws IOException {
+    Path file = writeFile("appender.wat", APPENDER.formatted((int) trappingPrefix));
+    return run(concatenate(new String[] {"module", "deploy", module, file.toString()}, options));
+  }
+
+  private void sendPayloads(String key, String... payloads) throws IOException {
+    String lines =
+        Stream.of(payloads)
+            .map(payload -> "{\"key\": \"%s\", \"payload\": \"%s\"}\n".formatted(key, payload))
+            .collect(Collectors.joining());
+    run("send", stream, "--file", writeFile("input.jsonl", lines).toString()).assertSuccess();
+  }
+
+  private CommandResult sendCsv(int firstRow, int endRow, String... options) throws IOException {
+    String rows =
+        IntStream.range(firstRow, endRow)
+            .mapToObj(row -> "bus-" + row % 37 + "," + row + "\n")
+            .collect(Collectors.joining());
+    String file = writeFile("input.csv", "id,row\n" + rows).toString();
+    String[] arguments = {
+      "send", stream, "--file", file, "--key-field", "id", "--source", "trips", "--json"
+    };
+    return run(concatenate(arguments, options));
+  }
+
+  private String getState(String key) throws IOException {
+    return decodeField(run("instance", "get", module, key, "--json").parseRecord(), "state_base64");
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content);
+  }
+
+  private static String decodeField(JsonNode row, String name) {
+    return new String(Base64.getDecoder().decode(row.get(name).asText()), UTF_8);
+  }
+}
