@@ -48,7 +48,7 @@ abstract class ClientCommand implements Callable<Integer> {
     }
     validateArguments();
     PrintWriter out = spec.commandLine().getOut();
-    Printer printer = printsJson ? new JsonPrinter(out) : new TextPrinter(out);
+    Printer printer = Printer.create(out, printsJson);
     ClientOptions options = cluster.getClientOptions().withTimeout(timeout);
     try (PawlClient client =
         PawlClient.connect(options, Collections.min(List.of(timeout, CONNECT_TIMEOUT)))) {

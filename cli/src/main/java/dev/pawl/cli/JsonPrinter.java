@@ -25,7 +25,7 @@ final class JsonPrinter extends Printer {
   }
 
   @Override
-  void printRecord(Row row) {
+  public void printRecord(Row row) {
     writeRow(row);
   }
 
@@ -35,7 +35,7 @@ final class JsonPrinter extends Printer {
   }
 
   @Override
-  void printOutcome(String sentence, Row row) {
+  public void printOutcome(String sentence, Row row) {
     writeRow(row);
   }
 

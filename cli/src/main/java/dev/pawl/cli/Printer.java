@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Prints a command's results on standard output. */
-abstract sealed class Printer permits JsonPrinter, TextPrinter {
+public abstract sealed class Printer permits JsonPrinter, TextPrinter {
   private static final int ROWS_PER_FLUSH = 1000;
 
   final PrintWriter out;
@@ -16,17 +16,21 @@ abstract sealed class Printer permits JsonPrinter, TextPrinter {
     this.out = out;
   }
 
+  public static Printer create(PrintWriter out, boolean printsJson) throws IOException {
+    return printsJson ? new JsonPrinter(out) : new TextPrinter(out);
+  }
+
   /** Prints a command's only result. */
-  abstract void printRecord(Row row);
+  public abstract void printRecord(Row row);
 
   /** Prints a command's only result, which contains a list under {@code listName}. */
   abstract void printRecordWithRows(Row record, String listName, List<Row> rows);
 
   /** Prints a confirmation: {@code sentence} as text, or {@code row} as JSON. */
-  abstract void printOutcome(String sentence, Row row);
+  public abstract void printOutcome(String sentence, Row row);
 
   /** Prints one of a list of results, which all have the same fields. */
-  final void printRow(Row row) {
+  public final void printRow(Row row) {
     writeRow(row);
     if (++rowCount % ROWS_PER_FLUSH == 0) {
       flush();
@@ -34,7 +38,7 @@ abstract sealed class Printer permits JsonPrinter, TextPrinter {
   }
 
   /** Writes out everything printed so far, or throws. */
-  final void flush() {
+  public final void flush() {
     drain();
     if (out.checkError()) {
       throw new UncheckedIOException(new IOException("cannot write to standard output"));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Reports the progress of a long command on standard error, from its own thread: as one line that
  * is rewritten on a terminal, and otherwise as an occasional new line. A short command shows none.
  */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
   private static final int TERMINAL_INTERVAL_MILLIS = 500;
   private static final int LOG_INTERVAL_MILLIS = 5000;
   private static final String CLEAR_LINE = "\r\033[K";
@@ -33,7 +33,7 @@ final class Progress implements AutoCloseable {
     }
   }
 
-  static Progress start(PrintWriter err, Supplier<String> status) {
+  public static Progress start(PrintWriter err, Supplier<String> status) {
     return new Progress(err, isTerminal(), status);
   }
 

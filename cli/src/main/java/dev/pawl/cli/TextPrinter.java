@@ -20,7 +20,7 @@ final class TextPrinter extends Printer {
   }
 
   @Override
-  void printRecord(Row row) {
+  public void printRecord(Row row) {
     int nameWidth =
         row.getFields().stream().mapToInt(field -> field.name().length()).max().orElse(0);
     for (Row.Field field : row.getFields()) {
@@ -38,7 +38,7 @@ final class TextPrinter extends Printer {
   }
 
   @Override
-  void printOutcome(String sentence, Row row) {
+  public void printOutcome(String sentence, Row row) {
     out.println(TerminalText.escape(sentence));
   }
 

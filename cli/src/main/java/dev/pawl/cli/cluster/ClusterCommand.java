@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOperator;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.local.LocalCluster;
@@ -33,17 +34,16 @@ public final class ClusterCommand {
       @Mixin ClusterOptions cluster,
       @Option(
               names = "--wait",
-              paramLabel = "SECONDS",
-              description = "First waits until every node is up and every replica is normal.")
-          @Nullable Integer waitSeconds,
+              paramLabel = "DURATION",
+              converter = DurationConverter.class,
+              description = "First waits this long, such as 5m, for every replica to be normal.")
+          @Nullable Duration timeout,
       @Option(names = "--json", description = "Prints JSON.") boolean isJson)
       throws IOException {
     ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
     ClusterStatus status =
-        waitSeconds == null
-            ? operator.getStatus()
-            : operator.waitUntilReady(Duration.ofSeconds(waitSeconds), () -> {});
-    StatusReport.of(status).print(getOut(), isJson);
+        timeout == null ? operator.getStatus() : operator.waitUntilReady(timeout, () -> {});
+    StatusReport.print(status, getOut(), isJson);
   }
 
   @Command(name = "down", description = "Stops a local cluster's nodes, and keeps their data.")

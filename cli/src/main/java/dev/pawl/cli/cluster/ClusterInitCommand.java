@@ -115,8 +115,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     if (!operator.initialize(options.partitionCount)) {
       err.println("The cluster exists already, and is unchanged; 'pawl node add' adds a node.");
     }
-    StatusReport.of(operator.waitUntilReady(READY_TIMEOUT, () -> {}))
-        .print(commandLine.getOut(), options.isJson);
+    StatusReport.print(
+        operator.waitUntilReady(READY_TIMEOUT, () -> {}), commandLine.getOut(), options.isJson);
   }
 
   private static NewNode parseNode(String text) {

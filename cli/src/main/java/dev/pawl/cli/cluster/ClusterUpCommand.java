@@ -73,7 +73,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
 
     err.printf("Starting %d nodes in %s...%n", spec.nodeCount(), root);
-    StatusReport.of(LocalCluster.up(root, spec).getStatus()).print(out, options.isJson);
+    StatusReport.print(LocalCluster.up(root, spec).getStatus(), out, options.isJson);
     if (!options.isJson) {
       out.print(
           """

@@ -2,6 +2,7 @@ package dev.pawl.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.cli.Progress;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DrainNode;
@@ -13,6 +14,7 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.server.DurationConverter;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.NodeConfig;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,10 +39,7 @@ import picocli.CommandLine.Spec;
 /** {@code pawl node}. */
 @Command(name = "node", description = "Runs, adds, drains and removes nodes.")
 public final class NodeCommand {
-  private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-
   @Spec private @Nullable CommandSpec command;
-  private long nextProgressNanos = System.nanoTime();
 
   /** The arguments of the commands that move replicas off a node. */
   static final class EvacuationOptions {
@@ -50,9 +50,10 @@ public final class NodeCommand {
 
     @Option(
         names = "--timeout",
-        paramLabel = "SECONDS",
-        description = "How long to wait; the moves continue after it (default: ${DEFAULT-VALUE}).")
-    int timeoutSeconds = 1800;
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "How long to wait; the moves continue after it (default: 30m).")
+    Duration timeout = Duration.ofMinutes(30);
   }
 
   @Command(name = "run", description = "Runs one node in the foreground, until SIGTERM.")
@@ -123,28 +124,23 @@ public final class NodeCommand {
       CatalogRequest<?> request,
       Function<ClusterStatus, Optional<String>> findRemainingWork)
       throws IOException {
-    try (PawlClient client = options.cluster.connect()) {
+    AtomicReference<String> progress = new AtomicReference<>("Waiting for the catalog...");
+    try (PawlClient client = options.cluster.connect();
+        Progress _ = Progress.start(getCommandLine().getErr(), progress::get)) {
       PawlClient.await(client.call(Frames.CATALOG_GROUP, request));
       Polling.Condition isDone =
           () -> {
             ClusterStatus status = PawlClient.await(client.callAnyNode(new GetClusterStatus()));
             Optional<String> remainingWork = findRemainingWork.apply(status);
-            remainingWork.ifPresent(this::printProgress);
+            remainingWork.ifPresent(progress::set);
             return remainingWork.isEmpty();
           };
-      if (!Polling.waitUntil(Duration.ofSeconds(options.timeoutSeconds), isDone)) {
+      if (!Polling.waitUntil(options.timeout, isDone)) {
         throw new PawlException(
             ErrorCode.UNAVAILABLE,
             "node %d is still draining after %d s; 'pawl cluster status' shows the progress"
-                .formatted(options.nodeId, options.timeoutSeconds));
+                .formatted(options.nodeId, options.timeout.toSeconds()));
       }
-    }
-  }
-
-  private void printProgress(String progress) {
-    if (System.nanoTime() - nextProgressNanos >= 0) {
-      nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
-      getCommandLine().getErr().println(progress);
     }
   }
 

@@ -1,8 +1,7 @@
 package dev.pawl.cli.cluster;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.pawl.cli.TerminalText;
+import dev.pawl.cli.Printer;
+import dev.pawl.cli.Row;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.Member;
@@ -12,99 +11,72 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
-/** A cluster's status as the commands print it. The components are the fields of the JSON. */
-record StatusReport(
-    String clusterId,
-    boolean healthy,
-    boolean everyReplicaNormal,
-    int partitionCount,
-    int movingPartitionCount,
-    int catalogLeaderId,
-    List<NodeRow> nodes,
-    List<String> problems,
-    List<Blocker> blockers) {
+/** Prints a cluster's status: a table of nodes and a verdict with reasons, or one JSON object. */
+final class StatusReport {
+  private StatusReport() {}
 
-  /** One node. Counts are of partitions. */
-  record NodeRow(
-      int id,
-      String address,
-      String zone,
-      String state,
-      boolean catalogVoter,
-      int leaderCount,
-      int replicaCount,
-      int recoveringReplicaCount,
-      long residentBytes) {}
-
-  static StatusReport of(ClusterStatus status) {
-    return new StatusReport(
-        HexFormat.of().toHexDigits(status.clusterId()),
-        status.isHealthy(),
-        status.isEveryReplicaNormal(),
-        status.getPartitionCount(),
-        status.movingPartitionCount(),
-        status.getCatalogLeaderId(),
-        status.members().stream().map(StatusReport::createRow).toList(),
-        status.problems(),
-        status.blockers());
-  }
-
-  void print(PrintWriter out, boolean isJson) throws IOException {
+  static void print(ClusterStatus status, PrintWriter out, boolean isJson) throws IOException {
+    String clusterId = HexFormat.of().toHexDigits(status.clusterId());
+    List<Row> nodes = status.members().stream().map(member -> toRow(member, status)).toList();
+    Printer printer = Printer.create(out, isJson);
     if (isJson) {
-      out.println(
-          new ObjectMapper()
-              .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .writeValueAsString(this));
-      return;
+      printer.printRecord(
+          new Row()
+              .add("cluster_id", clusterId)
+              .add("healthy", status.isHealthy())
+              .add("every_replica_normal", status.isEveryReplicaNormal())
+              .add("partition_count", status.getPartitionCount())
+              .add("moving_partition_count", status.movingPartitionCount())
+              .add("nodes", nodes)
+              .add("problems", status.problems())
+              .add("blockers", status.blockers().stream().map(StatusReport::toRow).toList()));
+    } else {
+      nodes.forEach(printer::printRow);
+      printer.flush();
+      describeHealth(clusterId, status).forEach(line -> printer.printOutcome(line, new Row()));
     }
-    printTable(out);
-    out.printf(
-        "%nCluster %s has %d partitions and is %s%n",
-        clusterId, partitionCount, healthy ? "healthy." : "not healthy:");
-    problems.forEach(problem -> out.println("  " + TerminalText.escape(problem)));
-    for (Blocker blocker : blockers) {
-      out.printf(
-          "%n%d groups wait for node %d. Restart it or, if it is lost for good, run:%n  %s%n%s%n",
-          blocker.groupIds().size(), blocker.nodeId(), blocker.command(), blocker.risk());
-    }
+    printer.flush();
   }
 
-  private void printTable(PrintWriter out) {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        List.of("NODE", "ADDRESS", "ZONE", "STATE", "CATALOG", "LEADERS", "REPLICAS", "MEMORY"));
-    for (NodeRow node : nodes) {
-      rows.add(
-          List.of(
-              Integer.toString(node.id),
-              TerminalText.escape(node.address),
-              node.zone.isEmpty() ? "-" : TerminalText.escape(node.zone),
-              node.state,
-              node.id == catalogLeaderId ? "leader" : node.catalogVoter ? "voter" : "learner",
-              Integer.toString(node.leaderCount),
-              Integer.toString(node.replicaCount),
-              (node.residentBytes >> 20) + " MiB"));
+  private static List<String> describeHealth(String clusterId, ClusterStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add("");
+    lines.add(
+        "Cluster %s has %d partitions and is %s"
+            .formatted(
+                clusterId,
+                status.getPartitionCount(),
+                status.isHealthy() ? "healthy." : "not healthy:"));
+    status.problems().forEach(problem -> lines.add("  " + problem));
+    for (Blocker blocker : status.blockers()) {
+      lines.add("");
+      lines.add("Restart node " + blocker.nodeId() + " or, if it is lost for good, run:");
+      lines.add("  " + blocker.command());
+      lines.add(blocker.risk());
     }
-    StringBuilder format = new StringBuilder();
-    for (int column = 0; column < rows.getFirst().size(); column++) {
-      int columnIndex = column;
-      int width = rows.stream().mapToInt(row -> row.get(columnIndex).length()).max().orElseThrow();
-      format.append("%-").append(width + 2).append('s');
-    }
-    rows.forEach(row -> out.println(format.toString().formatted(row.toArray()).stripTrailing()));
+    return lines;
   }
 
-  private static NodeRow createRow(Member member) {
-    return new NodeRow(
-        member.spec().id(),
-        member.spec().address(),
-        member.spec().zone(),
-        describeState(member),
-        member.isCatalogVoter(),
-        member.leaderCount(),
-        member.replicaCount(),
-        member.recoveringReplicaCount(),
-        member.usage().residentBytes());
+  private static Row toRow(Member member, ClusterStatus status) {
+    boolean isCatalogLeader = member.spec().id() == status.getCatalogLeaderId();
+    return new Row()
+        .add("id", member.spec().id())
+        .add("address", member.spec().address())
+        .add("zone", member.spec().zone().isEmpty() ? null : member.spec().zone())
+        .add("state", describeState(member))
+        .add("catalog", isCatalogLeader ? "leader" : member.isCatalogVoter() ? "voter" : "learner")
+        .add("leaders", member.leaderCount())
+        .add("replicas", member.replicaCount())
+        .add("recovering", member.recoveringReplicaCount())
+        .add("memory_mib", member.usage().residentBytes() >> 20);
+  }
+
+  private static Row toRow(Blocker blocker) {
+    return new Row()
+        .add("node_id", blocker.nodeId())
+        .add("group_ids", blocker.groupIds())
+        .add("command", blocker.command())
+        .add("risk", blocker.risk());
   }
 
   private static String describeState(Member member) {

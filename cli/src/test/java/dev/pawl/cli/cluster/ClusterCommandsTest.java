@@ -89,7 +89,7 @@ class ClusterCommandsTest {
     runPawl("cluster init --output DIR --node " + address + "@a");
     LocalCluster.open(directory).start(4);
     runPawl("node add " + address + " --data-dir DIR");
-    runPawl("cluster status --wait 120 --data-dir DIR");
+    runPawl("cluster status --wait 2m --data-dir DIR");
     assertThat(getNodeFields("zone")).containsExactly("a", "b", "c", "a");
 
     runPawl("node drain 1 --data-dir DIR");

@@ -99,6 +99,7 @@ public record Resources(
                 "-XX:+PerfDisableSharedMem",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-Xmx" + getHeapBytes(memoryBytes) / MIB + "m",
+                "-Dio.netty.allocator.type=pooled",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
@@ -109,6 +110,9 @@ public record Resources(
       // Regions are large enough that a full peer frame is not a humongous allocation.
       options.addAll(
           List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:G1HeapRegionSize=16m"));
+      if ("Linux".equals(System.getProperty("os.name"))) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     return options;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
@@ -224,20 +225,20 @@ public final class LocalCluster implements AutoCloseable {
   private void form(int partitionCount) throws IOException {
     Path countFile = directory.resolve("joined-count");
     boolean hasData = getNodeIds().stream().map(this::getDataDirectory).anyMatch(Files::exists);
+    if (!hasData && getRunningNodes().isEmpty()) {
+      Files.deleteIfExists(countFile);
+    }
     int joinedCount =
-        Files.exists(countFile) && (hasData || !getRunningNodes().isEmpty())
-            ? Integer.parseInt(Files.readString(countFile).strip())
-            : 0;
+        Files.exists(countFile) ? Integer.parseInt(Files.readString(countFile).strip()) : 0;
     startAll();
     for (NodeProcess node : nodes) {
       node.waitUntilListening(READY_TIMEOUT);
     }
-    if (joinedCount == 0) {
-      new ClusterOperator(credentials).initialize(partitionCount);
-    } else {
-      for (NodeProcess node : nodes.subList(joinedCount, nodes.size())) {
-        createOperator().addNode(node.getConfig().address());
-      }
+    try {
+      joinNodes(joinedCount, partitionCount);
+    } catch (PawlException e) {
+      requireRunning(nodes);
+      throw e;
     }
     Files.writeString(countFile, nodes.size() + "\n");
 
@@ -246,6 +247,16 @@ public final class LocalCluster implements AutoCloseable {
     for (int nodeId = 1; nodeId <= joinedCount; nodeId++) {
       if (!memberIds.contains(nodeId)) {
         stop(nodeId);
+      }
+    }
+  }
+
+  private void joinNodes(int joinedCount, int partitionCount) {
+    if (joinedCount == 0) {
+      new ClusterOperator(credentials).initialize(partitionCount);
+    } else {
+      for (NodeProcess node : nodes.subList(joinedCount, nodes.size())) {
+        createOperator().addNode(node.getConfig().address());
       }
     }
   }
