@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The client commands, end to end on one cluster of three processes. Each test has a tenant. */
 @Timeout(120)
 class ClientCommandsTest {
-  /** Appends each payload to the state, then emits and logs it. Traps if it starts with %d. */
+  /** Appends each payload to the state, then emits and logs it. Traps if it starts with PREFIX. */
   private static final String APPENDER =
       """
       (module
@@ -41,7 +41,7 @@ class ClientCommandsTest {
           (local.set $length (call $input_size))
           (local.set $offset (call $state_size))
           (call $input_read (i32.const 0) (i32.const 0) (local.get $length))
-          (if (i32.eq (i32.load8_u (i32.const 0)) (i32.const %d)) (then unreachable))
+          (if (i32.eq (i32.load8_u (i32.const 0)) (i32.const PREFIX)) (then unreachable))
           (call $state_resize (i32.add (local.get $offset) (local.get $length)))
           (call $state_write (local.get $offset) (i32.const 0) (local.get $length))
           (call $emit (i32.const 0) (local.get $length))
@@ -254,7 +254,8 @@ class ClientCommandsTest {
   }
 
   private CommandResult deployAppender(char trappingPrefix, String... options) throws IOException {
-    Path file = writeFile("appender.wat", APPENDER.formatted((int) trappingPrefix));
+    Path file =
+        writeFile("appender.wat", APPENDER.replace("PREFIX", Integer.toString(trappingPrefix)));
     return run(concatenate(new String[] {"module", "deploy", module, file.toString()}, options));
   }
 
