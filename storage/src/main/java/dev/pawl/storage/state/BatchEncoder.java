@@ -5,7 +5,9 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a batch in RocksDB's serialized form, so that it crosses JNI once instead of once per row.
@@ -24,30 +26,36 @@ final class BatchEncoder {
   private final List<KeyRange> deletedRanges = new ArrayList<>();
   private int operationCount;
 
+  private record RowChange(byte[] key, byte @Nullable [] value) {}
+
   BatchEncoder(int expectedBytes) {
     writer = new WireWriter(expectedBytes).writeLong(0).writeInt(0);
   }
 
+  /** Adds a batch, sorted between range deletions: the memtable inserts sorted keys faster. */
   void addAll(Keyspace keyspace, WriteBatch batch) {
+    List<RowChange> changes = new ArrayList<>();
     batch.accept(
         new WriteBatch.Visitor() {
           @Override
           public void put(byte[] key, byte[] value) {
-            BatchEncoder.this.put(keyspace, key, value);
+            changes.add(new RowChange(key, value));
           }
 
           @Override
           public void delete(byte[] key) {
-            startOperation(DELETE_TAG, keyspace, key);
+            changes.add(new RowChange(key, null));
           }
 
           @Override
           public void deleteRange(KeyRange range) {
             if (!range.isEmpty()) {
+              drainSorted(keyspace, changes);
               deleteStoredRange(keyspace.addPrefix(range));
             }
           }
         });
+    drainSorted(keyspace, changes);
   }
 
   void put(Keyspace keyspace, byte[] key, byte[] value) {
@@ -68,6 +76,19 @@ final class BatchEncoder {
   byte[] toByteArray() {
     Bytes.putInt(writer.getArray(), COUNT_OFFSET, operationCount);
     return writer.toByteArray();
+  }
+
+  /** The sort is stable, so the last change to a key still wins. */
+  private void drainSorted(Keyspace keyspace, List<RowChange> changes) {
+    changes.sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
+    for (RowChange change : changes) {
+      if (change.value == null) {
+        startOperation(DELETE_TAG, keyspace, change.key);
+      } else {
+        put(keyspace, change.key, change.value);
+      }
+    }
+    changes.clear();
   }
 
   private void startOperation(int tag, Keyspace keyspace, byte[] key) {

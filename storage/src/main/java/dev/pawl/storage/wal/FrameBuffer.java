@@ -45,7 +45,8 @@ final class FrameBuffer {
   ByteBuffer finish(long stamp) {
     int paddedBytes = SegmentFormat.roundUpToBlock(sizeBytes);
     buffer.clear().putLong(0, stamp).putInt(FRAME_LENGTH_OFFSET, sizeBytes - FRAME_HEADER_BYTES);
-    buffer.putInt(FRAME_CHECKSUM_OFFSET, computeChecksum(FRAME_LENGTH_OFFSET));
+    buffer.putInt(
+        FRAME_CHECKSUM_OFFSET, computeChecksum(FRAME_LENGTH_OFFSET) ^ Long.hashCode(stamp));
     buffer.clear().put(sizeBytes, PADDING, 0, paddedBytes - sizeBytes);
     sizeBytes = FRAME_HEADER_BYTES;
     return buffer.limit(paddedBytes);

@@ -15,12 +15,13 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * header  magic 4 | version 4 | WAL id 8 | segment number 8 | capacity 4 | CRC32C 4
- * frame   stamp 8 | CRC32C of the rest 4 | length of the records 4 | records | zeros to 4 KiB
- * record  CRC32C of the rest, XOR the folded stamp 4 | length of the body 4 | body
+ * frame   stamp 8 | checksum 4 | length of the records 4 | records | zeros to 4 KiB
+ * record  checksum 4 | length of the body 4 | body
  * </pre>
  *
  * A <i>position</i> is the segment number above a 32-bit offset. A <i>stamp</i> is a position XOR
  * the random WAL id, so neither the old content of a recycled file nor a payload passes as a frame.
+ * A checksum is the CRC32C of the rest of its frame or record, XOR both halves of the stamp.
  */
 final class SegmentFormat {
   static final int VERSION = 1;

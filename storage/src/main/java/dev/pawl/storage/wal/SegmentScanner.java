@@ -76,13 +76,13 @@ final class SegmentScanner {
     }
     int start = offset + FRAME_HEADER_BYTES;
     int length = Bytes.getInt(bytes, offset + FRAME_LENGTH_OFFSET);
-    boolean valid =
-        length > 0
-            && length <= bytes.length - start
-            && Bytes.getInt(bytes, offset + FRAME_CHECKSUM_OFFSET)
-                == SegmentFormat.computeChecksum(
-                    bytes, offset + FRAME_LENGTH_OFFSET, start + length);
-    return valid ? length : 0;
+    if (length <= 0 || length > bytes.length - start) {
+      return 0;
+    }
+    int checksum =
+        SegmentFormat.computeChecksum(bytes, offset + FRAME_LENGTH_OFFSET, start + length);
+    int expected = checksum ^ Long.hashCode(getStamp(offset));
+    return Bytes.getInt(bytes, offset + FRAME_CHECKSUM_OFFSET) == expected ? length : 0;
   }
 
   private boolean hasFrameAfter(int offset) {

@@ -1,0 +1,245 @@
+package dev.pawl.storage;
+
+import static dev.pawl.storage.DiskNode.SMALL_CONFIG;
+import static dev.pawl.storage.TestNode.createBatch;
+import static dev.pawl.storage.TestNode.createEntry;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.UnsupportedFormatException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+class DiskFaultTest {
+  private static final int ENTRY_COUNT = 200;
+  private static final int PAYLOAD_BYTES = 1000;
+  private static final String VALUE = "a value that the test can find in a table file";
+
+  @TempDir Path directory;
+  private DiskNode node;
+
+  /** Leaves four segments, and one row in a table file. */
+  @BeforeEach
+  void openNodeWithData() {
+    node = new DiskNode(directory, SMALL_CONFIG);
+    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    node.syncLogs();
+    node.writeDurably(1, createBatch("key", VALUE));
+  }
+
+  @AfterEach
+  void closeNode() {
+    node.close();
+  }
+
+  @Test
+  void quarantinesDamagedLastCommitInsteadOfTruncatingIt() throws IOException {
+    node.close();
+    flipBit(node.listFiles("wal", ".wal").getLast(), getPayload(ENTRY_COUNT));
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @Test
+  void continuesAfterTornTail() throws IOException {
+    node.close();
+    node.open();
+    node.syncer =
+        channel -> {
+          throw new IOException("power loss");
+        };
+    node.appendEntries(1, 1, 1, PAYLOAD_BYTES);
+    node.getStorage().sync(() -> {});
+    assertThat(node.awaitFatalError()).hasMessageContaining("power loss");
+    node.close();
+    flipBit(node.listFiles("wal", ".wal").getLast(), getPayload(ENTRY_COUNT + 1));
+
+    node.syncer = channel -> channel.force(false);
+    node.open();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+    node.appendEntries(1, 2, 1, 10);
+    node.syncLogs();
+    node.restart();
+    assertThat(node.readHistory(1, ENTRY_COUNT + 1)).hasSize(ENTRY_COUNT + 1);
+    assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+  }
+
+  @Test
+  void stopsOnDamagedEntryThatOnlyAReadFinds() throws IOException {
+    flipBit(node.listFiles("wal", ".wal").getFirst(), getPayload(3));
+    List<Object> results = new ArrayList<>();
+    node.getLog(1).read(1, 1 << 20, results::add);
+
+    assertThat(node.awaitFatalError())
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContainingAll("restart the node", "0000000000.wal", "checksum mismatch");
+    node.closeAndRunCallbacks();
+    assertThat(results).isEmpty();
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @Test
+  void stopsOnDamagedRowEvenIfTheQueryCatchesTheError() throws IOException {
+    WriteBatch batch = new WriteBatch();
+    for (int index = 100; index < 200; index++) {
+      batch.put(TestNode.encodeText("row" + index), getPayload(index));
+    }
+    node.writeDurably(1, batch);
+    node.close();
+    flipBit(node.listFiles("state", ".sst").getLast(), getPayload(150));
+    node.open();
+    List<Object> results = new ArrayList<>();
+    node.getStore(1)
+        .read(
+            view -> {
+              try {
+                return view.get(TestNode.encodeText("row150"));
+              } catch (RuntimeException error) {
+                return new byte[0];
+              }
+            },
+            results::add);
+
+    assertThat(node.awaitFatalError()).isInstanceOf(DamagedDataException.class);
+    node.closeAndRunCallbacks();
+    assertThat(results).isEmpty();
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"wal", "wal/.wal", "state", "state/.sst", "state/MANIFEST", "state/CURRENT"})
+  void quarantinesDataWithMissingFile(String name) throws IOException {
+    node.close();
+    FileOperations.deleteRecursively(findFile(name));
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wal/.wal", "state/.sst", "state/MANIFEST", "state/CURRENT"})
+  void quarantinesDataWithTruncatedFile(String name) throws IOException {
+    node.close();
+    byte[] bytes = Files.readAllBytes(findFile(name));
+    Files.write(findFile(name), Arrays.copyOf(bytes, bytes.length / 2));
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @Test
+  void quarantinesStoreThatIsOlderThanTheLogRequires() throws IOException {
+    Path oldState = Files.createDirectory(directory.resolve("old-state"));
+    node.close();
+    for (Path file : node.listFiles("state", "")) {
+      Files.copy(file, oldState.resolve(file.getFileName()));
+    }
+    node.open();
+    node.writeDurably(1, createBatch("key", "newer"));
+    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    node.syncLogs();
+    node.close();
+    FileOperations.deleteRecursively(findFile("state"));
+    Files.move(oldState, findFile("state"));
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @Test
+  void confirmsNothingAfterFailedFsync() {
+    node.syncer =
+        channel -> {
+          node.syncer = laterChannel -> laterChannel.force(false);
+          throw new IOException("Input/output error");
+        };
+    List<String> confirmations = new ArrayList<>();
+    node.appendEntries(1, 1, 1, 10);
+    node.getStorage().sync(() -> confirmations.add("failed"));
+    assertThat(node.awaitFatalError()).hasMessageContaining("Input/output error");
+    node.appendEntries(1, 1, 1, 10);
+    node.getStorage().sync(() -> confirmations.add("later"));
+    node.closeAndRunCallbacks();
+    assertThat(confirmations).isEmpty();
+
+    node.open();
+    assertThat(node.getLog(1).getLastIndex()).isGreaterThanOrEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
+  void reportsHungFsyncAndConfirmsOnlyAfterIt() {
+    CompletableFuture<Void> hangEnded = new CompletableFuture<>();
+    node.syncer = channel -> hangEnded.join();
+    List<String> confirmations = new ArrayList<>();
+    node.appendEntries(1, 1, 1, 10);
+    node.getStorage().sync(() -> confirmations.add("durable"));
+    node.waitUntil(() -> node.getNodeStorage().getPendingFsyncNanos() > 50_000_000);
+    assertThat(node.readRows(1)).isEqualTo(Map.of("key", VALUE));
+    List<String> confirmationsDuringHang = List.copyOf(confirmations);
+
+    hangEnded.complete(null);
+    node.waitUntil(() -> !confirmations.isEmpty());
+    assertThat(confirmationsDuringHang).isEmpty();
+    assertThat(node.getNodeStorage().getMetrics().fsyncNanos()).isPositive();
+  }
+
+  @Test
+  void refusesDirectoryThatIsInUse() {
+    assertThatThrownBy(() -> new DiskNode(directory, SMALL_CONFIG))
+        .hasMessageContaining("is in use by another node");
+  }
+
+  @Test
+  void refusesUnknownStoreVersionAndKeepsTheData() throws RocksDBException {
+    node.close();
+    try (RocksDB rocks = RocksDB.open(findFile("state").toString())) {
+      rocks.put(new byte[4], new byte[] {0, 0, 0, 2});
+    }
+    assertThatThrownBy(node::open)
+        .cause()
+        .isInstanceOf(UnsupportedFormatException.class)
+        .hasMessageContaining("format version 2");
+    assertThat(directory.resolve("damaged-1")).doesNotExist();
+  }
+
+  private void checkOpensEmptyWithQuarantine() {
+    node.open();
+    assertThat(node.getNodeStorage().getQuarantineDirectory().orElseThrow()).isNotEmptyDirectory();
+    assertThat(node.getStorage().getRecoveredGroupIds()).isEmpty();
+    node.appendEntries(1, 1, 1, 10);
+    node.syncLogs();
+    node.restart();
+    assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(1);
+  }
+
+  /** Resolves "subdirectory", or "subdirectory/text" to the first file whose name has that text. */
+  private Path findFile(String name) {
+    int slash = name.indexOf('/');
+    return slash < 0
+        ? directory.resolve("data").resolve(name)
+        : node.listFiles(name.substring(0, slash), name.substring(slash + 1)).getFirst();
+  }
+
+  private static byte[] getPayload(long index) {
+    return createEntry(index, 1, PAYLOAD_BYTES).payload();
+  }
+
+  private static void flipBit(Path file, byte[] within) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int offset = new String(bytes, ISO_8859_1).indexOf(new String(within, ISO_8859_1));
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+}
