@@ -62,12 +62,14 @@ public final class Benchmark {
     try (PawlClient client = PawlClient.connect(cluster.clientOptions())) {
       var tenants =
           new Tenants(client.getAdmin(), workload, options.clientIndex(), options.clientCount());
-      try (var session = new Session(options, cluster, workload, tenants, client)) {
+      try {
         reportProgress("deploying %,d tenants".formatted(tenants.getOwnedTenants().size()));
         tenants.deploy();
         reportProgress("preloading %,d keys".formatted(options.keyCount()));
-        session.preload();
-        return measureAndVerify(session);
+        try (var session = new Session(options, cluster, workload, tenants, client)) {
+          session.preload();
+          return measureAndVerify(session);
+        }
       } finally {
         if (!cluster.isTemporary()) {
           // After Ctrl-C, the removal must still be able to block.

@@ -3,6 +3,10 @@ package dev.pawl.bench;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstancePage;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Session implements AutoCloseable {
   private static final int CORES_PER_SENDING_THREAD = 4;
   private static final int MAX_SENDING_THREAD_COUNT = 4;
+  private static final int LIST_CONCURRENCY = 256;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** What one timed run measured. */
@@ -29,6 +34,7 @@ final class Session implements AutoCloseable {
   private final Workload workload;
   private final Tenants tenants;
   private final PawlClient client;
+  private final KeyPlacement placement;
   private final List<SendHistory> histories;
   private final Checker checker;
   private final OutputCollector outputs;
@@ -53,10 +59,9 @@ final class Session implements AutoCloseable {
             Runtime.getRuntime().availableProcessors() / CORES_PER_SENDING_THREAD,
             1,
             MAX_SENDING_THREAD_COUNT);
+    placement = new KeyPlacement(workload, tenants, client.getRouting().partitioner());
     histories =
-        KeyAssignment.assignKeys(workload, options, threadCount).stream()
-            .map(SendHistory::new)
-            .toList();
+        placement.divideKeys(threadCount, options.seed()).stream().map(SendHistory::new).toList();
     checker = new Checker(workload, histories);
     outputs = new OutputCollector(client, tenants, checker);
   }
@@ -132,8 +137,24 @@ final class Session implements AutoCloseable {
 
   /** Compares all instances and outputs with the model. Call it once, after the last run. */
   Verification verify() {
-    InstanceScan.run(client, tenants, workload.getModuleNames(), checker);
+    Concurrently.forEach(placement.listRanges(), LIST_CONCURRENCY, this::checkRange);
     return checker.finish();
+  }
+
+  private void checkRange(KeyPlacement.Range range) {
+    List<String> moduleNames = workload.getModuleNames();
+    int streamId = tenants.getStreamId(range.tenant());
+    for (int moduleIndex = 0; moduleIndex < moduleNames.size(); moduleIndex++) {
+      byte[] pageToken = Bytes.EMPTY;
+      do {
+        var request = new ListInstances(streamId, moduleNames.get(moduleIndex), pageToken);
+        InstancePage page = PawlClient.await(client.call(range.partition(), request));
+        for (Instance instance : page.instances()) {
+          checker.checkInstance(range.tenant(), moduleIndex, instance.key(), instance.state());
+        }
+        pageToken = page.nextPageToken();
+      } while (pageToken.length > 0);
+    }
   }
 
   /** Interrupts the threads, and waits until they have undone their fault. */

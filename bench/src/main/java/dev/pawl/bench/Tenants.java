@@ -83,6 +83,11 @@ final class Tenants {
     return ownedTenants;
   }
 
+  /** Returns whether {@link #deploy} has created {@code tenant}. Stream ids start at 1. */
+  boolean isOwned(int tenant) {
+    return streamIds[tenant] != 0;
+  }
+
   String getName(int tenant) {
     return prefix + "-" + tenant;
   }

@@ -158,7 +158,6 @@ final class NodeServer implements AutoCloseable {
 
   private final class Environment implements NodeEnvironment {
     private final GuestRuntime guestRuntime = new WasmRuntime();
-    private final ProcessUsageReader usageReader = new ProcessUsageReader();
     private final Executor backgroundExecutor =
         Executors.newFixedThreadPool(
             config.resources().getIoThreadCount(),
@@ -181,7 +180,7 @@ final class NodeServer implements AutoCloseable {
 
     @Override
     public ProcessUsage getProcessUsage() {
-      return usageReader.readUsage();
+      return ProcessCounters.readUsage(ProcessHandle.current());
     }
 
     @Override

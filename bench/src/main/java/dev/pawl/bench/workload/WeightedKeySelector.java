@@ -7,11 +7,15 @@ import org.agrona.collections.IntArrayList;
 final class WeightedKeySelector implements KeySelector {
   private static final double THRESHOLD_SCALE = 0x1p31;
 
+  /** Draws are made in batches, so that their cache misses overlap. */
+  private static final int BATCH_SIZE = 256;
+
   /**
    * Per column: the threshold below which it selects itself in the high half, its alias in the low.
    */
   private final long[] columns;
 
+  private final int[] batch = new int[BATCH_SIZE];
   private final double trafficShare;
   private final long seed;
   private long drawCount;
@@ -44,7 +48,17 @@ final class WeightedKeySelector implements KeySelector {
 
   @Override
   public int selectIndex() {
-    long random = GuestMath.getRandom(seed, drawCount++);
+    int position = (int) (drawCount % BATCH_SIZE);
+    if (position == 0) {
+      for (int offset = 0; offset < BATCH_SIZE; offset++) {
+        batch[offset] = drawIndex(GuestMath.getRandom(seed, drawCount + offset));
+      }
+    }
+    drawCount++;
+    return batch[position];
+  }
+
+  private int drawIndex(long random) {
     int index = (int) (((random >>> Integer.SIZE) * columns.length) >>> Integer.SIZE);
     long column = columns[index];
     return (random & Integer.MAX_VALUE) < (column >>> Integer.SIZE) ? index : (int) column;

@@ -1,4 +1,4 @@
-package dev.pawl.server.local;
+package dev.pawl.server;
 
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import java.io.IOException;
