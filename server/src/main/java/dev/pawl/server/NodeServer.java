@@ -16,6 +16,7 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
+import dev.pawl.server.local.ProcessCounters;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.transport.FrameHandler;
 import dev.pawl.server.transport.Transport;
@@ -41,6 +42,11 @@ import org.slf4j.LoggerFactory;
 final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  /** Holds the largest peer frame. */
+  private static final long MIN_QUEUED_BYTES = 80 * Resources.MIB;
+
+  private static final long MAX_QUEUED_BYTES = 512 * Resources.MIB;
 
   private final NodeConfig config;
   private final List<EventLoop> loops;
@@ -124,7 +130,7 @@ final class NodeServer implements AutoCloseable {
         config.clusterSecret(),
         config.tls(),
         resources.getIoThreadCount(),
-        Math.min(resources.memoryBytes() / 8, 512 * Resources.MIB),
+        Math.clamp(resources.memoryBytes() / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES),
         HANDSHAKE_TIMEOUT_MILLIS);
   }
 

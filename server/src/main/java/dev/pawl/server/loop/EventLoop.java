@@ -22,6 +22,7 @@ public final class EventLoop implements Executor {
   private static final long MAX_TASK_NANOS_PER_TURN = 4_000_000;
   private static final long MIN_TURN_INTERVAL_NANOS = 400_000;
   private static final long MAX_TURN_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_PARK_NANOS = 60_000_000_000L;
   private static final int TURN_INTERVAL_FACTOR = 16;
   private static final int QUEUE_CHUNK_SIZE = 1024;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -99,11 +100,10 @@ public final class EventLoop implements Executor {
    * Lets tasks accumulate. Producers do not wake the thread, which also saves their system call.
    */
   private void waitForBatch(long turnStartNanos, long deadlineNanos) {
-    long nowNanos = System.nanoTime();
-    long turnNanos = nowNanos - turnStartNanos;
+    long turnNanos = System.nanoTime() - turnStartNanos;
     long intervalNanos = Math.min(turnNanos * TURN_INTERVAL_FACTOR, MAX_TURN_INTERVAL_NANOS);
     if (intervalNanos >= MIN_TURN_INTERVAL_NANOS) {
-      LockSupport.parkNanos(Math.min(intervalNanos - turnNanos, deadlineNanos - nowNanos));
+      parkUntil(Math.min(turnStartNanos + intervalNanos, deadlineNanos));
     }
   }
 
@@ -112,8 +112,16 @@ public final class EventLoop implements Executor {
     // so at least one of the two threads sees the other.
     needsUnpark.set(true);
     if (tasks.isEmpty() && !isStopped) {
-      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      parkUntil(deadlineNanos);
     }
     needsUnpark.set(false);
+  }
+
+  /** Compares before it subtracts, because a deadline may be either extreme of a long. */
+  private static void parkUntil(long deadlineNanos) {
+    long nowNanos = System.nanoTime();
+    if (deadlineNanos > nowNanos) {
+      LockSupport.parkNanos(Math.min(deadlineNanos, nowNanos + MAX_PARK_NANOS) - nowNanos);
+    }
   }
 }

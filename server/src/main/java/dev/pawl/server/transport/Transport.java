@@ -26,11 +26,8 @@ public final class Transport implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * One record can hold the outputs of every module of a stream, and a frame holds at least one.
-   * Peers are authenticated, so this limit only guards against a corrupt length.
-   */
-  private static final int MAX_PEER_FRAME_BYTES = 1 << 30;
+  /** A full frame plus the largest log entry, 64 MiB, with room to spare. */
+  private static final int MAX_PEER_FRAME_BYTES = 128 << 20;
 
   private final TransportConfig config;
   private final List<? extends Executor> loops;
