@@ -16,7 +16,6 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
-import dev.pawl.server.local.ProcessCounters;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.transport.FrameHandler;
 import dev.pawl.server.transport.Transport;
