@@ -60,6 +60,7 @@ public final class NodeStorage implements Closeable {
               config.storeMemoryBytes(),
               wal.getRequiredStoreSequence(),
               wal.getGenerations(),
+              volume,
               tasks);
     } catch (IOException error) {
       wal.close();

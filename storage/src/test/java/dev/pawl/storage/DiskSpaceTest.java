@@ -129,8 +129,14 @@ class DiskSpaceTest {
     assertThat(directory.resolve("storage.reserve")).doesNotExist();
     assertThat(node.getStorage().hasFreeSpace()).isFalse();
     assertThat(node.readEntries(1, 1, MIB)).hasSize(300);
+    List<String> events = new ArrayList<>();
+    node.awaitCallback(
+        onVisible ->
+            node.getStore(1)
+                .write(TestNode.createBatch("a", "1"), onVisible, () -> events.add("durable")));
+    node.getStore(1).requestSync();
     node.freeBytes = DiskNode.VOLUME_BYTES;
-    node.waitUntil(node.getStorage()::hasFreeSpace);
+    node.waitUntil(() -> node.getStorage().hasFreeSpace() && !events.isEmpty());
   }
 
   @ParameterizedTest

@@ -41,12 +41,14 @@ import org.rocksdb.WriteOptions;
 final class Database implements AutoCloseable {
   private static final int MEMTABLE_COUNT = 3;
 
+  /** Twice the default, for 40% less write amplification. See journal/storage.md. */
+  private static final int LEVEL_0_FILE_COUNT = 8;
+
   private final Path path;
   private final ArrayDeque<RocksObject> nativeObjects = new ArrayDeque<>();
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final Statistics statistics = register(new Statistics());
-  private final WriteOptions writeOptions =
-      register(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+  private final WriteOptions writeOptions = register(new WriteOptions()).setDisableWAL(true);
   private final FlushOptions flushOptions = register(new FlushOptions()).setWaitForFlush(true);
   private final CompactRangeOptions compactOptions =
       register(new CompactRangeOptions()).setExclusiveManualCompaction(false);
@@ -82,6 +84,8 @@ final class Database implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
+        .setMaxBytesForLevelBase(LEVEL_0_FILE_COUNT * memtableBytes)
         .setMaxBackgroundJobs(3)
         .setMaxFileOpeningThreads(4)
         .setBytesPerSync(1 << 20)
@@ -190,6 +194,10 @@ final class Database implements AutoCloseable {
 
   long getFileBytes() throws IOException {
     return call(() -> rocks.getLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  long getMemtableBytes() throws IOException {
+    return call(() -> rocks.getLongProperty("rocksdb.cur-size-all-mem-tables"));
   }
 
   long getWrittenBytes() {

@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.Volume;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ final class Flusher implements AutoCloseable {
   /** Coalesces requested flushes, each of which adds a file to level 0. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long FLUSH_MARGIN_BYTES = 1 << 20;
   private static final long MIN_GARBAGE_BYTES = 1 << 20;
   private static final double MIN_GARBAGE_FRACTION = 0.25;
 
@@ -26,6 +28,7 @@ final class Flusher implements AutoCloseable {
   private final ExecutorService compactThread = BackgroundTasks.createPool("store-compactor", 1);
   private final AtomicBoolean compactionQueued = new AtomicBoolean();
   private final Database database;
+  private final Volume volume;
   private final BackgroundTasks tasks;
   private volatile long durableSequence;
   private long garbageBytes;
@@ -39,7 +42,8 @@ final class Flusher implements AutoCloseable {
 
   private record PendingWrite(List<KeyRange> deletedRanges, Runnable onDurable) {}
 
-  Flusher(Database database, BackgroundTasks tasks) {
+  Flusher(Database database, Volume volume, BackgroundTasks tasks) {
+    this.volume = volume;
     this.database = database;
     this.tasks = tasks;
     this.durableSequence = database.getSequence();
@@ -81,7 +85,7 @@ final class Flusher implements AutoCloseable {
   private void runUntilClosed() throws IOException, InterruptedException {
     while (true) {
       List<PendingWrite> writes = awaitDueWrites();
-      if (writes.isEmpty() || tasks.hasFailed()) {
+      if (writes.isEmpty() || !awaitFreeSpace() || tasks.hasFailed()) {
         return;
       }
       long sequence = database.getSequence();
@@ -114,6 +118,19 @@ final class Flusher implements AutoCloseable {
       }
     }
     return List.of();
+  }
+
+  /** Waits until the memtables fit, because a failed flush stops the node. False once closed. */
+  private boolean awaitFreeSpace() throws IOException, InterruptedException {
+    while (volume.getFreeBytes() < database.getMemtableBytes() + FLUSH_MARGIN_BYTES) {
+      synchronized (this) {
+        if (closed) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, MIN_INTERVAL_NANOS);
+      }
+    }
+    return true;
   }
 
   private void compactIfNeeded() throws IOException {

@@ -7,6 +7,7 @@ import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.UnsupportedFormatException;
+import dev.pawl.storage.disk.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -50,11 +51,12 @@ public final class StateStore implements AutoCloseable {
       long memoryBytes,
       long minSequence,
       Map<Integer, Integer> minGenerations,
+      Volume volume,
       BackgroundTasks tasks)
       throws IOException {
     this.database = new Database(path, memoryBytes, false);
     this.tasks = tasks;
-    this.flusher = new Flusher(database, tasks);
+    this.flusher = new Flusher(database, volume, tasks);
     try {
       checkVersion(path);
       if (database.getSequence() < minSequence) {

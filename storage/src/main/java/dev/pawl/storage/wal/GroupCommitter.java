@@ -35,7 +35,7 @@ final class GroupCommitter {
   private final SegmentReclaimer reclaimer;
   private long segmentStartNanos = System.nanoTime();
   private long windowAdvanceNanos = System.nanoTime();
-  private LongSupplier storeSequence = () -> 0;
+  private LongSupplier storeSequence = () -> 0L;
   private boolean stopped;
 
   GroupCommitter(
@@ -59,6 +59,7 @@ final class GroupCommitter {
 
   /** Ends the thread once the batches submitted so far are durable. */
   void stop() {
+    spares.close();
     submit(List.of(), () -> stopped = true);
   }
 
@@ -117,7 +118,7 @@ final class GroupCommitter {
   }
 
   private void rollSegment() throws IOException {
-    int sizeBytes = writer.getUsedBytes();
+    int sizeBytes = writer.getSegmentBytes();
     long nowNanos = System.nanoTime();
     spares.recordWriteRate(sizeBytes, nowNanos - segmentStartNanos);
     segmentStartNanos = nowNanos;

@@ -18,6 +18,8 @@ final class LogState {
   /** Bounds the size of a checkpoint: history reaches back this many terms before the base. */
   private static final int MAX_HISTORY_RUNS = 64;
 
+  private static final long MAX_INDEX = 1L << 62;
+
   /** Consecutive entries of one term that also have consecutive ordinals. */
   private record Run(long firstIndex, long term, long firstOrdinal) {
     long getOrdinal(long index) {
@@ -44,9 +46,7 @@ final class LogState {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       state.runs.add(new Run(reader.readVarint(), reader.readVarint(), reader.readVarint()));
     }
-    if (state.lastOrdinal < 0
-        || state.baseIndex > state.lastIndex
-        || state.getOldestIndex() - 1 > state.baseIndex) {
+    if (!state.isConsistent()) {
       throw new MalformedDataException(
           "log (" + state.baseIndex + ", " + state.lastIndex + "] is inconsistent");
     }
@@ -145,6 +145,9 @@ final class LogState {
   }
 
   void reset(long newBaseIndex, long newBaseTerm) {
+    if (newBaseIndex < 0 || newBaseIndex > MAX_INDEX / 2) {
+      throw new IllegalArgumentException("base index " + newBaseIndex + " is out of range");
+    }
     runs.clear();
     baseIndex = newBaseIndex;
     baseTerm = newBaseTerm;
@@ -172,6 +175,28 @@ final class LogState {
     baseIndex = index;
     runs.subList(0, Math.max(0, findRun(index) - MAX_HISTORY_RUNS)).clear();
     return true;
+  }
+
+  private boolean isConsistent() {
+    if (lastIndex < baseIndex
+        || lastIndex > MAX_INDEX
+        || lastOrdinal < 0
+        || lastOrdinal > MAX_INDEX) {
+      return false;
+    }
+    long runEnd = lastIndex;
+    long maxOrdinal = lastOrdinal;
+    for (Run run : runs.reversed()) {
+      if (run.firstIndex < 1
+          || run.firstIndex > runEnd
+          || run.firstOrdinal < 1
+          || run.firstOrdinal > maxOrdinal - (runEnd - run.firstIndex)) {
+        return false;
+      }
+      runEnd = run.firstIndex - 1;
+      maxOrdinal = run.firstOrdinal - 1;
+    }
+    return runEnd <= baseIndex;
   }
 
   private int findRun(long index) {

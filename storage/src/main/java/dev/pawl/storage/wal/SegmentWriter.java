@@ -47,7 +47,7 @@ final class SegmentWriter implements Closeable {
     segmentNumber = tail.header().segmentNumber();
     capacityBytes = tail.header().capacityBytes();
     frameOffset = tail.endOffset();
-    limitOffset = capacityBytes;
+    limitOffset = computeLimitOffset();
     file = directory.openFile(directory.getSegmentPath(segmentNumber));
     file.sync(syncer);
     FileOperations.syncParentDirectory(directory.getSegmentPath(segmentNumber));
@@ -68,7 +68,7 @@ final class SegmentWriter implements Closeable {
     write(headerBlock.clear().put(0, SegmentFormat.encodeHeader(header)), 0);
     addCheckpoint(index);
     writeAndSyncFrame();
-    limitOffset = Math.max(capacityBytes, frameOffset * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
+    limitOffset = Math.max(computeLimitOffset(), frameOffset * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
     Path path = directory.getSegmentPath(segmentNumber);
     FileOperations.renameDurably(spare.path(), path);
     metrics.onCommitFinished();
@@ -79,8 +79,8 @@ final class SegmentWriter implements Closeable {
     return capacityBytes;
   }
 
-  int getUsedBytes() {
-    return frameOffset;
+  int getSegmentBytes() {
+    return Math.max(frameOffset, capacityBytes);
   }
 
   boolean isSegmentFull() {
@@ -140,6 +140,11 @@ final class SegmentWriter implements Closeable {
     if (file != null) {
       file.close();
     }
+  }
+
+  /** Leaves room for the last record and the tail mark, which a full disk could not add. */
+  private int computeLimitOffset() {
+    return capacityBytes - Math.max(BLOCK_BYTES, capacityBytes / 64);
   }
 
   private void writeAndSyncFrame() throws IOException {

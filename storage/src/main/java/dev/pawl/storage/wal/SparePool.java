@@ -7,6 +7,10 @@ import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Files that are ready to become segments. The reclaimer fills the pool, and the writer drains it.
@@ -16,8 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * that are only allocated, because zeros would double its writes. See journal/storage.md.
  */
 final class SparePool {
-  static final int MIN_SEGMENT_BYTES = 64 << 10;
-
+  private static final Logger LOGGER = LoggerFactory.getLogger(SparePool.class);
+  private static final long RETRY_DELAY_NANOS = 100_000_000;
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 64 << 20;
   private static final int MAX_SPARE_COUNT = 2;
   private static final long BUSY_BYTES_PER_SECOND = 16 << 20;
@@ -31,6 +36,7 @@ final class SparePool {
   private final Queue<Spare> spares = new ConcurrentLinkedQueue<>();
   private final AtomicLong nextSpareId = new AtomicLong();
   private volatile boolean busy;
+  private volatile boolean closed;
 
   SparePool(WalDirectory directory, long logBytes) {
     this.directory = directory;
@@ -44,19 +50,25 @@ final class SparePool {
     busy = writtenBytes * 1e9 > BUSY_BYTES_PER_SECOND * (double) elapsedNanos;
   }
 
-  /** Returns a prepared file, or else a new one. */
+  /** Returns a prepared file, or else a new one. On a full disk it waits for space. */
   Spare take() throws IOException {
-    Spare spare = spares.poll();
-    if (spare != null) {
-      return spare;
+    Spare spare = findOrAllocate();
+    if (spare == null) {
+      LOGGER.warn("No space left for a WAL segment in {}; waiting for space", directory.path());
     }
-    Path path = createPath();
-    for (int capacityBytes : new int[] {busy ? largeBytes : smallBytes, MIN_SEGMENT_BYTES}) {
-      if (FileOperations.allocateFile(path, capacityBytes)) {
-        return new Spare(path, capacityBytes);
+    while (spare == null) {
+      if (closed) {
+        throw new IOException("no space left for a WAL segment in " + directory.path());
       }
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      spare = findOrAllocate();
     }
-    throw new IOException("no space left for a WAL segment in " + directory.path());
+    return spare;
+  }
+
+  /** Makes {@link #take} fail instead of waiting. */
+  void close() {
+    closed = true;
   }
 
   /** Prepares a file if the pool is empty, and returns the number of bytes that it wrote. */
@@ -88,6 +100,20 @@ final class SparePool {
     Spare spare = new Spare(createPath(), sizeBytes >= largeBytes ? largeBytes : smallBytes);
     FileOperations.renameDurably(segment, spare.path);
     spares.add(spare);
+  }
+
+  private @Nullable Spare findOrAllocate() throws IOException {
+    Spare spare = spares.poll();
+    if (spare != null) {
+      return spare;
+    }
+    Path path = createPath();
+    for (int capacityBytes : new int[] {busy ? largeBytes : smallBytes, MIN_SEGMENT_BYTES}) {
+      if (FileOperations.allocateFile(path, capacityBytes)) {
+        return new Spare(path, capacityBytes);
+      }
+    }
+    return null;
   }
 
   private Path createPath() {
