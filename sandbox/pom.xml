@@ -8,11 +8,13 @@
   </parent>
   <artifactId>pawl-sandbox</artifactId>
   <description>Module loading, interpreter and host calls</description>
+  <properties>
+    <!-- The interpreter calls jdk.internal.misc.Unsafe, which the release option would hide. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
   <dependencies>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
-    </dependency>
     <dependency>
       <groupId>com.dylibso.chicory</groupId>
       <artifactId>wabt</artifactId>
@@ -28,4 +30,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgument>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</compilerArgument>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

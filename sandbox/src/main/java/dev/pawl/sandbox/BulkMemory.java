@@ -27,7 +27,7 @@ final class BulkMemory {
       case Op.MEMORY_FILL ->
           Arrays.fill(machine.accessMemory(first, length), first, first + length, (byte) second);
       default -> {
-        int index = Instruction.getImmediate(word);
+        int index = (int) machine.code[machine.pc++];
         byte[][] segments = module.dataSegments();
         long segmentBytes = machine.globals[module.globals().length - segments.length + index];
         if (Integer.toUnsignedLong(second) + Integer.toUnsignedLong(length) > segmentBytes) {

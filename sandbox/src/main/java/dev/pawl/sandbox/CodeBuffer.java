@@ -9,7 +9,7 @@ final class CodeBuffer {
 
   private static final int NONE = -1;
 
-  /** A jump target. Until it is bound, its jumps form a list through their wide operands. */
+  /** A jump target. Until it is bound, its jumps form a list through their distances. */
   static final class Label {
     private int target = NONE;
     private int lastJump = NONE;
@@ -45,6 +45,9 @@ final class CodeBuffer {
   /** Appends a word that belongs to the last instruction. */
   void appendOperandWord(long word) throws InvalidModuleException {
     budget.charge(Long.BYTES);
+    if (size == Instruction.MAX_DISTANCE) {
+      throw new InvalidModuleException("a function compiles to more than " + size + " words");
+    }
     if (size == words.length) {
       words = Arrays.copyOf(words, size * 2);
     }
@@ -52,7 +55,16 @@ final class CodeBuffer {
   }
 
   void emitMove(int destination, int source) throws InvalidModuleException {
-    if (destination != source) {
+    if (destination == source) {
+      return;
+    }
+    long last = producerIndex == NONE ? NO_PRODUCER : words[producerIndex];
+    if (Instruction.getOp(last) == Op.MOVE && source <= Instruction.MAX_D) {
+      removeProducer();
+      emit(
+          Instruction.encode(
+              Op.MOVE_PAIR, Instruction.getA(last), Instruction.getB(last), destination, source));
+    } else {
       emitProducer(Instruction.encode(Op.MOVE, destination, source, 0, 0));
     }
   }
@@ -76,10 +88,10 @@ final class CodeBuffer {
 
   void emitJump(long jump, Label label) throws InvalidModuleException {
     if (label.target == NONE) {
-      emit(Instruction.withWide(jump, label.lastJump));
+      emit(Instruction.withDistance(jump, label.lastJump));
       label.lastJump = size - 1;
     } else {
-      emit(Instruction.withWide(jump, label.target - size - 1));
+      emit(Instruction.withDistance(jump, label.target - size - 1));
     }
   }
 
@@ -87,8 +99,8 @@ final class CodeBuffer {
     label.target = size;
     producerIndex = NONE;
     for (int jump = label.lastJump; jump != NONE; ) {
-      int previousJump = Instruction.getWide(words[jump]);
-      words[jump] = Instruction.withWide(words[jump], size - jump - 1);
+      int previousJump = Instruction.getDistance(words[jump]);
+      words[jump] = Instruction.withDistance(words[jump], size - jump - 1);
       jump = previousJump;
     }
   }

@@ -8,10 +8,10 @@ import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
  * <p>What every callback reads is held directly, because with thousands of modules each further
  * object is a cache miss.
  *
+ * @param code the index at which each function starts, then the functions
  * @param messageEntry the index in {@code code} of {@code on_message}, or {@code ABSENT}; likewise
  *     {@code timerEntry} and {@code upgradeEntry}
  * @param globals the mutable globals, then the remaining length of each of {@code dataSegments}
- * @param functionEntries each function's index in {@code code}
  * @param dataSegments the sources of {@code memory.init}
  */
 record CompiledModule(
@@ -23,7 +23,6 @@ record CompiledModule(
     MemoryImage image,
     int initialPages,
     int maxPages,
-    int[] functionEntries,
     int[] functionTypeIds,
     int[][] tables,
     byte[][] dataSegments)
@@ -32,6 +31,10 @@ record CompiledModule(
   @Override
   public boolean hasCallback(Callback callback) {
     return getEntry(callback) != ABSENT;
+  }
+
+  int getFunctionEntry(int functionIndex) {
+    return (int) code[functionIndex];
   }
 
   int getEntry(Callback callback) {
@@ -52,7 +55,6 @@ record CompiledModule(
         memory.captureImage(),
         memory.getPageCount(),
         maxPages,
-        functionEntries,
         functionTypeIds,
         tables,
         dataSegments);

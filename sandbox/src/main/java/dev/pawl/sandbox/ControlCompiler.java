@@ -147,7 +147,9 @@ final class ControlCompiler {
 
   void compileBranchTable() throws InvalidModuleException {
     int caseCount = reader.readLength();
-    code.emit(Instruction.withWide(encode(Op.JUMP_TABLE, 0, stack.pop(I32), 0, 0), caseCount));
+    stack.pushConstant(ValueType.I64, caseCount);
+    int[] operands = stack.popAll(List.of(I32, ValueType.I64));
+    code.emit(encode(Op.JUMP_TABLE, 0, operands[0], operands[1], 0));
     // A target that takes values gets one stub that moves them.
     Map<Block, Label> stubs = new LinkedHashMap<>();
     int arity = -1;

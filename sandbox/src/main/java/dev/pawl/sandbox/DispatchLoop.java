@@ -1,299 +1,713 @@
 package dev.pawl.sandbox;
 
-import static dev.pawl.sandbox.Instruction.A_SHIFT;
-import static dev.pawl.sandbox.Instruction.B_SHIFT;
-import static dev.pawl.sandbox.Instruction.C_SHIFT;
-import static dev.pawl.sandbox.Instruction.IMMEDIATE_SHIFT;
 import static dev.pawl.sandbox.LinearMemory.BLOCK_SHIFT;
 import static java.lang.Double.doubleToLongBits;
-import static java.lang.Double.longBitsToDouble;
 import static java.lang.Float.floatToIntBits;
-import static java.lang.Float.intBitsToFloat;
 
-import org.agrona.UnsafeApi;
+import jdk.internal.misc.Unsafe;
 
 /**
- * The interpreter's hot loop.
+ * The interpreter's hot loop, for little-endian machines.
  *
- * <p>It contains no calls that survive inlining, so the JIT compiler keeps its state in machine
- * registers. Whatever needs one (guest and host calls, unmapped memory, traps) ends the loop and is
- * left to {@link Interpreter}. {@code doubleToLongBits} and {@code floatToIntBits} make every NaN
- * result canonical.
+ * <p>It contains no calls, so the JIT compiler keeps its state in machine registers. Whatever needs
+ * one (guest and host calls, unmapped memory, traps) ends the loop and is left to {@link
+ * Interpreter}. {@code doubleToLongBits} and {@code floatToIntBits} make every NaN result
+ * canonical.
+ *
+ * <p>The repetition is deliberate, and {@code journal/sandbox.md} has the measurements. Each case
+ * loads its own operands, because C2 evaluates an expression that two cases share before the
+ * switch, for every instruction. There are no helper methods, because C2 does not inline calls in
+ * cases that were rare during profiling. The method must stay under 8,000 bytes to be compiled.
+ *
+ * <p>Unchecked accesses are safe because the compiler emits only jumps within a function that ends
+ * in RETURN, every register number lies inside {@link Machine}'s stack, and every guest address is
+ * compared with the memory size first.
  */
 final class DispatchLoop {
+  // The byte offsets of the operands within an instruction.
+  private static final long A = 2;
+  private static final long B = 4;
+  private static final long C = 6;
+  private static final long D = 1;
+
   private static final long U32 = 0xFFFF_FFFFL;
-  private static final long REGISTER_OFFSET_MASK = (Instruction.REGISTER_COUNT - 1) * 8L;
-  private static final long BYTES = UnsafeApi.arrayBaseOffset(byte[].class);
+
+  /** Adding this to both sides makes a comparison unsigned. */
+  private static final long SIGN = Long.MIN_VALUE;
+
+  private static final long CODE_BASE = Unsafe.ARRAY_LONG_BASE_OFFSET;
+
+  /** The offset of the first element of a byte[] or boolean[]. */
+  private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
 
   private DispatchLoop() {}
 
   /** Runs until fuel is exhausted, or the word before {@code machine.pc} needs the interpreter. */
   @SuppressWarnings({
-    "IntLongMath", // i32 results wrap at 32 bits.
+    "IntLongMath",
+    "NarrowCalculation", // i32 results wrap at 32 bits.
     "LabelledBreakTarget" // All taken jumps share one tail.
   })
   static void run(Machine machine) {
+    final Unsafe u = Machine.UNSAFE; // A local takes less bytecode than a field.
     final long[] code = machine.code;
     final long frame = machine.frame;
     final byte[] memory = machine.memory.getBytes();
     final boolean[] isMapped = machine.memory.getMappedFlags();
     final long size = machine.memory.getSizeBytes();
-    int pc = machine.pc;
-    long horizon = machine.horizon;
+    // Also tells C2 that the arrays are not null, which spares each access a barrier.
+    if (machine.pc >= code.length
+        || size > memory.length
+        || size >> BLOCK_SHIFT > isMapped.length) {
+      throw new IllegalStateException(
+          "pc " + machine.pc + " or memory size " + size + " is invalid");
+    }
+    long pc = CODE_BASE + machine.pc * 8L;
+    long horizon = CODE_BASE + machine.horizon * 8;
 
     dispatch:
-    while (true) {
-      final long word = code[pc++];
-      final long b = UnsafeApi.getLong(frame + (word >>> (B_SHIFT - 3) & REGISTER_OFFSET_MASK));
-      final long c = UnsafeApi.getLong(frame + (word >>> (C_SHIFT - 3) & REGISTER_OFFSET_MASK));
-      final long a = frame + (word >>> (A_SHIFT - 3) & REGISTER_OFFSET_MASK);
+    for (; ; pc += Long.BYTES) {
       jump:
       {
         final long result;
-        switch ((int) word & 0xFF) {
-          case Op.EQ -> result = b == c ? 1 : 0;
-          case Op.NE -> result = b != c ? 1 : 0;
-          case Op.LT_S -> result = b < c ? 1 : 0;
-          case Op.GE_S -> result = b >= c ? 1 : 0;
-          case Op.LT_U -> result = Long.compareUnsigned(b, c) < 0 ? 1 : 0;
-          case Op.GE_U -> result = Long.compareUnsigned(b, c) >= 0 ? 1 : 0;
-          case Op.F64_LT -> result = longBitsToDouble(b) < longBitsToDouble(c) ? 1 : 0;
-          case Op.F64_NOT_LT -> result = !(longBitsToDouble(b) < longBitsToDouble(c)) ? 1 : 0;
-          case Op.F64_LE -> result = longBitsToDouble(b) <= longBitsToDouble(c) ? 1 : 0;
-          case Op.F64_NOT_LE -> result = !(longBitsToDouble(b) <= longBitsToDouble(c)) ? 1 : 0;
-          case Op.ANY_BIT -> result = (b & c) != 0 ? 1 : 0;
-          case Op.NO_BIT -> result = (b & c) == 0 ? 1 : 0;
+        switch (u.getByte(code, pc) & 0xFF) {
+          case Op.EQ ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                          == u.getLong(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.NE ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                          != u.getLong(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.LT_S ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                          < u.getLong(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.GE_S ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                          >= u.getLong(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.LT_U ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B)) + SIGN
+                          < u.getLong(frame + u.getChar(code, pc + C)) + SIGN
+                      ? 1
+                      : 0;
+          case Op.GE_U ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B)) + SIGN
+                          >= u.getLong(frame + u.getChar(code, pc + C)) + SIGN
+                      ? 1
+                      : 0;
+          case Op.F64_LT ->
+              result =
+                  u.getDouble(frame + u.getChar(code, pc + B))
+                          < u.getDouble(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.F64_NOT_LT ->
+              result =
+                  !(u.getDouble(frame + u.getChar(code, pc + B))
+                          < u.getDouble(frame + u.getChar(code, pc + C)))
+                      ? 1
+                      : 0;
+          case Op.F64_LE ->
+              result =
+                  u.getDouble(frame + u.getChar(code, pc + B))
+                          <= u.getDouble(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.F64_NOT_LE ->
+              result =
+                  !(u.getDouble(frame + u.getChar(code, pc + B))
+                          <= u.getDouble(frame + u.getChar(code, pc + C)))
+                      ? 1
+                      : 0;
+          case Op.ANY_BIT ->
+              result =
+                  (u.getLong(frame + u.getChar(code, pc + B))
+                              & u.getLong(frame + u.getChar(code, pc + C)))
+                          != 0
+                      ? 1
+                      : 0;
+          case Op.NO_BIT ->
+              result =
+                  (u.getLong(frame + u.getChar(code, pc + B))
+                              & u.getLong(frame + u.getChar(code, pc + C)))
+                          == 0
+                      ? 1
+                      : 0;
           case Op.JUMP_EQ -> {
-            if (b == c) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B))
+                == u.getLong(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_NE -> {
-            if (b != c) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B))
+                != u.getLong(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_LT_S -> {
-            if (b < c) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B))
+                < u.getLong(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_GE_S -> {
-            if (b >= c) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B))
+                >= u.getLong(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_LT_U -> {
-            if (Long.compareUnsigned(b, c) < 0) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B)) + SIGN
+                < u.getLong(frame + u.getChar(code, pc + C)) + SIGN) break jump;
             continue;
           }
           case Op.JUMP_GE_U -> {
-            if (Long.compareUnsigned(b, c) >= 0) break jump;
+            if (u.getLong(frame + u.getChar(code, pc + B)) + SIGN
+                >= u.getLong(frame + u.getChar(code, pc + C)) + SIGN) break jump;
             continue;
           }
           case Op.JUMP_F64_LT -> {
-            if (longBitsToDouble(b) < longBitsToDouble(c)) break jump;
+            if (u.getDouble(frame + u.getChar(code, pc + B))
+                < u.getDouble(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_F64_NOT_LT -> {
-            if (!(longBitsToDouble(b) < longBitsToDouble(c))) break jump;
+            if (!(u.getDouble(frame + u.getChar(code, pc + B))
+                < u.getDouble(frame + u.getChar(code, pc + C)))) break jump;
             continue;
           }
           case Op.JUMP_F64_LE -> {
-            if (longBitsToDouble(b) <= longBitsToDouble(c)) break jump;
+            if (u.getDouble(frame + u.getChar(code, pc + B))
+                <= u.getDouble(frame + u.getChar(code, pc + C))) break jump;
             continue;
           }
           case Op.JUMP_F64_NOT_LE -> {
-            if (!(longBitsToDouble(b) <= longBitsToDouble(c))) break jump;
+            if (!(u.getDouble(frame + u.getChar(code, pc + B))
+                <= u.getDouble(frame + u.getChar(code, pc + C)))) break jump;
             continue;
           }
           case Op.JUMP_ANY_BIT -> {
-            if ((b & c) != 0) break jump;
+            if ((u.getLong(frame + u.getChar(code, pc + B))
+                    & u.getLong(frame + u.getChar(code, pc + C)))
+                != 0) break jump;
             continue;
           }
           case Op.JUMP_NO_BIT -> {
-            if ((b & c) == 0) break jump;
+            if ((u.getLong(frame + u.getChar(code, pc + B))
+                    & u.getLong(frame + u.getChar(code, pc + C)))
+                == 0) break jump;
             continue;
           }
           case Op.LOAD_8_S -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 1 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getByte(memory, BYTES + address);
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address >= size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getByte(memory, BASE + address);
           }
           case Op.LOAD_8_U -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 1 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getByte(memory, BYTES + address) & 0xFF;
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address >= size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getByte(memory, BASE + address) & 0xFF;
           }
           case Op.LOAD_16_S -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 2 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getShort(memory, BYTES + address);
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 2 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getShort(memory, BASE + address);
           }
           case Op.LOAD_16_U -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 2 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getChar(memory, BYTES + address);
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 2 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getChar(memory, BASE + address);
           }
           case Op.LOAD_32_S -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 4 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getInt(memory, BYTES + address);
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 4 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getInt(memory, BASE + address);
           }
           case Op.LOAD_32_U -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 4 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getInt(memory, BYTES + address) & U32;
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 4 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getInt(memory, BASE + address) & U32;
           }
           case Op.LOAD_64 -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 8 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            result = UnsafeApi.getLong(memory, BYTES + address);
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 8 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result = u.getLong(memory, BASE + address);
           }
           case Op.STORE_8 -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 1 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            UnsafeApi.putByte(memory, BYTES + address, (byte) UnsafeApi.getLong(a));
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address >= size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            u.putByte(memory, BASE + address, (byte) u.getInt(frame + u.getChar(code, pc + A)));
             continue;
           }
           case Op.STORE_16 -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 2 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            UnsafeApi.putShort(memory, BYTES + address, (short) UnsafeApi.getLong(a));
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 2 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            u.putShort(memory, BASE + address, (short) u.getInt(frame + u.getChar(code, pc + A)));
             continue;
           }
           case Op.STORE_32 -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 4 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            UnsafeApi.putInt(memory, BYTES + address, (int) UnsafeApi.getLong(a));
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 4 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            u.putInt(memory, BASE + address, u.getInt(frame + u.getChar(code, pc + A)));
             continue;
           }
           case Op.STORE_64 -> {
-            long address = ((b + c) & U32) + (word >>> IMMEDIATE_SHIFT);
-            if (address + 8 > size || !isMapped[(int) (address >>> BLOCK_SHIFT)]) break dispatch;
-            UnsafeApi.putLong(memory, BYTES + address, UnsafeApi.getLong(a));
+            long address =
+                ((u.getInt(frame + u.getChar(code, pc + B))
+                            + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8))
+                        & U32)
+                    + u.getChar(code, pc + C);
+            if (address + 8 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            u.putLong(memory, BASE + address, u.getLong(frame + u.getChar(code, pc + A)));
             continue;
           }
-          case Op.MOVE -> result = b;
-          case Op.AND -> result = b & c;
-          case Op.OR -> result = b | c;
-          case Op.XOR -> result = b ^ c;
-          case Op.EXTEND_8 -> result = (byte) b;
-          case Op.EXTEND_16 -> result = (short) b;
-          case Op.EXTEND_32 -> result = (int) b;
-          case Op.ZERO_EXTEND_32 -> result = b & U32;
-          case Op.I32_ADD -> result = (int) (b + c);
-          case Op.I32_SUB -> result = (int) (b - c);
-          case Op.I32_MUL -> result = (int) (b * c);
+          case Op.MOVE -> result = u.getLong(frame + u.getChar(code, pc + B));
+          case Op.AND ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      & u.getLong(frame + u.getChar(code, pc + C));
+          case Op.OR ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      | u.getLong(frame + u.getChar(code, pc + C));
+          case Op.XOR ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      ^ u.getLong(frame + u.getChar(code, pc + C));
+          case Op.EXTEND_8 -> result = (byte) u.getInt(frame + u.getChar(code, pc + B));
+          case Op.EXTEND_16 -> result = (short) u.getInt(frame + u.getChar(code, pc + B));
+          case Op.EXTEND_32 -> result = u.getInt(frame + u.getChar(code, pc + B));
+          case Op.ZERO_EXTEND_32 -> result = u.getInt(frame + u.getChar(code, pc + B)) & U32;
+          case Op.I32_ADD ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      + u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I32_SUB ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      - u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I32_MUL ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      * u.getInt(frame + u.getChar(code, pc + C));
           case Op.I32_DIV_S -> {
-            if (c == 0 || (c == -1 && b == Integer.MIN_VALUE)) break dispatch;
-            result = (int) b / (int) c;
+            int dividend = u.getInt(frame + u.getChar(code, pc + B));
+            int divisor = u.getInt(frame + u.getChar(code, pc + C));
+            if (divisor == 0 || (divisor == -1 && dividend == Integer.MIN_VALUE)) break dispatch;
+            result = dividend / divisor;
           }
           case Op.I32_DIV_U -> {
-            if (c == 0) break dispatch;
-            result = Integer.divideUnsigned((int) b, (int) c);
+            int dividend = u.getInt(frame + u.getChar(code, pc + B));
+            int divisor = u.getInt(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = Integer.divideUnsigned(dividend, divisor);
           }
           case Op.I32_REM_S -> {
-            if (c == 0) break dispatch;
-            result = (int) b % (int) c;
+            int dividend = u.getInt(frame + u.getChar(code, pc + B));
+            int divisor = u.getInt(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = dividend % divisor;
           }
           case Op.I32_REM_U -> {
-            if (c == 0) break dispatch;
-            result = Integer.remainderUnsigned((int) b, (int) c);
+            int dividend = u.getInt(frame + u.getChar(code, pc + B));
+            int divisor = u.getInt(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = Integer.remainderUnsigned(dividend, divisor);
           }
-          case Op.I32_SHL -> result = (int) b << (int) c;
-          case Op.I32_SHR_S -> result = (int) b >> (int) c;
-          case Op.I32_SHR_U -> result = (int) b >>> (int) c;
-          case Op.I32_ROTL -> result = (int) b << (int) c | (int) b >>> -(int) c;
-          case Op.I64_ADD -> result = b + c;
-          case Op.I64_SUB -> result = b - c;
-          case Op.I64_MUL -> result = b * c;
+          case Op.I32_SHL ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      << u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I32_SHR_S ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      >> u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I32_SHR_U ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                      >>> u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I64_ADD ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      + u.getLong(frame + u.getChar(code, pc + C));
+          case Op.I64_SUB ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      - u.getLong(frame + u.getChar(code, pc + C));
+          case Op.I64_MUL ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      * u.getLong(frame + u.getChar(code, pc + C));
           case Op.I64_DIV_S -> {
-            if (c == 0 || (c == -1 && b == Long.MIN_VALUE)) break dispatch;
-            result = b / c;
+            long dividend = u.getLong(frame + u.getChar(code, pc + B));
+            long divisor = u.getLong(frame + u.getChar(code, pc + C));
+            if (divisor == 0 || (divisor == -1 && dividend == Long.MIN_VALUE)) break dispatch;
+            result = dividend / divisor;
           }
           case Op.I64_DIV_U -> {
-            if (c == 0) break dispatch;
-            result = Long.divideUnsigned(b, c);
+            long dividend = u.getLong(frame + u.getChar(code, pc + B));
+            long divisor = u.getLong(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = Long.divideUnsigned(dividend, divisor);
           }
           case Op.I64_REM_S -> {
-            if (c == 0) break dispatch;
-            result = b % c;
+            long dividend = u.getLong(frame + u.getChar(code, pc + B));
+            long divisor = u.getLong(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = dividend % divisor;
           }
           case Op.I64_REM_U -> {
-            if (c == 0) break dispatch;
-            result = Long.remainderUnsigned(b, c);
+            long dividend = u.getLong(frame + u.getChar(code, pc + B));
+            long divisor = u.getLong(frame + u.getChar(code, pc + C));
+            if (divisor == 0) break dispatch;
+            result = Long.remainderUnsigned(dividend, divisor);
           }
-          case Op.I64_SHL -> result = b << c;
-          case Op.I64_SHR_S -> result = b >> c;
-          case Op.I64_SHR_U -> result = b >>> c;
-          case Op.I64_ROTL -> result = b << c | b >>> -(int) c;
-          case Op.F32_EQ -> result = intBitsToFloat((int) b) == intBitsToFloat((int) c) ? 1 : 0;
-          case Op.F32_LT -> result = intBitsToFloat((int) b) < intBitsToFloat((int) c) ? 1 : 0;
-          case Op.F32_LE -> result = intBitsToFloat((int) b) <= intBitsToFloat((int) c) ? 1 : 0;
+          case Op.I64_SHL ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      << u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I64_SHR_S ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      >> u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I64_SHR_U ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                      >>> u.getInt(frame + u.getChar(code, pc + C));
+          case Op.I32_ROTL -> {
+            int value = u.getInt(frame + u.getChar(code, pc + B));
+            int count = u.getInt(frame + u.getChar(code, pc + C));
+            result = value << count | value >>> -count;
+          }
+          case Op.I64_ROTL -> {
+            long value = u.getLong(frame + u.getChar(code, pc + B));
+            int count = u.getInt(frame + u.getChar(code, pc + C));
+            result = value << count | value >>> -count;
+          }
+          case Op.F32_EQ ->
+              result =
+                  u.getFloat(frame + u.getChar(code, pc + B))
+                          == u.getFloat(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.F32_LT ->
+              result =
+                  u.getFloat(frame + u.getChar(code, pc + B))
+                          < u.getFloat(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.F32_LE ->
+              result =
+                  u.getFloat(frame + u.getChar(code, pc + B))
+                          <= u.getFloat(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
           case Op.F32_ADD ->
-              result = floatToIntBits(intBitsToFloat((int) b) + intBitsToFloat((int) c));
+              result =
+                  floatToIntBits(
+                      u.getFloat(frame + u.getChar(code, pc + B))
+                          + u.getFloat(frame + u.getChar(code, pc + C)));
           case Op.F32_SUB ->
-              result = floatToIntBits(intBitsToFloat((int) b) - intBitsToFloat((int) c));
+              result =
+                  floatToIntBits(
+                      u.getFloat(frame + u.getChar(code, pc + B))
+                          - u.getFloat(frame + u.getChar(code, pc + C)));
           case Op.F32_MUL ->
-              result = floatToIntBits(intBitsToFloat((int) b) * intBitsToFloat((int) c));
+              result =
+                  floatToIntBits(
+                      u.getFloat(frame + u.getChar(code, pc + B))
+                          * u.getFloat(frame + u.getChar(code, pc + C)));
           case Op.F32_DIV ->
-              result = floatToIntBits(intBitsToFloat((int) b) / intBitsToFloat((int) c));
-          case Op.F32_SQRT -> result = floatToIntBits((float) Math.sqrt(intBitsToFloat((int) b)));
-          case Op.F32_FROM_I64 -> result = floatToIntBits((float) b);
-          case Op.F32_FROM_F64 -> result = floatToIntBits((float) longBitsToDouble(b));
-          case Op.F64_EQ -> result = longBitsToDouble(b) == longBitsToDouble(c) ? 1 : 0;
-          case Op.F64_ADD -> result = doubleToLongBits(longBitsToDouble(b) + longBitsToDouble(c));
-          case Op.F64_SUB -> result = doubleToLongBits(longBitsToDouble(b) - longBitsToDouble(c));
-          case Op.F64_MUL -> result = doubleToLongBits(longBitsToDouble(b) * longBitsToDouble(c));
-          case Op.F64_DIV -> result = doubleToLongBits(longBitsToDouble(b) / longBitsToDouble(c));
-          case Op.F64_SQRT -> result = doubleToLongBits(Math.sqrt(longBitsToDouble(b)));
-          case Op.F64_FROM_I64 -> result = doubleToLongBits((double) b);
-          case Op.F64_FROM_F32 -> result = doubleToLongBits(intBitsToFloat((int) b));
+              result =
+                  floatToIntBits(
+                      u.getFloat(frame + u.getChar(code, pc + B))
+                          / u.getFloat(frame + u.getChar(code, pc + C)));
+          case Op.F32_SQRT ->
+              result =
+                  floatToIntBits((float) Math.sqrt(u.getFloat(frame + u.getChar(code, pc + B))));
+          case Op.F32_FROM_I64 ->
+              result = floatToIntBits((float) u.getLong(frame + u.getChar(code, pc + B)));
+          case Op.F32_FROM_F64 ->
+              result = floatToIntBits((float) u.getDouble(frame + u.getChar(code, pc + B)));
+          case Op.F64_EQ ->
+              result =
+                  u.getDouble(frame + u.getChar(code, pc + B))
+                          == u.getDouble(frame + u.getChar(code, pc + C))
+                      ? 1
+                      : 0;
+          case Op.F64_ADD ->
+              result =
+                  doubleToLongBits(
+                      u.getDouble(frame + u.getChar(code, pc + B))
+                          + u.getDouble(frame + u.getChar(code, pc + C)));
+          case Op.F64_SUB ->
+              result =
+                  doubleToLongBits(
+                      u.getDouble(frame + u.getChar(code, pc + B))
+                          - u.getDouble(frame + u.getChar(code, pc + C)));
+          case Op.F64_MUL ->
+              result =
+                  doubleToLongBits(
+                      u.getDouble(frame + u.getChar(code, pc + B))
+                          * u.getDouble(frame + u.getChar(code, pc + C)));
+          case Op.F64_DIV ->
+              result =
+                  doubleToLongBits(
+                      u.getDouble(frame + u.getChar(code, pc + B))
+                          / u.getDouble(frame + u.getChar(code, pc + C)));
+          case Op.F64_SQRT ->
+              result = doubleToLongBits(Math.sqrt(u.getDouble(frame + u.getChar(code, pc + B))));
+          case Op.F64_FROM_I64 ->
+              result =
+                  Double.doubleToRawLongBits((double) u.getLong(frame + u.getChar(code, pc + B)));
+          case Op.F64_FROM_F32 ->
+              result = doubleToLongBits(u.getFloat(frame + u.getChar(code, pc + B)));
           case Op.I32_FROM_F64 -> {
-            double value = longBitsToDouble(b);
+            double value = u.getDouble(frame + u.getChar(code, pc + B));
             if (!(value > -0x1p31 - 1 && value < 0x1p31)) break dispatch;
             result = (int) value;
           }
           case Op.I64_FROM_F64 -> {
-            double value = longBitsToDouble(b);
+            double value = u.getDouble(frame + u.getChar(code, pc + B));
             if (!(value >= -0x1p63 && value < 0x1p63)) break dispatch;
             result = (long) value;
           }
-          case Op.I32_FROM_F64_SATURATED -> result = (int) longBitsToDouble(b);
-          case Op.I64_FROM_F64_SATURATED -> result = (long) longBitsToDouble(b);
-          case Op.ADD_OFFSET -> result = (int) Math.min((b & U32) + (c & U32), U32);
+          case Op.I32_FROM_F64_SATURATED ->
+              result = (int) u.getDouble(frame + u.getChar(code, pc + B));
+          case Op.I64_FROM_F64_SATURATED ->
+              result = (long) u.getDouble(frame + u.getChar(code, pc + B));
+          case Op.ADD_OFFSET ->
+              result =
+                  (int)
+                      Math.min(
+                          (u.getInt(frame + u.getChar(code, pc + B)) & U32)
+                              + (u.getInt(frame + u.getChar(code, pc + C)) & U32),
+                          U32);
           case Op.SELECT -> {
-            long condition =
-                UnsafeApi.getLong(frame + (word >>> (IMMEDIATE_SHIFT - 3) & REGISTER_OFFSET_MASK));
-            // Arithmetic, because a branch on a guest's condition would often be mispredicted.
-            result = c ^ ((b ^ c) & (-(condition & U32) >> 63));
+            // A mask, because a branch on a guest's condition would often be mispredicted.
+            long mask = -(u.getInt(frame + u.getChar(code, pc + 8)) & U32) >> 63;
+            u.putLong(
+                frame + u.getChar(code, pc + A),
+                (u.getLong(frame + u.getChar(code, pc + B)) & mask)
+                    | (u.getLong(frame + u.getChar(code, pc + C)) & ~mask));
+            pc += Long.BYTES;
+            continue;
           }
-          case Op.CONSTANT -> result = code[pc++];
-          case Op.GLOBAL_GET -> result = machine.globals[(int) (word >>> IMMEDIATE_SHIFT)];
+          case Op.CONSTANT -> {
+            u.putLong(frame + u.getChar(code, pc + A), u.getLong(code, pc + 8));
+            pc += Long.BYTES;
+            continue;
+          }
+          case Op.GLOBAL_GET -> result = machine.globals[u.getChar(code, pc + C)];
           case Op.GLOBAL_SET -> {
-            machine.globals[(int) (word >>> IMMEDIATE_SHIFT)] = b;
+            machine.globals[u.getChar(code, pc + C)] = u.getLong(frame + u.getChar(code, pc + B));
             continue;
           }
           case Op.JUMP -> {
             break jump;
           }
           case Op.JUMP_TABLE -> {
-            int skipped = (int) Math.min(b & U32, word >> A_SHIFT);
+            long skipped =
+                Math.min(
+                        u.getInt(frame + u.getChar(code, pc + B)) & U32,
+                        u.getLong(frame + u.getChar(code, pc + C)))
+                    * Long.BYTES;
             pc += skipped;
             horizon += skipped;
             continue;
           }
+          case Op.I32_MUL_ADD ->
+              result =
+                  u.getInt(frame + u.getChar(code, pc + B))
+                          * u.getInt(frame + u.getChar(code, pc + C))
+                      + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I32_SHL_ADD ->
+              result =
+                  (u.getInt(frame + u.getChar(code, pc + B))
+                          << u.getInt(frame + u.getChar(code, pc + C)))
+                      + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I32_SHL_OR ->
+              result =
+                  (u.getInt(frame + u.getChar(code, pc + B))
+                          << u.getInt(frame + u.getChar(code, pc + C)))
+                      | u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I32_SHR_U_AND ->
+              result =
+                  (u.getInt(frame + u.getChar(code, pc + B))
+                          >>> u.getInt(frame + u.getChar(code, pc + C)))
+                      & u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I32_XOR_MUL ->
+              result =
+                  (u.getInt(frame + u.getChar(code, pc + B))
+                          ^ u.getInt(frame + u.getChar(code, pc + C)))
+                      * u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I32_XOR_SUB ->
+              result =
+                  (u.getInt(frame + u.getChar(code, pc + B))
+                          ^ u.getInt(frame + u.getChar(code, pc + C)))
+                      - u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I64_MUL_ADD ->
+              result =
+                  u.getLong(frame + u.getChar(code, pc + B))
+                          * u.getLong(frame + u.getChar(code, pc + C))
+                      + u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I64_XOR_MUL ->
+              result =
+                  (u.getLong(frame + u.getChar(code, pc + B))
+                          ^ u.getLong(frame + u.getChar(code, pc + C)))
+                      * u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I64_SHR_U_XOR ->
+              result =
+                  (u.getLong(frame + u.getChar(code, pc + B))
+                          >>> u.getInt(frame + u.getChar(code, pc + C)))
+                      ^ u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          case Op.I64_ROTL_XOR -> {
+            long value = u.getLong(frame + u.getChar(code, pc + B));
+            int count = u.getInt(frame + u.getChar(code, pc + C));
+            result =
+                (value << count | value >>> -count)
+                    ^ u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          }
+          case Op.I64_MUL_ROTL -> {
+            long value =
+                u.getLong(frame + u.getChar(code, pc + B))
+                    * u.getLong(frame + u.getChar(code, pc + C));
+            int count = u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+            result = value << count | value >>> -count;
+          }
+          case Op.F64_MUL_ADD ->
+              result =
+                  doubleToLongBits(
+                      u.getDouble(frame + u.getChar(code, pc + B))
+                              * u.getDouble(frame + u.getChar(code, pc + C))
+                          + u.getDouble(frame + (u.getByte(code, pc + D) & 0xFFL) * 8));
+          case Op.F64_SUB_MUL ->
+              result =
+                  doubleToLongBits(
+                      (u.getDouble(frame + u.getChar(code, pc + B))
+                              - u.getDouble(frame + u.getChar(code, pc + C)))
+                          * u.getDouble(frame + (u.getByte(code, pc + D) & 0xFFL) * 8));
+          case Op.LOAD_32_ADD -> {
+            long address =
+                (u.getInt(frame + u.getChar(code, pc + B)) & U32) + u.getChar(code, pc + C);
+            if (address + 4 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result =
+                u.getInt(memory, BASE + address)
+                    + u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          }
+          case Op.LOAD_64_ADD -> {
+            long address =
+                (u.getInt(frame + u.getChar(code, pc + B)) & U32) + u.getChar(code, pc + C);
+            if (address + 8 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result =
+                u.getLong(memory, BASE + address)
+                    + u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          }
+          case Op.LOAD_64_XOR -> {
+            long address =
+                (u.getInt(frame + u.getChar(code, pc + B)) & U32) + u.getChar(code, pc + C);
+            if (address + 8 > size || !u.getBoolean(isMapped, BASE + (address >>> BLOCK_SHIFT)))
+              break dispatch;
+            result =
+                u.getLong(memory, BASE + address)
+                    ^ u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+          }
+          case Op.MOVE_PAIR -> {
+            u.putLong(frame + u.getChar(code, pc + A), u.getLong(frame + u.getChar(code, pc + B)));
+            u.putLong(
+                frame + u.getChar(code, pc + C),
+                u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8));
+            continue;
+          }
+          case Op.F64_MIN ->
+              result =
+                  doubleToLongBits(
+                      Math.min(
+                          u.getDouble(frame + u.getChar(code, pc + B)),
+                          u.getDouble(frame + u.getChar(code, pc + C))));
+          case Op.F64_MAX ->
+              result =
+                  doubleToLongBits(
+                      Math.max(
+                          u.getDouble(frame + u.getChar(code, pc + B)),
+                          u.getDouble(frame + u.getChar(code, pc + C))));
           default -> {
             break dispatch;
           }
         }
-        UnsafeApi.putLong(a, result);
+        u.putLong(frame + u.getChar(code, pc + A), result);
         continue;
       }
-      if (pc > horizon) {
+      if (pc >= horizon) {
         break;
       }
-      pc += (int) (word >> A_SHIFT);
-      horizon += word >> A_SHIFT;
+      long distance = (long) (u.getInt(code, pc) >> 8) * Long.BYTES;
+      pc += distance;
+      horizon += distance;
     }
-    machine.pc = pc;
-    machine.horizon = horizon;
+    machine.pc = (int) ((pc - CODE_BASE) >> 3) + 1;
+    machine.horizon = (horizon - CODE_BASE) >> 3;
   }
 }

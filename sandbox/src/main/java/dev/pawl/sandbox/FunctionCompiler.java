@@ -2,6 +2,7 @@ package dev.pawl.sandbox;
 
 import static dev.pawl.sandbox.Instruction.FIRST_LOCAL;
 import static dev.pawl.sandbox.Instruction.encode;
+import static dev.pawl.sandbox.Instruction.encodeImmediate;
 import static dev.pawl.sandbox.ValueType.ANY;
 import static dev.pawl.sandbox.ValueType.I32;
 
@@ -186,13 +187,14 @@ final class FunctionCompiler {
     if (global.slot() == ModuleDefinition.ABSENT) {
       stack.pushConstant(global.type(), global.initialValue());
     } else {
-      code.emitProducer(encode(Op.GLOBAL_GET, stack.push(global.type()), 0, 0, global.slot()));
+      code.emitProducer(
+          encodeImmediate(Op.GLOBAL_GET, stack.push(global.type()), 0, global.slot(), 0));
     }
   }
 
   private void compileGlobalSet(Global global) throws InvalidModuleException {
     reader.require(global.slot() != ModuleDefinition.ABSENT, "global is immutable");
-    code.emit(encode(Op.GLOBAL_SET, 0, stack.pop(global.type()), 0, global.slot()));
+    code.emit(encodeImmediate(Op.GLOBAL_SET, 0, stack.pop(global.type()), global.slot(), 0));
   }
 
   private void compileSelect(ValueType declaredType) throws InvalidModuleException {
@@ -204,7 +206,8 @@ final class FunctionCompiler {
     }
     int ifTrue = stack.pop(resultType);
     reader.require(declaredType != ANY || !resultType.isReference(), "type mismatch in select");
-    code.emitProducer(encode(Op.SELECT, stack.push(resultType), ifTrue, ifFalse, condition));
+    code.emitProducer(encode(Op.SELECT, stack.push(resultType), ifTrue, ifFalse, 0));
+    code.appendOperandWord((long) condition * Long.BYTES);
   }
 
   private void compileCall(int callee) throws InvalidModuleException {

@@ -21,7 +21,7 @@ final class HostCalls {
 
   /** Executes a {@link Op#CALL_HOST} word. {@code host} is null while a start function runs. */
   static void execute(Machine machine, long word, @Nullable GuestHost host) {
-    HostFunction function = FUNCTIONS[Instruction.getImmediate(word)];
+    HostFunction function = FUNCTIONS[Instruction.getD(word)];
     int result = Instruction.getA(word);
     int first = (int) machine.getRegister(Instruction.getB(word));
     long wideSecond = machine.getRegister(Instruction.getC(word));

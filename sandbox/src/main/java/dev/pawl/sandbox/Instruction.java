@@ -4,16 +4,17 @@ package dev.pawl.sandbox;
  * Encodes and decodes the 64-bit words of the register code.
  *
  * <pre>
- *  63           47 46     34 33     21 20      8 7      0
- * +---------------+---------+---------+---------+--------+
- * |   immediate   |    a    |    c    |    b    | opcode |
- * +---------------+---------+---------+---------+--------+
- * |  wide operand (signed)  |
+ *  63         48 47         32 31         16 15      8 7       0
+ * +-------------+-------------+-------------+---------+---------+
+ * |      c      |      b      |      a      |    d    | opcode  |
+ * +-------------+-------------+-------------+---------+---------+
+ * |  immediate  |             |     jump distance     |
  * </pre>
  *
- * <p>{@code a}, {@code b} and {@code c} name registers of the current frame, which holds the
- * function's constants (downwards from {@link #ZERO}), its locals (upwards from {@link
- * #FIRST_LOCAL}) and then its operand stack. A jump's wide operand is relative to the next word.
+ * <p>Operands name registers of the current frame, which holds the function's constants (downwards
+ * from {@link #ZERO}), its locals (upwards from {@link #FIRST_LOCAL}) and then its operand stack.
+ * {@code a}, {@code b} and {@code c} are stored as byte offsets, so decoding one is a single load.
+ * {@code d} is a register number or a small count. A jump's distance is in words from the next one.
  */
 final class Instruction {
   static final int REGISTER_COUNT = 1 << 13;
@@ -22,22 +23,18 @@ final class Instruction {
   /** The register of the constant 0, which every function has. */
   static final int ZERO = FIRST_LOCAL - 1;
 
-  static final int MAX_IMMEDIATE = (1 << 17) - 1;
-  static final int B_SHIFT = 8;
-  static final int C_SHIFT = 21;
-  static final int A_SHIFT = 34;
-  static final int IMMEDIATE_SHIFT = 47;
-
-  private static final long REGISTER_MASK = REGISTER_COUNT - 1;
+  static final int MAX_D = 0xFF;
+  static final int MAX_IMMEDIATE = 0xFFFF;
+  static final int MAX_DISTANCE = (1 << 23) - 1;
 
   private Instruction() {}
 
-  static long encode(int op, int a, int b, int c, int immediate) {
-    return op
-        | (long) b << B_SHIFT
-        | (long) c << C_SHIFT
-        | (long) a << A_SHIFT
-        | (long) immediate << IMMEDIATE_SHIFT;
+  static long encode(int op, int a, int b, int c, int d) {
+    return encodeImmediate(op, a, b, c * Long.BYTES, d);
+  }
+
+  static long encodeImmediate(int op, int a, int b, int immediate, int d) {
+    return op | (long) d << 8 | (long) a << 19 | (long) b << 35 | (long) immediate << 48;
   }
 
   static long withOp(long word, int op) {
@@ -45,11 +42,15 @@ final class Instruction {
   }
 
   static long withA(long word, int a) {
-    return (word & ~(REGISTER_MASK << A_SHIFT)) | (long) a << A_SHIFT;
+    return (word & ~0xFFFF_0000L) | (long) a << 19;
   }
 
-  static long withWide(long word, int wide) {
-    return (word & ((1L << A_SHIFT) - 1)) | (long) wide << A_SHIFT;
+  static long withD(long word, int d) {
+    return (word & ~0xFF00L) | (long) d << 8;
+  }
+
+  static long withDistance(long word, int distance) {
+    return (word & ~0xFFFF_FF00L) | Integer.toUnsignedLong(distance << 8);
   }
 
   static int getOp(long word) {
@@ -57,22 +58,26 @@ final class Instruction {
   }
 
   static int getA(long word) {
-    return (int) (word >>> A_SHIFT & REGISTER_MASK);
+    return (char) (word >>> 16) >> 3;
   }
 
   static int getB(long word) {
-    return (int) (word >>> B_SHIFT & REGISTER_MASK);
+    return (char) (word >>> 32) >> 3;
   }
 
   static int getC(long word) {
-    return (int) (word >>> C_SHIFT & REGISTER_MASK);
+    return getImmediate(word) >> 3;
+  }
+
+  static int getD(long word) {
+    return (int) word >> 8 & MAX_D;
   }
 
   static int getImmediate(long word) {
-    return (int) (word >>> IMMEDIATE_SHIFT);
+    return (int) (word >>> 48);
   }
 
-  static int getWide(long word) {
-    return (int) (word >> A_SHIFT);
+  static int getDistance(long word) {
+    return (int) word >> 8;
   }
 }

@@ -4,18 +4,19 @@ import static dev.pawl.sandbox.Instruction.FIRST_LOCAL;
 import static dev.pawl.sandbox.Instruction.getA;
 import static dev.pawl.sandbox.Instruction.getB;
 import static dev.pawl.sandbox.Instruction.getC;
-import static dev.pawl.sandbox.Instruction.getImmediate;
+import static dev.pawl.sandbox.Instruction.getD;
 import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 
 import java.lang.ref.Reference;
 import java.util.Arrays;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** Runs callbacks on one thread: drives {@link DispatchLoop} and executes what it leaves. */
 final class Interpreter implements GuestExecutor {
   static final int MAX_CALL_DEPTH = 1024;
 
+  private static final int WORDS_PER_CACHE_LINE = 8;
+  private static final int MAX_PREFETCH_WORDS = 1024;
   private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
@@ -28,6 +29,9 @@ final class Interpreter implements GuestExecutor {
   private int callDepth;
   private long fuelUsed;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetch alive.
+  private long prefetchSink;
+
   @Override
   public @Nullable Trap run(
       GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
@@ -37,6 +41,7 @@ final class Interpreter implements GuestExecutor {
       fuelUsed = 0;
       return null;
     }
+    prefetch(compiled);
     reset(compiled);
     setArgument(0, argument);
     return invoke(compiled, entry, fuelLimit, host);
@@ -58,6 +63,16 @@ final class Interpreter implements GuestExecutor {
         Arrays.copyOf(machine.globals, module.globals().length), machine.memory);
   }
 
+  /** Starts the cache misses on a module together, where running it would take them in turn. */
+  private void prefetch(CompiledModule module) {
+    long[] code = module.code();
+    long sum = module.globals().length + (long) module.image().getEndAddress();
+    for (int i = 0; i < Math.min(code.length, MAX_PREFETCH_WORDS); i += WORDS_PER_CACHE_LINE) {
+      sum += code[i];
+    }
+    prefetchSink = sum;
+  }
+
   /** Restores the module's initial memory and globals. */
   void reset(CompiledModule module) {
     long[] globals = module.globals();
@@ -72,7 +87,7 @@ final class Interpreter implements GuestExecutor {
 
   /** Sets a parameter of the next {@link #invoke}. */
   void setArgument(int index, long value) {
-    UnsafeApi.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
+    Machine.UNSAFE.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
   }
 
   /** Returns a result of the last {@link #invoke}. */
@@ -83,7 +98,7 @@ final class Interpreter implements GuestExecutor {
   /** Runs the function at {@code entry} on the current memory and globals. */
   @Nullable Trap invoke(
       CompiledModule module, int entry, long fuelLimit, @Nullable GuestHost host) {
-    long limitWords = fuelLimit / Machine.FUEL_PER_WORD;
+    long limitWords = Math.min(fuelLimit / Machine.FUEL_PER_WORD, Machine.MAX_WORDS);
     machine.pc = entry;
     machine.horizon = entry + limitWords;
     machine.frame = machine.getStackAddress();
@@ -113,8 +128,7 @@ final class Interpreter implements GuestExecutor {
       long word = machine.code[machine.pc - 1];
       switch (Instruction.getOp(word)) {
         case Op.CALL_HOST -> HostCalls.execute(machine, word, host);
-        case Op.CALL ->
-            callFunction(word, module.functionEntries()[(int) machine.code[machine.pc]]);
+        case Op.CALL -> callFunction(word, module.getFunctionEntry((int) machine.code[machine.pc]));
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
           if (callDepth == 0) {
@@ -135,11 +149,13 @@ final class Interpreter implements GuestExecutor {
     long c = machine.getRegister(getC(word));
     int accessBytes = Op.getAccessBytes(op);
     if (accessBytes > 0) {
-      machine.mapMemory(Integer.toUnsignedLong((int) (b + c)) + getImmediate(word), accessBytes);
+      long index = Op.isIndexed(op) ? machine.getRegister(getD(word)) : 0;
+      machine.mapMemory(
+          Integer.toUnsignedLong((int) (b + index)) + Instruction.getImmediate(word), accessBytes);
       machine.pc--; // Retry the access.
     } else if (op == Op.RARE_NUMERIC) {
       machine.charge(RARE_NUMERIC_WORDS);
-      machine.setRegister(getA(word), RareNumerics.evaluate(getImmediate(word), b, c));
+      machine.setRegister(getA(word), RareNumerics.evaluate(getD(word), b, c));
     } else if (op == Op.I32_FROM_F64 || op == Op.I64_FROM_F64) {
       throw RareNumerics.createTruncationTrap(Double.longBitsToDouble(b));
     } else if (op == Op.UNREACHABLE) {
@@ -163,7 +179,7 @@ final class Interpreter implements GuestExecutor {
     if (module.functionTypeIds()[function] != (int) target) {
       throw new Trap("indirect call type mismatch at element " + index);
     }
-    return module.functionEntries()[function];
+    return module.getFunctionEntry(function);
   }
 
   private void callFunction(long word, int entry) {
@@ -172,7 +188,7 @@ final class Interpreter implements GuestExecutor {
     }
     long[] code = machine.code;
     long callerFrame = machine.frame;
-    int argumentCount = getImmediate(word);
+    int argumentCount = getD(word);
     callPcs[callDepth] = machine.pc - 1;
     callerFrames[callDepth++] = callerFrame;
     // The callee's lowest constant goes in the caller's first free register.
@@ -180,7 +196,7 @@ final class Interpreter implements GuestExecutor {
     machine.setFrame(callerFrame + (getB(word) - lowestConstant) * 8L);
     for (int i = 0; i < argumentCount; i++) {
       int source = (char) (code[machine.pc + 1 + (i >> 2)] >>> (16 * (i & 3)));
-      machine.setRegister(FIRST_LOCAL + i, UnsafeApi.getLong(callerFrame + source * 8L));
+      machine.setRegister(FIRST_LOCAL + i, Machine.UNSAFE.getLong(callerFrame + source * 8L));
     }
     machine.charge(CALL_WORDS + argumentCount / 2);
     enterFunction(entry);
@@ -206,12 +222,12 @@ final class Interpreter implements GuestExecutor {
     int callPc = callPcs[--callDepth];
     long call = machine.code[callPc];
     long results = machine.frame + getB(word) * 8L;
-    int resultCount = getImmediate(word);
+    int resultCount = getD(word);
     machine.frame = callerFrames[callDepth];
     for (int i = 0; i < resultCount; i++) {
-      machine.setRegister(getA(call) + i, UnsafeApi.getLong(results + i * 8L));
+      machine.setRegister(getA(call) + i, Machine.UNSAFE.getLong(results + i * 8L));
     }
     machine.charge(resultCount / 2);
-    machine.jump(callPc + 2 + (getImmediate(call) + 3) / 4);
+    machine.jump(callPc + 2 + (getD(call) + 3) / 4);
   }
 }

@@ -2,7 +2,7 @@ package dev.pawl.sandbox;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import org.agrona.UnsafeApi;
+import jdk.internal.misc.Unsafe;
 
 /**
  * The state of the callback that one thread is running.
@@ -14,6 +14,11 @@ import org.agrona.UnsafeApi;
 final class Machine {
   /** A word of register code replaces two to three WebAssembly instructions. */
   static final int FUEL_PER_WORD = 2;
+
+  /** Caps fuel limits so that the horizon can be scaled to bytes. */
+  static final long MAX_WORDS = 1L << 56;
+
+  static final Unsafe UNSAFE = Unsafe.getUnsafe();
 
   /** Copying this many bytes takes about as long as one instruction. */
   private static final int BYTES_PER_WORD = 32;
@@ -51,11 +56,11 @@ final class Machine {
   }
 
   long getRegister(int register) {
-    return UnsafeApi.getLong(frame + register * 8L);
+    return UNSAFE.getLong(frame + register * 8L);
   }
 
   void setRegister(int register, long value) {
-    UnsafeApi.putLong(frame + register * 8L, value);
+    UNSAFE.putLong(frame + register * 8L, value);
   }
 
   void jump(int target) {

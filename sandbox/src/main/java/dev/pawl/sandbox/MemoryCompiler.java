@@ -3,6 +3,7 @@ package dev.pawl.sandbox;
 import static dev.pawl.sandbox.Instruction.MAX_IMMEDIATE;
 import static dev.pawl.sandbox.Instruction.ZERO;
 import static dev.pawl.sandbox.Instruction.encode;
+import static dev.pawl.sandbox.Instruction.encodeImmediate;
 import static dev.pawl.sandbox.ValueType.F32;
 import static dev.pawl.sandbox.ValueType.F64;
 import static dev.pawl.sandbox.ValueType.I32;
@@ -77,11 +78,11 @@ final class MemoryCompiler {
   private long popAddress(int op, long offset) throws InvalidModuleException {
     int base = stack.pop(I32);
     if (stack.isConstant(base)) {
-      // Static variables share one constant register for each 128 KiB.
+      // Static variables share one constant register for each 64 KiB.
       long address = Integer.toUnsignedLong((int) stack.getConstant(base)) + offset;
       address = Math.min(address, 0xFFFF_FFFFL);
       stack.pushConstant(I32, (int) address & ~MAX_IMMEDIATE);
-      return encode(op, 0, stack.pop(I32), ZERO, (int) address & MAX_IMMEDIATE);
+      return encodeImmediate(op, 0, stack.pop(I32), (int) address & MAX_IMMEDIATE, ZERO);
     }
     if (offset > MAX_IMMEDIATE) {
       stack.pushAlias(I32, base);
@@ -90,14 +91,15 @@ final class MemoryCompiler {
       int highOffset = stack.popAll(List.of(I32, I32, I32))[2];
       int sum = stack.getTemporary(stack.getHeight());
       code.emit(encode(Op.ADD_OFFSET, sum, base, highOffset, 0));
-      return encode(op, 0, sum, ZERO, (int) offset & MAX_IMMEDIATE);
+      return encodeImmediate(op, 0, sum, (int) offset & MAX_IMMEDIATE, ZERO);
     }
     long producer = stack.peekProducer(base);
-    if (Instruction.getOp(producer) == Op.I32_ADD) {
+    int index = Instruction.getC(producer);
+    if (Instruction.getOp(producer) == Op.I32_ADD && index <= Instruction.MAX_D) {
       code.removeProducer();
-      return encode(op, 0, Instruction.getB(producer), Instruction.getC(producer), (int) offset);
+      return encodeImmediate(op, 0, Instruction.getB(producer), (int) offset, index);
     }
-    return encode(op, 0, base, ZERO, (int) offset);
+    return encodeImmediate(op, 0, base, (int) offset, ZERO);
   }
 
   void compileSize() throws InvalidModuleException {
@@ -113,26 +115,29 @@ final class MemoryCompiler {
 
   void compileCopy() throws InvalidModuleException {
     readMemoryIndex();
-    compileBulk(Op.MEMORY_COPY, 0);
+    compileBulk(Op.MEMORY_COPY);
   }
 
   void compileFill() throws InvalidModuleException {
-    compileBulk(Op.MEMORY_FILL, 0);
+    compileBulk(Op.MEMORY_FILL);
   }
 
   void compileInit() throws InvalidModuleException {
-    compileBulk(Op.MEMORY_INIT, readDataIndex());
+    int segment = readDataIndex();
+    compileBulk(Op.MEMORY_INIT);
+    code.appendOperandWord(segment);
   }
 
   /** A segment's length is a hidden global, so dropping it is undone with the other globals. */
   void compileDataDrop() throws InvalidModuleException {
-    code.emit(encode(Op.GLOBAL_SET, 0, ZERO, 0, module.mutableGlobalCount + readDataIndex()));
+    int slot = module.mutableGlobalCount + readDataIndex();
+    code.emit(encodeImmediate(Op.GLOBAL_SET, 0, ZERO, slot, 0));
   }
 
-  private void compileBulk(int op, int immediate) throws InvalidModuleException {
+  private void compileBulk(int op) throws InvalidModuleException {
     readMemoryIndex();
     int[] operands = stack.popAll(List.of(I32, I32, I32));
-    code.emit(encode(op, operands[2], operands[0], operands[1], immediate));
+    code.emit(encode(op, operands[2], operands[0], operands[1], 0));
   }
 
   private int readDataIndex() throws InvalidModuleException {

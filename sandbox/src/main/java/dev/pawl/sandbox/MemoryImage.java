@@ -60,6 +60,10 @@ final class MemoryImage {
         endAddress);
   }
 
+  int getEndAddress() {
+    return endAddress;
+  }
+
   int[] getRunAddresses() {
     return addresses;
   }

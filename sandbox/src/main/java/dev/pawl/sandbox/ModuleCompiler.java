@@ -15,8 +15,7 @@ final class ModuleCompiler {
 
   static CompiledModule compile(ModuleDefinition module, WorkBudget budget, int pageLimit)
       throws InvalidModuleException {
-    int[] entries = new int[module.functionTypeIds.size()];
-    long[] code = compileFunctions(module, budget, entries);
+    long[] code = compileFunctions(module, budget);
     if (module.initialPages > pageLimit) {
       throw new InvalidModuleException(
           "memory of %d pages exceeds the limit of %d pages (%d MiB)"
@@ -32,27 +31,28 @@ final class ModuleCompiler {
     CompiledModule compiled =
         new CompiledModule(
             code,
-            findEntry(module, entries, "on_message"),
-            findEntry(module, entries, "on_timer"),
-            findEntry(module, entries, "on_upgrade"),
+            findEntry(module, code, "on_message"),
+            findEntry(module, code, "on_timer"),
+            findEntry(module, code, "on_upgrade"),
             LongStream.concat(mutableGlobals, segmentLengths).toArray(),
             createImage(module.dataSegments, pageCount),
             pageCount,
             Math.min(module.maxPages, pageLimit),
-            entries,
             module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
             module.tables.stream().map(Table::entries).toArray(int[][]::new),
             segments);
     return module.startFunction == ABSENT
         ? compiled
-        : new Interpreter().runStartFunction(compiled, entries[module.startFunction]);
+        : new Interpreter()
+            .runStartFunction(compiled, compiled.getFunctionEntry(module.startFunction));
   }
 
-  private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget, int[] entries)
+  private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget)
       throws InvalidModuleException {
-    long[] code = new long[256];
-    int size = 0;
-    for (int i = 0; i < entries.length; i++) {
+    int functionCount = module.functionTypeIds.size();
+    long[] code = new long[functionCount];
+    int size = functionCount;
+    for (int i = 0; i < functionCount; i++) {
       long[] function;
       try {
         function = new FunctionCompiler(module, i, budget).compile();
@@ -63,15 +63,15 @@ final class ModuleCompiler {
         code = Arrays.copyOf(code, Math.max(2 * code.length, size + function.length));
       }
       System.arraycopy(function, 0, code, size, function.length);
-      entries[i] = size;
+      code[i] = size;
       size += function.length;
     }
     return Arrays.copyOf(code, size);
   }
 
-  private static int findEntry(ModuleDefinition module, int[] entries, String exportName) {
+  private static int findEntry(ModuleDefinition module, long[] code, String exportName) {
     Integer functionIndex = module.exportedFunctions.get(exportName);
-    return functionIndex == null ? ABSENT : entries[functionIndex];
+    return functionIndex == null ? ABSENT : (int) code[functionIndex];
   }
 
   /** Active segments count as dropped once they are in the image, so they are empty here. */

@@ -18,8 +18,10 @@ final class ModuleDecoder {
   private static final long MAGIC = 0x6D736100;
   private static final int MAX_ADDRESSABLE_PAGES = 65_536;
   private static final int MAX_TYPE_ARITY = 128;
+
+  // Globals and data segments share the range of an instruction's immediate.
   private static final int MAX_GLOBAL_COUNT = 10_000;
-  private static final int MAX_DATA_SEGMENT_COUNT = 100_000;
+  private static final int MAX_DATA_SEGMENT_COUNT = 50_000;
   private static final int MAX_QUOTED_NAME_LENGTH = 100;
 
   /** Section ids in the order in which the sections must appear. */

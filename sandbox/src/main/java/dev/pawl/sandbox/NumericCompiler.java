@@ -114,7 +114,26 @@ final class NumericCompiler {
     }
     int right = stack.pop(type);
     int left = stack.pop(type);
-    emit(op, type, left, right, op == Op.RARE_NUMERIC ? opcode : 0);
+    if (!tryFuse(op, type, left, right)
+        && !(Superinstructions.isCommutative(op) && tryFuse(op, type, right, left))) {
+      emit(op, type, left, right, op == Op.RARE_NUMERIC ? opcode : 0);
+    }
+  }
+
+  /**
+   * Merges {@code op} into the instruction that computed {@code left}, if there is a form for it.
+   */
+  private boolean tryFuse(int op, ValueType type, int left, int right)
+      throws InvalidModuleException {
+    long producer = stack.peekProducer(left);
+    int fusedOp = Superinstructions.selectOp(producer, op);
+    if (fusedOp == Superinstructions.NONE || right > Instruction.MAX_D) {
+      return false;
+    }
+    code.removeProducer();
+    long fused = Instruction.withD(Instruction.withOp(producer, fusedOp), right);
+    code.emitProducer(Instruction.withA(fused, stack.push(type)));
+    return true;
   }
 
   private static int selectArithmeticOp(int opcode) {
@@ -154,6 +173,8 @@ final class NumericCompiler {
       case 0xA1 -> Op.F64_SUB;
       case 0xA2 -> Op.F64_MUL;
       case 0xA3 -> Op.F64_DIV;
+      case 0xA4 -> Op.F64_MIN;
+      case 0xA5 -> Op.F64_MAX;
       default -> Op.RARE_NUMERIC;
     };
   }
@@ -198,8 +219,8 @@ final class NumericCompiler {
     };
   }
 
-  private void emit(int op, ValueType resultType, int b, int c, int immediate)
+  private void emit(int op, ValueType resultType, int b, int c, int d)
       throws InvalidModuleException {
-    code.emitProducer(encode(op, stack.push(resultType), b, c, immediate));
+    code.emitProducer(encode(op, stack.push(resultType), b, c, d));
   }
 }

@@ -21,7 +21,7 @@ final class Op {
   static final int ANY_BIT = 10;
   static final int NO_BIT = 11;
 
-  // Jump by the wide operand if b ? c. Same order as the conditions.
+  // Jump by the distance if b ? c. Same order as the conditions.
   static final int JUMP_EQ = 12;
   static final int JUMP_NE = 13;
   static final int JUMP_LT_S = 14;
@@ -35,7 +35,7 @@ final class Op {
   static final int JUMP_ANY_BIT = 22;
   static final int JUMP_NO_BIT = 23;
 
-  // Memory at (b + c mod 2^32) + immediate. Loads write a; stores read it.
+  // Memory at (b + d mod 2^32) + immediate. Loads write a; stores read it.
   static final int LOAD_8_S = 24;
   static final int LOAD_8_U = 25;
   static final int LOAD_16_S = 26;
@@ -94,57 +94,82 @@ final class Op {
   static final int F64_SUB = 77;
   static final int F64_MUL = 78;
   static final int F64_DIV = 79;
-  static final int F64_SQRT = 80;
-  static final int F64_FROM_I64 = 81;
-  static final int F64_FROM_F32 = 82;
-  static final int I32_FROM_F64 = 83;
-  static final int I64_FROM_F64 = 84;
-  static final int I32_FROM_F64_SATURATED = 85;
-  static final int I64_FROM_F64_SATURATED = 86;
+  static final int F64_MIN = 80;
+  static final int F64_MAX = 81;
+  static final int F64_SQRT = 82;
+  static final int F64_FROM_I64 = 83;
+  static final int F64_FROM_F32 = 84;
+  static final int I32_FROM_F64 = 85;
+  static final int I64_FROM_F64 = 86;
+  static final int I32_FROM_F64_SATURATED = 87;
+  static final int I64_FROM_F64_SATURATED = 88;
+
+  // Two operations: a = (b ? c) ? d. Floating-point results are rounded after each.
+  static final int I32_MUL_ADD = 89;
+  static final int I32_SHL_ADD = 90;
+  static final int I32_SHL_OR = 91;
+  static final int I32_SHR_U_AND = 92;
+  static final int I32_XOR_MUL = 93;
+  static final int I32_XOR_SUB = 94;
+  static final int I64_MUL_ADD = 95;
+  static final int I64_XOR_MUL = 96;
+  static final int I64_SHR_U_XOR = 97;
+  static final int I64_ROTL_XOR = 98;
+  static final int I64_MUL_ROTL = 99;
+  static final int F64_MUL_ADD = 100;
+  static final int F64_SUB_MUL = 101;
+
+  // a = (memory at b + immediate) ? d.
+  static final int LOAD_32_ADD = 102;
+  static final int LOAD_64_ADD = 103;
+  static final int LOAD_64_XOR = 104;
+
+  // a = b, then c = d.
+  static final int MOVE_PAIR = 105;
 
   // a = b + c, or 2^32 - 1 if the unsigned sum overflows. Applies large memory offsets.
-  static final int ADD_OFFSET = 87;
+  static final int ADD_OFFSET = 106;
 
-  // a = b if the register named by the immediate is not zero, else c.
-  static final int SELECT = 88;
+  // a = b if the register whose offset is the next word is not zero, else c.
+  static final int SELECT = 107;
 
   // a = the next word.
-  static final int CONSTANT = 89;
+  static final int CONSTANT = 108;
 
   // a = globals[immediate], and globals[immediate] = b.
-  static final int GLOBAL_GET = 90;
-  static final int GLOBAL_SET = 91;
+  static final int GLOBAL_GET = 109;
+  static final int GLOBAL_SET = 110;
 
-  // Jump by the wide operand.
-  static final int JUMP = 92;
+  // Jump by the distance.
+  static final int JUMP = 111;
 
-  // Skip min(b, wide operand) of the JUMP instructions that follow.
-  static final int JUMP_TABLE = 93;
+  // Skip min(b, c) of the JUMP instructions that follow.
+  static final int JUMP_TABLE = 112;
 
   // The dispatch loop leaves all of the following to the interpreter.
 
-  // Results go to a and up, b is the first free register, c holds the table index and the
-  // immediate is the argument count. The next word is the function index, or the type id and
+  // Results go to a and up, b is the first free register, c holds the table index and d
+  // is the argument count. The next word is the function index, or the type id and
   // (high half) the table. Then come the argument registers, four to a word.
-  static final int CALL = 94;
-  static final int CALL_INDIRECT = 95;
+  static final int CALL = 113;
+  static final int CALL_INDIRECT = 114;
 
-  // Return the immediate's count of values from b and up.
-  static final int RETURN = 96;
+  // Return d values from b and up.
+  static final int RETURN = 115;
 
-  // Call the HostFunction whose ordinal is the immediate, with arguments b, c, a and result a.
-  static final int CALL_HOST = 97;
+  // Call the HostFunction whose ordinal is d, with arguments b, c, a and result a.
+  static final int CALL_HOST = 116;
 
-  // a = the WebAssembly instruction whose opcode is the immediate, applied to b and c.
-  static final int RARE_NUMERIC = 98;
+  // a = the WebAssembly instruction whose opcode is d, applied to b and c.
+  static final int RARE_NUMERIC = 117;
 
-  // Operands as for CALL_HOST. MEMORY_INIT's immediate is the passive segment's index.
-  static final int MEMORY_SIZE = 99;
-  static final int MEMORY_GROW = 100;
-  static final int MEMORY_COPY = 101;
-  static final int MEMORY_FILL = 102;
-  static final int MEMORY_INIT = 103;
-  static final int UNREACHABLE = 104;
+  // Operands as for CALL_HOST. The word after MEMORY_INIT is the passive segment's index.
+  static final int MEMORY_SIZE = 118;
+  static final int MEMORY_GROW = 119;
+  static final int MEMORY_COPY = 120;
+  static final int MEMORY_FILL = 121;
+  static final int MEMORY_INIT = 122;
+  static final int UNREACHABLE = 123;
 
   private Op() {}
 
@@ -152,13 +177,18 @@ final class Op {
     return op <= NO_BIT;
   }
 
+  /** Returns whether a memory access adds register {@code d} to its address. */
+  static boolean isIndexed(int op) {
+    return op <= STORE_64;
+  }
+
   /** Returns the number of bytes that a load or store accesses, or 0 for any other opcode. */
   static int getAccessBytes(int op) {
     return switch (op) {
       case LOAD_8_S, LOAD_8_U, STORE_8 -> 1;
       case LOAD_16_S, LOAD_16_U, STORE_16 -> 2;
-      case LOAD_32_S, LOAD_32_U, STORE_32 -> 4;
-      case LOAD_64, STORE_64 -> 8;
+      case LOAD_32_S, LOAD_32_U, STORE_32, LOAD_32_ADD -> 4;
+      case LOAD_64, STORE_64, LOAD_64_ADD, LOAD_64_XOR -> 8;
       default -> 0;
     };
   }

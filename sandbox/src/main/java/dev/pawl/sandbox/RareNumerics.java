@@ -12,7 +12,6 @@ final class RareNumerics {
     float floatB = Float.intBitsToFloat((int) b);
     float floatC = Float.intBitsToFloat((int) c);
     double doubleB = Double.longBitsToDouble(b);
-    double doubleC = Double.longBitsToDouble(c);
     return switch (opcode) {
       case 0x67 -> Integer.numberOfLeadingZeros((int) b);
       case 0x68 -> Integer.numberOfTrailingZeros((int) b);
@@ -33,8 +32,6 @@ final class RareNumerics {
       case 0x9C -> doubleToLongBits(Math.floor(doubleB));
       case 0x9D -> doubleToLongBits(roundTowardZero(doubleB));
       case 0x9E -> doubleToLongBits(Math.rint(doubleB));
-      case 0xA4 -> doubleToLongBits(Math.min(doubleB, doubleC));
-      case 0xA5 -> doubleToLongBits(Math.max(doubleB, doubleC));
       case 0xA6 -> (b & Long.MAX_VALUE) | (c & Long.MIN_VALUE); // f64.copysign
       case 0xA9 -> saturateToU32(requireUnsigned(floatB, 0x1p32));
       case 0xAB -> saturateToU32(requireUnsigned(doubleB, 0x1p32));

@@ -127,7 +127,7 @@ class SpecSuiteTest {
       runner.setArgument(i, parseValue(action.get("args").get(i)));
     }
     int function = instance.definition().exportedFunctions.get(action.get("field").asText());
-    int entry = instance.module().functionEntries()[function];
+    int entry = instance.module().getFunctionEntry(function);
     Trap trap = runner.invoke(instance.module(), entry, FUEL_LIMIT, null);
     if (command.has("text")) {
       assertThat(trap).hasMessageStartingWith(command.get("text").asText());

@@ -1,0 +1,148 @@
+package dev.pawl.bench.workload;
+
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.GuestHost;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.WasmRuntime;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * Times the sandbox alone on the fleet guests, on one thread, with a host that only copies bytes.
+ *
+ * <p>The argument is the number of tenants, up to 3,000, among which each callback is drawn
+ * uniformly.
+ */
+public final class SandboxBenchmark implements GuestHost {
+  private static final int CALLBACKS_PER_ROUND = 200_000;
+  private static final int ROUND_COUNT = 15;
+  private static final int KEY_COUNT = 60_000;
+
+  private final byte[][] states;
+  private final byte[] payloads = new byte[CALLBACKS_PER_ROUND * FleetPayload.SIZE];
+  private int tenant;
+  private int payloadOffset;
+
+  private SandboxBenchmark(int tenantCount) {
+    states = new byte[tenantCount][0];
+  }
+
+  public static void main(String[] arguments) throws InvalidModuleException {
+    new SandboxBenchmark(Integer.parseInt(arguments[0])).runRounds();
+  }
+
+  private void runRounds() throws InvalidModuleException {
+    Workload workload = WorkloadKind.FLEET.createWorkload(1, KEY_COUNT, 1);
+    WasmRuntime runtime = new WasmRuntime();
+    GuestModule[] modules = new GuestModule[states.length];
+    long loadStartNanos = System.nanoTime();
+    for (int i = 0; i < modules.length; i++) {
+      modules[i] = runtime.load(workload.createModule(i, 0));
+    }
+    long loadMillis = (System.nanoTime() - loadStartNanos) / 1_000_000;
+    int[] keys = new int[workload.getTenantCount()];
+    for (int key = 0; key < KEY_COUNT; key++) {
+      keys[workload.getTenant(key)] = key;
+    }
+    GuestExecutor executor = runtime.createExecutor();
+    SplittableRandom random = new SplittableRandom(1);
+    int[] ordinals = new int[modules.length];
+    byte[] payload = new byte[FleetPayload.SIZE];
+    long[] callbackNanos = new long[ROUND_COUNT];
+    long fuel = 0;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      int[] tenants = random.ints(CALLBACKS_PER_ROUND, 0, modules.length).toArray();
+      for (int i = 0; i < tenants.length; i++) {
+        workload.writePayload(keys[tenants[i]], ordinals[tenants[i]]++, 0, payload);
+        System.arraycopy(payload, 0, payloads, i * payload.length, payload.length);
+      }
+      long startNanos = System.nanoTime();
+      fuel = runCallbacks(executor, modules, tenants);
+      callbackNanos[round] = (System.nanoTime() - startNanos) / CALLBACKS_PER_ROUND;
+    }
+    Arrays.sort(callbackNanos);
+    System.out.printf(
+        "%d modules loaded in %d ms; per callback: fuel %d, best %d ns, median %d ns%n",
+        modules.length,
+        loadMillis,
+        fuel / CALLBACKS_PER_ROUND,
+        callbackNanos[0],
+        callbackNanos[ROUND_COUNT / 2]);
+  }
+
+  private long runCallbacks(GuestExecutor executor, GuestModule[] modules, int[] tenants) {
+    long fuel = 0;
+    for (int i = 0; i < tenants.length; i++) {
+      tenant = tenants[i];
+      payloadOffset = i * FleetPayload.SIZE;
+      Trap trap =
+          executor.run(
+              modules[tenant], Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, this);
+      if (trap != null) {
+        throw trap;
+      }
+      fuel += executor.getFuelUsed();
+    }
+    return fuel;
+  }
+
+  @Override
+  public int getInputSize() {
+    return FleetPayload.SIZE;
+  }
+
+  @Override
+  public void readInput(byte[] memory, int destination, int offset, int length) {
+    System.arraycopy(payloads, payloadOffset + offset, memory, destination, length);
+  }
+
+  @Override
+  public int readKey(byte[] memory, int destination, int capacity) {
+    return 0;
+  }
+
+  @Override
+  public int getStateSize() {
+    return states[tenant].length;
+  }
+
+  @Override
+  public void resizeState(int size) {
+    states[tenant] = Arrays.copyOf(states[tenant], size);
+  }
+
+  @Override
+  public void readState(byte[] memory, int destination, int offset, int length) {
+    System.arraycopy(states[tenant], offset, memory, destination, length);
+  }
+
+  @Override
+  public void writeState(int offset, byte[] memory, int source, int length) {
+    System.arraycopy(memory, source, states[tenant], offset, length);
+  }
+
+  @Override
+  public void emit(byte[] memory, int source, int length) {}
+
+  @Override
+  public long getNowMillis() {
+    return 0;
+  }
+
+  @Override
+  public long nextRandom() {
+    return 0;
+  }
+
+  @Override
+  public void setTimer(int id, long deadlineMillis) {}
+
+  @Override
+  public void cancelTimer(int id) {}
+
+  @Override
+  public void log(byte[] memory, int source, int length) {}
+}

@@ -1,0 +1,47 @@
+package dev.pawl.sandbox;
+
+/**
+ * Chooses the instructions that replace an instruction and the only consumer of its result.
+ *
+ * <p>They cover what compilers emit for array indexes, bit fields, polynomials and hash functions.
+ */
+final class Superinstructions {
+  static final int NONE = -1;
+
+  private Superinstructions() {}
+
+  /** Returns the opcode of {@code consumer(producer(...), d)}, or {@link #NONE}. */
+  static int selectOp(long producerWord, int consumer) {
+    int producer = Instruction.getOp(producerWord);
+    if (Op.getAccessBytes(producer) > 0 && Instruction.getD(producerWord) != Instruction.ZERO) {
+      return NONE; // The load's index occupies d.
+    }
+    return switch (producer << 8 | consumer) {
+      case Op.I32_MUL << 8 | Op.I32_ADD -> Op.I32_MUL_ADD;
+      case Op.I32_SHL << 8 | Op.I32_ADD -> Op.I32_SHL_ADD;
+      case Op.I32_SHL << 8 | Op.OR -> Op.I32_SHL_OR;
+      case Op.I32_SHR_U << 8 | Op.AND -> Op.I32_SHR_U_AND;
+      case Op.XOR << 8 | Op.I32_MUL -> Op.I32_XOR_MUL;
+      case Op.XOR << 8 | Op.I32_SUB -> Op.I32_XOR_SUB;
+      case Op.I64_MUL << 8 | Op.I64_ADD -> Op.I64_MUL_ADD;
+      case Op.XOR << 8 | Op.I64_MUL -> Op.I64_XOR_MUL;
+      case Op.I64_SHR_U << 8 | Op.XOR -> Op.I64_SHR_U_XOR;
+      case Op.I64_ROTL << 8 | Op.XOR -> Op.I64_ROTL_XOR;
+      case Op.I64_MUL << 8 | Op.I64_ROTL -> Op.I64_MUL_ROTL;
+      case Op.F64_MUL << 8 | Op.F64_ADD -> Op.F64_MUL_ADD;
+      case Op.F64_SUB << 8 | Op.F64_MUL -> Op.F64_SUB_MUL;
+      case Op.LOAD_32_S << 8 | Op.I32_ADD -> Op.LOAD_32_ADD;
+      case Op.LOAD_64 << 8 | Op.I64_ADD -> Op.LOAD_64_ADD;
+      case Op.LOAD_64 << 8 | Op.XOR -> Op.LOAD_64_XOR;
+      default -> NONE;
+    };
+  }
+
+  static boolean isCommutative(int op) {
+    return switch (op) {
+      case Op.AND, Op.OR, Op.XOR -> true;
+      case Op.I32_ADD, Op.I32_MUL, Op.I64_ADD, Op.I64_MUL, Op.F64_ADD, Op.F64_MUL -> true;
+      default -> false;
+    };
+  }
+}

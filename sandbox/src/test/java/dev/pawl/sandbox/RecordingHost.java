@@ -1,0 +1,96 @@
+package dev.pawl.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** An in-memory host that records a guest's effects. */
+final class RecordingHost implements GuestHost {
+  static final long NOW_MILLIS = 1_700_000_000_000L;
+  static final long RANDOM_VALUE = -2;
+
+  final List<byte[]> outputs = new ArrayList<>();
+  final List<String> events = new ArrayList<>();
+  byte[] state = new byte[0];
+  private final byte[] input = "payload".getBytes(UTF_8);
+  private final byte[] key = "bus-14".getBytes(UTF_8);
+
+  @Override
+  public int getInputSize() {
+    return input.length;
+  }
+
+  @Override
+  public void readInput(byte[] memory, int destination, int offset, int length) {
+    checkRange(offset, length, input.length);
+    System.arraycopy(input, offset, memory, destination, length);
+  }
+
+  @Override
+  public int readKey(byte[] memory, int destination, int capacity) {
+    int length = Math.min(capacity, key.length);
+    System.arraycopy(key, 0, memory, destination, length);
+    return length;
+  }
+
+  @Override
+  public int getStateSize() {
+    return state.length;
+  }
+
+  @Override
+  public void resizeState(int size) {
+    checkRange(0, size, 65_536);
+    state = Arrays.copyOf(state, size);
+  }
+
+  @Override
+  public void readState(byte[] memory, int destination, int offset, int length) {
+    checkRange(offset, length, state.length);
+    System.arraycopy(state, offset, memory, destination, length);
+  }
+
+  @Override
+  public void writeState(int offset, byte[] memory, int source, int length) {
+    checkRange(offset, length, state.length);
+    System.arraycopy(memory, source, state, offset, length);
+  }
+
+  @Override
+  public void emit(byte[] memory, int source, int length) {
+    outputs.add(Arrays.copyOfRange(memory, source, source + length));
+  }
+
+  @Override
+  public long getNowMillis() {
+    return NOW_MILLIS;
+  }
+
+  @Override
+  public long nextRandom() {
+    return RANDOM_VALUE;
+  }
+
+  @Override
+  public void setTimer(int id, long deadlineMillis) {
+    events.add("set " + id + " " + deadlineMillis);
+  }
+
+  @Override
+  public void cancelTimer(int id) {
+    events.add("cancel " + id);
+  }
+
+  @Override
+  public void log(byte[] memory, int source, int length) {
+    events.add("log " + new String(memory, source, length, UTF_8));
+  }
+
+  private static void checkRange(int offset, int length, int size) {
+    if (offset < 0 || length < 0 || length > size - offset) {
+      throw new Trap("host range out of bounds");
+    }
+  }
+}
