@@ -25,7 +25,8 @@ public record ClusterStatus(
     return problems.isEmpty();
   }
 
-  public int getPartitionCount() {
+  /** Returns 0 if the answering node knows its peers, but has no catalog yet. */
+ public int getPartitionCount() {
     return leaderIdsByGroup.size() - 1;
   }
 
@@ -35,7 +36,7 @@ public record ClusterStatus(
   }
 
   public boolean hasEveryPartitionLeader() {
-    return !leaderIdsByGroup.subList(1, leaderIdsByGroup.size()).contains(0);
+    return getPartitionCount() > 0 && !leaderIdsByGroup.subList(1, leaderIdsByGroup.size()).contains(0);
   }
 
   /**

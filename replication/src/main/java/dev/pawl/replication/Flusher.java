@@ -93,6 +93,9 @@ final class Flusher {
     if (isSynced) {
       isSyncNeeded = false;
       isSyncInProgress = true;
+    }
+    // A restarted node needs its copy of the catalog before any leader can tell what is committed.
+    if (isSynced || group.id == ReplicaHost.CATALOG_GROUP_ID) {
       group.store.requestSync();
     }
   }

@@ -52,8 +52,10 @@ final class NodeMonitor {
 
   Candidate classify(NodeRow node) {
     Candidate.Availability availability;
-    if (!node.isActive() || getSilenceMillis(node.getId()) >= replaceAfterMillis) {
-      availability = Candidate.Availability.EVICTED;
+    if (getSilenceMillis(node.getId()) >= replaceAfterMillis) {
+      availability = Candidate.Availability.DEAD;
+    } else if (!node.isActive()) {
+      availability = Candidate.Availability.DRAINING;
     } else {
       availability =
           isUp(node.getId()) ? Candidate.Availability.AVAILABLE : Candidate.Availability.SUSPECT;

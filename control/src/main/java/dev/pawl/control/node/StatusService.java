@@ -1,6 +1,12 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
@@ -123,15 +129,28 @@ public final class StatusService {
           FORWARD_TIMEOUT_MILLIS,
           responder::reply,
           _ -> forwardOrPoll(responder, pollerIds.subList(1, pollerIds.size())));
-    } else if (catalogCopy.getCatalog().isEmpty()) {
+    } else if (responder.isFromPeer() && catalogCopy.getCatalog().isEmpty()) {
       responder.fail(ErrorCode.NOT_INITIALIZED, "node " + self.id() + " has no catalog yet");
     } else {
+      Catalog catalog =
+          catalogCopy.getCatalog().isEmpty() ? createCatalogOfNodes() : catalogCopy.getCatalog();
       peers.callAll(
-          catalogCopy.getCatalog().getNodes().stream().map(NodeRow::getId).toList(),
+          catalog.getNodes().stream().map(NodeRow::getId).toList(),
           new GetNodeStatus(),
           POLL_TIMEOUT_MILLIS,
-          statuses -> responder.reply(StatusSummary.summarize(catalogCopy.getCatalog(), statuses)));
+          statuses -> responder.reply(StatusSummary.summarize(catalog, statuses)));
     }
+  }
+
+  /** Returns what the node's identity tells of the catalog: the nodes, and no partition. */
+  private Catalog createCatalogOfNodes() {
+    ClusterIdentity identity = identities.getIdentity();
+    Transaction transaction = new Transaction(Catalog.EMPTY);
+    transaction.put(
+        new ClusterRow(identity.clusterId(), Catalog.EMPTY.getPartitioner(), identity.loopCount()));
+    transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), List.of()));
+    identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
+    return transaction.getCatalog();
   }
 
   private NodeStatus createNodeStatus(List<ReplicaStatus> replicas) {

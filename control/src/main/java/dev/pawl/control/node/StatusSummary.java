@@ -23,11 +23,15 @@ final class StatusSummary {
   private final Catalog catalog;
   private final Map<Integer, NodeStatus> statusesByNode;
   private final List<String> problems = new ArrayList<>();
-  private boolean isEveryReplicaNormal = true;
+  private boolean isEveryReplicaNormal;
 
   private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
     this.catalog = catalog;
     this.statusesByNode = statusesByNode;
+    isEveryReplicaNormal = !catalog.isEmpty();
+    if (catalog.isEmpty()) {
+      problems.add("The answering node has no catalog yet, so partitions are not listed.");
+    }
   }
 
   /** A node that {@code statusesByNode} lacks is down. */
@@ -100,7 +104,9 @@ final class StatusSummary {
         new ArrayList<>(Collections.nCopies(catalog.getAssignments().size(), Replica.NO_NODE));
     statusesByNode.forEach(
         (nodeId, status) ->
-            status.ledGroupIds().forEach(groupId -> leaderIds.set(groupId, nodeId)));
+            status.ledGroupIds().stream()
+                .filter(groupId -> groupId < leaderIds.size())
+                .forEach(groupId -> leaderIds.set(groupId, nodeId)));
     if (leaderIds.getFirst() == Replica.NO_NODE) {
       problems.add("The catalog has no leader, so tenants, modules and nodes cannot change.");
     }

@@ -10,8 +10,10 @@ public record Candidate(int id, String zone, Availability availability) {
     AVAILABLE,
     /** Has been silent briefly: it keeps its replicas, and takes no more. */
     SUSPECT,
-    /** Is dead or draining: it keeps only the replicas that no other node can take. */
-    EVICTED
+    /** Keeps only the replicas that no other node can take. */
+    DRAINING,
+    /** Like a draining node, but its replicas are replaced first. */
+    DEAD
   }
 
   public static Candidate ofAvailable(NodeSpec node) {
@@ -22,8 +24,13 @@ public record Candidate(int id, String zone, Availability availability) {
     return availability == Availability.AVAILABLE;
   }
 
+  /** Returns whether the node should lose its replicas. */
   public boolean isEvicted() {
-    return availability == Availability.EVICTED;
+    return availability == Availability.DRAINING || isDead();
+  }
+
+  boolean isDead() {
+    return availability == Availability.DEAD;
   }
 
   boolean sharesZoneWith(Candidate other) {

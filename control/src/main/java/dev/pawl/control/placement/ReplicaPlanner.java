@@ -109,14 +109,18 @@ public final class ReplicaPlanner {
       }
       add(partitionIndex, hosts.size(), host);
     }
-    for (int slot = 0; slot < hosts.size(); slot++) {
-      if (hosts.get(slot).node.isEvicted()) {
-        Host evicted = remove(partitionIndex, slot);
-        add(
-            partitionIndex,
-            slot,
-            Objects.requireNonNullElse(findCheapestHost(partitionIndex, _ -> true), evicted));
-      }
+    List<Host> evictedHosts =
+        hosts.stream()
+            .filter(host -> host.node.isEvicted())
+            .sorted(Comparator.comparing(host -> !host.node.isDead()))
+            .toList();
+    for (Host evicted : evictedHosts) {
+      int slot = hosts.indexOf(evicted);
+      remove(partitionIndex, slot);
+      add(
+          partitionIndex,
+          slot,
+          Objects.requireNonNullElse(findCheapestHost(partitionIndex, _ -> true), evicted));
     }
   }
 
@@ -222,11 +226,10 @@ public final class ReplicaPlanner {
     layout.get(partitionIndex).add(slot, host);
   }
 
-  private Host remove(int partitionIndex, int slot) {
+  private void remove(int partitionIndex, int slot) {
     Host host = layout.get(partitionIndex).remove(slot);
     host.partitionIndexes.remove(partitionIndex);
     updateCounts(partitionIndex, host, -1);
-    return host;
   }
 
   private void updateCounts(int partitionIndex, Host host, int delta) {

@@ -29,6 +29,7 @@ public final class VoterPlanner {
           Collections.min(
               remaining,
               Comparator.comparing(Candidate::isEvicted)
+                  .thenComparing(Candidate::isDead)
                   .thenComparingLong(node -> voters.stream().filter(node::sharesZoneWith).count())
                   .thenComparing(node -> !currentIds.contains(node.id()))
                   .thenComparingInt(Candidate::id));

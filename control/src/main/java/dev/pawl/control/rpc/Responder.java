@@ -21,6 +21,11 @@ public record Responder(ClientSession session, long requestId, int groupId) {
     return session instanceof PeerMessenger.PeerSession;
   }
 
+  /** Returns a responder for the same call that also runs {@code onAnswered}. */
+  public Responder whenAnswered(Runnable onAnswered) {
+    return new Responder(new ObservedSession(session, onAnswered), requestId, groupId);
+  }
+
   public void reply(Record result) {
     session.send(Frames.encodeReply(requestId, groupId, result));
   }
@@ -31,5 +36,23 @@ public record Responder(ClientSession session, long requestId, int groupId) {
 
   public void fail(ErrorCode code, String message) {
     fail(Failure.of(code, message));
+  }
+
+  private record ObservedSession(ClientSession delegate, Runnable onSent) implements ClientSession {
+    @Override
+    public Principal getPrincipal() {
+      return delegate.getPrincipal();
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      delegate.send(frame);
+      onSent.run();
+    }
+
+    @Override
+    public boolean isOpen() {
+      return delegate.isOpen();
+    }
   }
 }

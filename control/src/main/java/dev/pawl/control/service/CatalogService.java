@@ -151,9 +151,9 @@ public final class CatalogService {
         tenant.id(),
         request.wasm(),
         responder,
-        binary ->
+        (binary, observed) ->
             changeModule(
-                responder,
+                observed,
                 target,
                 transaction ->
                     new ModuleCommands(transaction, principal)

@@ -12,24 +12,29 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Validates uploaded modules off the control loop, which is the only thread that calls it. */
 public final class ModuleValidator {
-  private static final long MAX_PENDING_BYTES_PER_TENANT = 64 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(ModuleValidator.class);
+  private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  private record Upload(
+      byte[] wasm, Responder responder, BiConsumer<BinaryRow, Responder> onValid) {}
+
+  /** A tenant's deployments that have no answer yet. */
+  private static final class Backlog {
+    final Queue<Upload> unvalidated = new ArrayDeque<>();
+    long unansweredBytes;
+  }
 
   private final GuestRuntime runtime;
   private final Executor backgroundExecutor;
   private final Executor loopExecutor;
-  private final Map<Integer, Queue<Upload>> uploadsByTenant = new HashMap<>();
-  private final Map<Integer, Long> pendingBytesByTenant = new HashMap<>();
-
-  private record Upload(byte[] wasm, Responder responder, Consumer<BinaryRow> onValid) {
-    long getCostBytes() {
-      return (long) wasm.length + REQUEST_OVERHEAD_BYTES;
-    }
-  }
+  private final Map<Integer, Backlog> backlogsByTenant = new HashMap<>();
 
   public ModuleValidator(GuestRuntime runtime, Executor backgroundExecutor, Executor loopExecutor) {
     this.runtime = runtime;
@@ -38,30 +43,41 @@ public final class ModuleValidator {
   }
 
   /**
-   * Passes a valid module to {@code onValid}, and fails the request otherwise. A tenant's modules
-   * are validated one at a time, so that they keep their order and delay no other tenant's.
+   * Fails the request, or passes a valid module to {@code onValid} with the responder that must
+   * answer it. A tenant's modules are validated one at a time, so that they keep their order and
+   * cannot fill the background executor.
    */
-  void validate(int tenantId, byte[] wasm, Responder responder, Consumer<BinaryRow> onValid) {
-    Upload upload = new Upload(wasm, responder, onValid);
-    long pendingBytes = pendingBytesByTenant.getOrDefault(tenantId, 0L) + upload.getCostBytes();
+  void validate(
+      int tenantId, byte[] wasm, Responder responder, BiConsumer<BinaryRow, Responder> onValid) {
     if (wasm.length > Limits.MAX_MODULE_BYTES) {
       responder.fail(
           ErrorCode.TOO_LARGE,
           "the module has %d bytes, over the limit of %d"
               .formatted(wasm.length, Limits.MAX_MODULE_BYTES));
-    } else if (pendingBytes > MAX_PENDING_BYTES_PER_TENANT) {
-      responder.fail(ErrorCode.UNAVAILABLE, "too many of this tenant's modules await validation");
-    } else {
-      pendingBytesByTenant.put(tenantId, pendingBytes);
-      Queue<Upload> uploads = uploadsByTenant.computeIfAbsent(tenantId, _ -> new ArrayDeque<>());
-      uploads.add(upload);
-      if (uploads.size() == 1) {
-        validateFirst(tenantId, uploads);
-      }
+      return;
+    }
+    Backlog backlog = backlogsByTenant.computeIfAbsent(tenantId, _ -> new Backlog());
+    int costBytes = wasm.length + REQUEST_OVERHEAD_BYTES;
+    if (backlog.unansweredBytes + costBytes > MAX_UNANSWERED_BYTES_PER_TENANT) {
+      responder.fail(
+          ErrorCode.UNAVAILABLE, "too many of this tenant's deployments are in progress");
+      return;
+    }
+    backlog.unansweredBytes += costBytes;
+    Runnable release =
+        () -> {
+          backlog.unansweredBytes -= costBytes;
+          if (backlog.unansweredBytes == 0) {
+            backlogsByTenant.remove(tenantId);
+          }
+        };
+    backlog.unvalidated.add(new Upload(wasm, responder.whenAnswered(release), onValid));
+    if (backlog.unvalidated.size() == 1) {
+      validateFirst(backlog.unvalidated);
     }
   }
 
-  private void validateFirst(int tenantId, Queue<Upload> uploads) {
+  private void validateFirst(Queue<Upload> uploads) {
     Upload upload = uploads.element();
     backgroundExecutor.execute(
         () -> {
@@ -69,12 +85,8 @@ public final class ModuleValidator {
           loopExecutor.execute(
               () -> {
                 uploads.remove();
-                if (uploads.isEmpty()) {
-                  uploadsByTenant.remove(tenantId);
-                  pendingBytesByTenant.remove(tenantId);
-                } else {
-                  pendingBytesByTenant.merge(tenantId, -upload.getCostBytes(), Long::sum);
-                  validateFirst(tenantId, uploads);
+                if (!uploads.isEmpty()) {
+                  validateFirst(uploads);
                 }
                 outcome.run();
               });
@@ -83,13 +95,16 @@ public final class ModuleValidator {
 
   /** Runs in the background, and returns what the loop then does. */
   private Runnable load(Upload upload) {
+    Responder responder = upload.responder();
     try {
       runtime.load(upload.wasm());
       BinaryRow binary = new BinaryRow(Secrets.computeSha256(upload.wasm()), upload.wasm());
-      return () -> upload.onValid().accept(binary);
+      return () -> upload.onValid().accept(binary, responder);
     } catch (InvalidModuleException e) {
-      return () ->
-          upload.responder().fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
+      return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.error("The loader failed on an uploaded module", e);
+      return () -> responder.fail(ErrorCode.INTERNAL, "the loader failed on this module: " + e);
     }
   }
 }

@@ -5,19 +5,21 @@ import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.PartitionRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Asks the leader of every partition to log that it has seen a revision of the catalog. */
 final class RevisionBarrier {
   static final long TIMEOUT_MILLIS = 2_000;
 
-  private static final long CALL_TIMEOUT_MILLIS = 450;
-  private static final long RETRY_DELAY_MILLIS = 20;
+  /** After this time, every replica is asked, so that a dead leader does not prolong the hold. */
+  private static final long HEDGE_INTERVAL_MILLIS = 40;
+
+  private record Call(int partition, int nodeId) {}
 
   private final CatalogWriter writer;
   private final Timers timers;
@@ -35,57 +37,68 @@ final class RevisionBarrier {
    */
   void await(long revision, Consumer<Set<Integer>> onDone) {
     Attempt attempt = new Attempt(revision, onDone);
-    List.copyOf(attempt.remaining).forEach(attempt::askLeader);
+    for (int partition = 1;
+        partition <= writer.getCatalog().getPartitioner().partitionCount();
+        partition++) {
+      attempt.remaining.add(partition);
+      attempt.ask(
+          partition,
+          leaderIdsByPartition.computeIfAbsent(partition, id -> getHostIds(id).getFirst()));
+    }
+    timers.repeatWhile(HEDGE_INTERVAL_MILLIS, attempt::isRunning, attempt::askEveryHost);
     timers.schedule(TIMEOUT_MILLIS, attempt::finish);
+  }
+
+  private List<Integer> getHostIds(int partition) {
+    return writer.getCatalog().getAssignment(partition).getHostIds();
   }
 
   private final class Attempt {
     private final PartitionRequest.AwaitRevision request;
     private final Consumer<Set<Integer>> onDone;
     private final Set<Integer> remaining = new TreeSet<>();
+    private final Set<Call> unansweredCalls = new HashSet<>();
     private boolean isFinished;
 
     Attempt(long revision, Consumer<Set<Integer>> onDone) {
       this.request = new PartitionRequest.AwaitRevision(revision);
       this.onDone = onDone;
-      IntStream.rangeClosed(1, writer.getCatalog().getPartitioner().partitionCount())
-          .forEach(remaining::add);
     }
 
-    void askLeader(int partition) {
-      if (isFinished || !writer.isOpen()) {
-        return;
+    boolean isRunning() {
+      return !isFinished && writer.isOpen();
+    }
+
+    void askEveryHost() {
+      remaining.forEach(
+          partition -> getHostIds(partition).forEach(nodeId -> ask(partition, nodeId)));
+    }
+
+    void ask(int partition, int nodeId) {
+      Call call = new Call(partition, nodeId);
+      if (unansweredCalls.add(call)) {
+        peers.call(
+            nodeId,
+            partition,
+            request,
+            TIMEOUT_MILLIS,
+            _ -> onConfirmed(call),
+            _ -> unansweredCalls.remove(call));
       }
-      int nodeId =
-          leaderIdsByPartition.computeIfAbsent(partition, _ -> getHostIds(partition).getFirst());
-      peers.call(
-          nodeId,
-          partition,
-          request,
-          CALL_TIMEOUT_MILLIS,
-          _ -> {
-            if (remaining.remove(partition) && remaining.isEmpty()) {
-              finish();
-            }
-          },
-          failure -> {
-            List<Integer> hostIds = getHostIds(partition);
-            int nextId = hostIds.get((hostIds.indexOf(nodeId) + 1) % hostIds.size());
-            leaderIdsByPartition.put(
-                partition, hostIds.contains(failure.leaderId()) ? failure.leaderId() : nextId);
-            timers.schedule(RETRY_DELAY_MILLIS, () -> askLeader(partition));
-          });
     }
 
     void finish() {
-      if (!isFinished && writer.isOpen()) {
+      if (isRunning()) {
         isFinished = true;
         onDone.accept(remaining);
       }
     }
 
-    private List<Integer> getHostIds(int partition) {
-      return writer.getCatalog().getAssignment(partition).getHostIds();
+    private void onConfirmed(Call call) {
+      leaderIdsByPartition.put(call.partition(), call.nodeId());
+      if (remaining.remove(call.partition()) && remaining.isEmpty()) {
+        finish();
+      }
     }
   }
 }

@@ -1,48 +1,91 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.placement.Loops;
+import dev.pawl.engine.Engine;
+import dev.pawl.engine.EngineConfig;
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.GuestRuntime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A whole node, deterministic given its environment. Loop 0 hosts the catalog and the controller,
  * and partition p lives on loop 1 + (p - 1) % (loop count - 1). Every method is thread-safe.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final Executor controlExecutor;
+  private final ControlLoop controlLoop;
+  private final PartitionLoopSet partitionLoops;
+  private final Authenticator authenticator;
+
   /**
-   * Creates a node, and queues its start on each loop.
+   * Creates a node, and queues its start on loop 0.
    *
    * @param bootId a random value that is new for each start of the process
    * @param loops at least 2, and as many on every node of a cluster
+   * @throws IllegalStateException if the storage was written with another node id or loop count
    */
   public Node(
-      NodeSettings settings, long bootId, NodeEnvironment environment, List<LoopResources> loops) {}
-
-  public NodeLoop getLoop(int loopIndex) {
-    throw new UnsupportedOperationException();
+      NodeSettings settings, long bootId, NodeEnvironment environment, List<LoopResources> loops) {
+    if (loops.size() < 2) {
+      throw new IllegalArgumentException("a node needs at least 2 loops, but has " + loops.size());
+    }
+    Clock clock = environment.getClock();
+    GuestRuntime runtime = environment.getGuestRuntime();
+    ModuleCache modules = new ModuleCache(runtime, environment.getBackgroundExecutor());
+    EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
+    List<PartitionLoop> hostingLoops = new ArrayList<>();
+    for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
+      LoopResources resources = loops.get(loopIndex);
+      Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
+      hostingLoops.add(new PartitionLoop(loopIndex, settings, bootId, clock, resources, engine));
+    }
+    controlExecutor = loops.getFirst().executor();
+    partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor);
+    controlLoop =
+        new ControlLoop(settings, bootId, environment, loops.getFirst(), partitionLoops, modules);
+    authenticator =
+        new Authenticator(settings.operatorToken(), controlLoop.getCatalogCopy(), controlExecutor);
+    controlExecutor.execute(controlLoop::start);
   }
 
-  /** Returns {@link dev.pawl.protocol.NodeStatus#NO_CLUSTER} until the node has joined one. */
+  public NodeLoop getLoop(int loopIndex) {
+    return loopIndex == Loops.CONTROL_LOOP_INDEX ? controlLoop : partitionLoops.getLoop(loopIndex);
+  }
+
+  /** Returns {@link NodeStatus#NO_CLUSTER} until the node has joined one. */
   public long getClusterId() {
-    throw new UnsupportedOperationException();
+    return controlLoop.getClusterId();
   }
 
   /** Returns this node's copy of the catalog, or null if it has none yet. */
   public @Nullable Definitions findDefinitions() {
-    throw new UnsupportedOperationException();
+    Catalog catalog = controlLoop.getCatalogCopy().getCatalog();
+    return catalog.isEmpty() ? null : catalog;
   }
 
   /**
    * Checks the token of a {@code Hello}, which the caller answers. A known token completes at once.
-   * An unknown one may be newer than this node's catalog, so it completes later, on loop 0, and
-   * fails with a {@link dev.pawl.protocol.PawlException}: {@code UNAUTHENTICATED}, or {@code
-   * UNAVAILABLE} if the catalog cannot be asked.
+   * An unknown one may be newer than this node's catalog, so it completes later, on loop 0, and may
+   * fail with a {@link PawlException}: {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} if the
+   * catalog cannot be asked.
    */
   public CompletableFuture<Authentication> authenticate(String token) {
-    throw new UnsupportedOperationException();
+    return authenticator.authenticate(token);
   }
 
   /**
@@ -50,31 +93,59 @@ public final class Node {
    * {@link NodeEnvironment#onTokensRevoked}.
    */
   public boolean isValid(Authentication authentication) {
-    throw new UnsupportedOperationException();
+    return authenticator.isValid(authentication);
   }
 
   /** Returns the index of the loop that handles frames with {@code groupId}, valid or not. */
   public int getLoopIndex(int groupId) {
-    throw new UnsupportedOperationException();
+    return Loops.getLoopIndex(groupId, partitionLoops.getLoopCount());
   }
 
   /**
    * Takes ownership of a frame that follows the {@code Hello}, and queues it for its loop. A
    * malformed body is answered with a failure.
    *
-   * @param frame at least {@link dev.pawl.protocol.Frames#HEADER_BYTES} long
+   * @param frame at least {@link Frames#HEADER_BYTES} long
    */
   public void onClientFrame(ClientSession session, byte[] frame) {
-    throw new UnsupportedOperationException();
+    if (getLoopIndex(Frames.getGroupId(frame)) == Loops.CONTROL_LOOP_INDEX) {
+      controlExecutor.execute(() -> controlLoop.onClientFrame(session, frame));
+    } else {
+      partitionLoops.postClientFrame(session, frame);
+    }
   }
 
   /** Queues a frame from an authenticated peer, unless that peer belongs to another cluster. */
   public void onPeerFrame(int loopIndex, int fromNodeId, long fromClusterId, byte[] frame) {
-    throw new UnsupportedOperationException();
+    if (loopIndex == Loops.CONTROL_LOOP_INDEX) {
+      controlExecutor.execute(
+          dropIfMalformed(
+              fromNodeId, () -> controlLoop.onPeerFrame(fromNodeId, fromClusterId, frame)));
+    } else if (loopIndex < partitionLoops.getLoopCount()
+        && fromClusterId != NodeStatus.NO_CLUSTER
+        && fromClusterId == getClusterId()) {
+      PartitionLoop loop = partitionLoops.getLoop(loopIndex);
+      loop.post(dropIfMalformed(fromNodeId, () -> loop.getHost().onFrame(fromNodeId, frame)));
+    }
   }
 
   /** Reports that the connection that carries a loop's frames from a peer has closed. */
   public void onPeerDisconnected(int loopIndex, int peerNodeId) {
-    throw new UnsupportedOperationException();
+    if (loopIndex == Loops.CONTROL_LOOP_INDEX) {
+      controlExecutor.execute(() -> controlLoop.getHost().onPeerDisconnected(peerNodeId));
+    } else if (loopIndex < partitionLoops.getLoopCount()) {
+      PartitionLoop loop = partitionLoops.getLoop(loopIndex);
+      loop.post(() -> loop.getHost().onPeerDisconnected(peerNodeId));
+    }
+  }
+
+  private static Runnable dropIfMalformed(int fromNodeId, Runnable handler) {
+    return () -> {
+      try {
+        handler.run();
+      } catch (MalformedDataException e) {
+        LOG.warn("Dropped a malformed frame from node {}: {}", fromNodeId, e.getMessage());
+      }
+    };
   }
 }

@@ -1,7 +1,9 @@
 package dev.pawl.server.core;
 
+import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's part of a {@link Node}, which only that loop's thread calls. The thread runs a
@@ -15,6 +17,9 @@ public interface NodeLoop {
   long getNextDeadlineNanos();
 
   List<ReplicaStatus> getReplicaStatuses();
+
+  /** Returns null on loop 0, which has no engine. */
+  @Nullable EngineMetrics findEngineMetrics();
 
   /** Closes every replica, and keeps their data. */
   void close();

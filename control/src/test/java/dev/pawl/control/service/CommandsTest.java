@@ -1,0 +1,231 @@
+package dev.pawl.control.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.service.ModuleCommands.Target;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommandsTest {
+  private static final Principal OPERATOR = Principal.OPERATOR;
+  private static final int ALL_STREAMS = PartitionRequest.ALL_STREAMS;
+
+  private Catalog catalog = Catalog.EMPTY;
+  private long lastChangeId;
+  private final Tenant tenant = createTenant("acme");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a/b", "..", "-flag", "a b", "a\n", "naïve"})
+  void invalidNameIsRefused(String name) {
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> createTenant(name));
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> deploy("acme", name, 1, false));
+  }
+
+  @Test
+  void revisionRisesOnlyWhenDefinitionsChange() {
+    assertThat(createTenant("acme")).isEqualTo(tenant);
+    createTenant("other");
+    commit(
+        transaction ->
+            new TenantCommands(transaction, OPERATOR)
+                .createToken(new CreateToken("acme", Principal.Role.SEND), "secret", 0));
+    assertThat(catalog.getRevision()).isZero();
+
+    deploy("acme", "s", 1, false);
+    setModuleQuota(100);
+
+    assertThat(catalog.getRevision()).isEqualTo(2);
+    assertThat(catalog.getQuotas(tenant.id()).moduleBytes()).isEqualTo(100);
+  }
+
+  @Test
+  void replacementKeepsTheModuleIdAndAResetChangesIt() {
+    ModuleDefinition first = deploy("acme", "s", 10, false);
+    ModuleDefinition second = deploy("acme", "s", 20, false);
+    ModuleDefinition third = rollBack(0);
+
+    assertThat(third.id()).isEqualTo(first.id()).isEqualTo(second.id());
+    assertThat(third.versions())
+        .extracting(ModuleDefinition.Version::sizeBytes)
+        .containsExactly(10, 20, 10);
+
+    ModuleDefinition reset = deploy("acme", "s", 20, true);
+
+    assertThat(reset.id()).isNotEqualTo(first.id());
+    assertThat(reset.versions()).extracting(ModuleDefinition.Version::number).containsExactly(4);
+    assertThat(catalog.findBinary("size-10")).isNull();
+    assertThat(catalog.findBinary("size-20")).isNotNull();
+    assertFails(ErrorCode.NOT_FOUND, () -> rollBack(0));
+  }
+
+  @Test
+  void lateRetryReturnsItsOwnVersionAndChangesNothing() {
+    ModuleDefinition first = deploy("acme", "s", 10, false);
+    deploy("acme", "s", 20, false);
+    long version = catalog.getVersion();
+
+    lastChangeId = 0;
+
+    assertThat(deploy("acme", "s", 10, false)).isEqualTo(first);
+    assertThat(catalog.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void moduleQuotaCountsEachRetainedBinaryOnce() {
+    setModuleQuota(100);
+    deploy("acme", "s", 60, false);
+    deploy("acme", "t", 60, false);
+
+    assertFails(ErrorCode.QUOTA_EXCEEDED, () -> deploy("acme", "s", 41, false));
+    assertThat(deploy("acme", "s", 40, false).versions()).hasSize(2);
+  }
+
+  @Test
+  void removingATenantLeavesWhatAnotherUses() {
+    createTenant("acme2");
+    deploy("acme", "s", 10, false);
+    deploy("acme", "t", 20, false);
+    deploy("acme2", "s", 10, false);
+    commit(
+        transaction ->
+            new TenantCommands(transaction, OPERATOR)
+                .createToken(new CreateToken("acme", Principal.Role.SEND), "secret", 0));
+
+    commit(transaction -> new TenantCommands(transaction, OPERATOR).removeTenant("acme"));
+
+    assertThat(catalog.getStreams())
+        .extracting(stream -> stream.definition().tenant())
+        .containsExactly("acme2");
+    assertThat(catalog.getTokens()).isEmpty();
+    assertThat(catalog.findBinary("size-10")).isNotNull();
+    assertThat(catalog.findBinary("size-20")).isNull();
+    assertThat(createTenant("acme").id()).isNotEqualTo(tenant.id());
+  }
+
+  @Test
+  void clusterSubscriptionReplacesTheDefaultOnesWhileItExists() {
+    deploy("acme", "before", 1, false);
+    commit(
+        transaction ->
+            new SubscriptionCommands(transaction, OPERATOR, ALL_STREAMS).create("all", true));
+    deploy("acme", "during", 1, false);
+    commit(
+        transaction -> new SubscriptionCommands(transaction, OPERATOR, ALL_STREAMS).delete("all"));
+    deploy("acme", "later", 1, false);
+
+    assertThat(catalog.getStreams())
+        .extracting(stream -> stream.definition().subscriptions().size())
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void rolesLimitWhatATokenDoesInItsOwnTenant() {
+    deploy("acme", "s", 1, false);
+    Principal reader = new Principal(tenant.id(), Principal.Role.READ);
+    Principal sender = new Principal(tenant.id(), Principal.Role.SEND);
+    Transaction transaction = new Transaction(catalog);
+
+    assertThat(new SubscriptionCommands(transaction, reader, 1).create("default", false).name())
+        .isEqualTo("default");
+    assertThat(new ModuleCommands(transaction, sender).describeStream("acme", "s").id())
+        .isEqualTo(1);
+    assertFails(
+        ErrorCode.PERMISSION_DENIED,
+        () -> new SubscriptionCommands(transaction, reader, 1).create("x", false));
+    assertFails(
+        ErrorCode.PERMISSION_DENIED, () -> new SubscriptionCommands(transaction, sender, 1).list());
+    assertFails(
+        ErrorCode.PERMISSION_DENIED,
+        () -> new ModuleCommands(transaction, reader).removeStream("acme", "s"));
+    assertFails(
+        ErrorCode.PERMISSION_DENIED,
+        () -> new ModuleCommands(transaction, sender).authorize(new Target("acme", "s", "m", 9)));
+    assertFails(
+        ErrorCode.PERMISSION_DENIED,
+        () ->
+            new TenantCommands(transaction, reader)
+                .createToken(new CreateToken("acme", Principal.Role.ADMIN), "x", 0));
+  }
+
+  @Property(tries = 50, seed = "3")
+  void binariesAreKeptExactlyWhileAVersionNamesThem(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Catalog start = catalog;
+    for (int step = 0; step < 50; step++) {
+      String stream = "s" + random.nextInt(3);
+      if (random.nextInt(5) == 0 && catalog.findStreamRow("acme", stream) != null) {
+        commit(
+            transaction -> new ModuleCommands(transaction, OPERATOR).removeStream("acme", stream));
+      } else {
+        deploy("acme", stream, random.nextInt(6), random.nextBoolean());
+      }
+      Catalog rebuilt = start.apply(start.computeMutationsTo(catalog));
+      for (int size = 0; size < 6; size++) {
+        String sha256 = "size-" + size;
+        boolean isNamed =
+            catalog.getStreams().stream()
+                .flatMap(row -> row.getVersions().stream())
+                .anyMatch(version -> version.sha256().equals(sha256));
+        assertThat(catalog.findBinary(sha256) != null).isEqualTo(isNamed);
+        assertThat(rebuilt.isBinaryReferenced(sha256)).isEqualTo(isNamed);
+      }
+    }
+  }
+
+  private Tenant createTenant(String name) {
+    return commit(transaction -> new TenantCommands(transaction, OPERATOR).createTenant(name));
+  }
+
+  private void setModuleQuota(long moduleBytes) {
+    commit(
+        transaction ->
+            new TenantCommands(transaction, OPERATOR)
+                .setQuotas("acme", new Quotas(1, 1, 1, 1, 1, 1, 1, moduleBytes)));
+  }
+
+  private ModuleDefinition deploy(
+      String tenantName, String stream, int sizeBytes, boolean resetState) {
+    Target target = new Target(tenantName, stream, "m", ++lastChangeId);
+    BinaryRow binary = new BinaryRow("size-" + sizeBytes, new byte[sizeBytes]);
+    return commit(
+        transaction ->
+            new ModuleCommands(transaction, OPERATOR).deploy(target, binary, resetState, 0));
+  }
+
+  private ModuleDefinition rollBack(int version) {
+    Target target = new Target("acme", "s", "m", ++lastChangeId);
+    return commit(
+        transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(target, version, 0));
+  }
+
+  /** Applies the command's mutations as a follower would. */
+  private <R> R commit(Function<Transaction, R> command) {
+    Transaction transaction = new Transaction(catalog);
+    R result = command.apply(transaction);
+    catalog = catalog.apply(transaction.finish());
+    return result;
+  }
+
+  private static void assertFails(ErrorCode expectedCode, Runnable command) {
+    assertThatThrownBy(command::run)
+        .isInstanceOfSatisfying(
+            PawlException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+}

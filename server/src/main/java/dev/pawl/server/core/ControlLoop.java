@@ -1,0 +1,366 @@
+package dev.pawl.server.core;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogMachine;
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.Mutation;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.control.controller.Controller;
+import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.control.node.Formation;
+import dev.pawl.control.node.IdentityStore;
+import dev.pawl.control.node.Reporter;
+import dev.pawl.control.node.StatusService;
+import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.control.service.CatalogService;
+import dev.pawl.control.service.Checks;
+import dev.pawl.control.service.ModuleValidator;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.ReplicaListener;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.StateMachine;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loop 0: the catalog's replica, the requests that a node answers itself, and the controller. */
+final class ControlLoop implements NodeLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlLoop.class);
+
+  /** What exists only while this node leads the catalog. */
+  private record Leadership(CatalogService service, Controller controller) {}
+
+  private final NodeSettings settings;
+  private final NodeEnvironment environment;
+  private final RandomGenerator random;
+  private final PartitionLoopSet partitionLoops;
+  private final ModuleCache modules;
+  private final Timers timers;
+  private final PeerMessenger peers;
+  private final ReplicaHost host;
+  private final IdentityStore identities;
+  private final CatalogCopy catalogCopy;
+  private final Formation formation;
+  private final StatusService statusService;
+  private final ModuleValidator validator;
+  private @Nullable CatalogMachine machine;
+  private @Nullable Leadership leadership;
+  private long publishedVersion;
+  private boolean isPublishedAsCurrent;
+  private long membershipRevision;
+
+  ControlLoop(
+      NodeSettings settings,
+      long bootId,
+      NodeEnvironment environment,
+      LoopResources resources,
+      PartitionLoopSet partitionLoops,
+      ModuleCache modules) {
+    this.settings = settings;
+    this.environment = environment;
+    this.random = resources.random();
+    this.partitionLoops = partitionLoops;
+    this.modules = modules;
+    NodeSpec self = settings.spec();
+    timers = new Timers(environment.getClock());
+    peers =
+        new PeerMessenger(
+            self, bootId, resources.executor(), timers, resources.transport(), new PeerHandler());
+    CatalogEvents events = new CatalogEvents();
+    host =
+        new ReplicaHost(
+            self.id(),
+            bootId,
+            settings.replication(),
+            environment.getClock(),
+            random,
+            resources.storage(),
+            peers::sendReplicationFrame,
+            events,
+            events);
+    identities =
+        new IdentityStore(
+            self.id(), partitionLoops.getLoopCount(), resources.storage(), environment);
+    catalogCopy = new CatalogCopy(peers, timers, this::onCatalogChanged);
+    formation = new Formation(self.id(), identities, host, peers, timers, random);
+    statusService =
+        new StatusService(
+            self,
+            identities,
+            catalogCopy,
+            host,
+            partitionLoops,
+            peers,
+            environment::getProcessUsage);
+    validator =
+        new ModuleValidator(
+            environment.getGuestRuntime(),
+            environment.getBackgroundExecutor(),
+            resources.executor());
+  }
+
+  void start() {
+    formation.start();
+    new Reporter(catalogCopy, partitionLoops, peers, timers).scheduleReport();
+  }
+
+  /** Thread-safe. */
+  long getClusterId() {
+    return identities.getClusterId();
+  }
+
+  CatalogCopy getCatalogCopy() {
+    return catalogCopy;
+  }
+
+  ReplicaHost getHost() {
+    return host;
+  }
+
+  /** A node with no cluster may exchange control messages with any node, but not replicate. */
+  void onPeerFrame(int fromNodeId, long fromClusterId, byte[] frame) {
+    boolean haveClusters =
+        fromClusterId != NodeStatus.NO_CLUSTER && getClusterId() != NodeStatus.NO_CLUSTER;
+    if (!haveClusters || fromClusterId == getClusterId()) {
+      peers.onFrame(fromNodeId, haveClusters, frame);
+    }
+  }
+
+  void onClientFrame(ClientSession session, byte[] frame) {
+    Responder responder = Responder.of(session, frame);
+    try {
+      switch (Frames.getType(frame) == Frames.CALL ? Frames.decodeCall(frame) : null) {
+        case NodeRequest<?> request -> onNodeRequest(responder, request);
+        case CatalogRequest<?> request -> onCatalogRequest(responder, request);
+        case null, default ->
+            responder.fail(
+                ErrorCode.INVALID_ARGUMENT, "group " + responder.groupId() + " is not a partition");
+      }
+    } catch (MalformedDataException e) {
+      responder.fail(ErrorCode.INVALID_ARGUMENT, "malformed request: " + e.getMessage());
+    } catch (PawlException e) {
+      responder.fail(e.toFailure());
+    }
+  }
+
+  @Override
+  public void endTurn() {
+    timers.runDue();
+    host.endTurn();
+    if (machine != null && machine.hasUncommittedProposals()) {
+      machine.onCommitIndex(getCatalogStatus().commitIndex());
+    }
+    publishCatalog();
+    peers.flush();
+  }
+
+  @Override
+  public long getNextDeadlineNanos() {
+    return Math.min(timers.getNextDeadlineNanos(), host.getNextDeadlineNanos());
+  }
+
+  @Override
+  public List<ReplicaStatus> getReplicaStatuses() {
+    return host.getGroupIds().stream().map(host::getStatus).toList();
+  }
+
+  @Override
+  public @Nullable EngineMetrics findEngineMetrics() {
+    return null;
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+
+  private void onNodeRequest(Responder responder, NodeRequest<?> request) {
+    if (!(request instanceof Ping
+        || request instanceof GetRouting
+        || request instanceof FindStream)) {
+      Checks.requireOperator(responder.getPrincipal());
+    }
+    switch (request) {
+      case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
+      case Ping _ -> responder.reply(new Done());
+      case GetRouting _ -> responder.reply(catalogCopy.getInitializedCatalog().createRouting());
+      case FindStream(String tenant, String stream) ->
+          responder.reply(
+              Checks.getStream(
+                      catalogCopy.getInitializedCatalog(), responder.getPrincipal(), tenant, stream)
+                  .definition());
+      case InitCluster init -> formation.onInit(responder, init);
+      case GetNodeStatus _ -> statusService.getNodeStatus(responder);
+      case GetClusterStatus _ -> statusService.getClusterStatus(responder);
+      case ProceedWithout override -> statusService.proceedWithout(responder, override);
+    }
+  }
+
+  private void onCatalogRequest(Responder responder, CatalogRequest<?> request) {
+    if (leadership != null) {
+      leadership.service().onRequest(responder, request);
+    } else {
+      int nodeId = settings.spec().id();
+      int leaderId = catalogCopy.getLeaderId();
+      String reason = "node " + nodeId + " does not lead the catalog";
+      responder.fail(
+          new Failure(
+              ErrorCode.NOT_LEADER, reason, leaderId == nodeId ? Replica.NO_NODE : leaderId));
+    }
+  }
+
+  private void onCatalogChanged(List<Mutation> mutations) {
+    boolean hasNodeChanged = false;
+    boolean hasRevokedToken = false;
+    for (Mutation mutation : mutations) {
+      switch (mutation.row()) {
+        case BinaryRow binary when mutation.isDeletion() -> modules.remove(binary.sha256());
+        case BinaryRow binary -> modules.add(binary);
+        case TokenRow _ -> hasRevokedToken |= mutation.isDeletion();
+        case NodeRow _ -> hasNodeChanged = true;
+        default -> {}
+      }
+    }
+    if (hasNodeChanged) {
+      identities.onCatalog(catalogCopy.getCatalog());
+      formation.onCatalogExists();
+    }
+    if (hasRevokedToken) {
+      environment.onTokensRevoked();
+    }
+  }
+
+  /** Passes the turn's last version to the partition loops, and to the catalog's own group. */
+  private void publishCatalog() {
+    Catalog catalog = catalogCopy.getCatalog();
+    boolean isCurrent = catalogCopy.isCurrent();
+    if (catalog.getVersion() == publishedVersion && isCurrent == isPublishedAsCurrent) {
+      return;
+    }
+    publishedVersion = catalog.getVersion();
+    isPublishedAsCurrent = isCurrent;
+    partitionLoops.publishCatalog(catalog, isCurrent);
+    if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
+      membershipRevision = catalog.getCounters().routingRevision();
+      Assignment assignment = catalog.getAssignment(Frames.CATALOG_GROUP);
+      List<Integer> nodeIds = catalog.getNodes().stream().map(NodeRow::getId).toList();
+      host.setTargetMembership(
+          Frames.CATALOG_GROUP, assignment.target(), nodeIds, assignment.version());
+    }
+  }
+
+  private ReplicaStatus getCatalogStatus() {
+    return host.getStatus(Frames.CATALOG_GROUP);
+  }
+
+  private final class CatalogEvents
+      implements StateMachine.Factory, ReplicaListener, CatalogMachine.Listener {
+    @Override
+    public StateMachine create(int groupId, Replica replica) {
+      machine = new CatalogMachine(replica, this);
+      return machine;
+    }
+
+    @Override
+    public void onLeaderChanged(int groupId, int leaderId, long term) {
+      catalogCopy.onLeaderChanged(leaderId);
+    }
+
+    @Override
+    public void onCommitted(Catalog catalog, List<Mutation> mutations) {
+      catalogCopy.onCommitted(catalog, mutations);
+    }
+
+    @Override
+    public void onLeadershipGained(CatalogWriter writer) {
+      if (writer.getCatalog().isEmpty()) {
+        ClusterIdentity identity = identities.getIdentity();
+        if (identity.genesis() == null) {
+          LOG.error("The catalog's voters have all lost their data");
+          return;
+        }
+        writer.update(transaction -> Controller.createCatalog(transaction, identity));
+      }
+      CatalogService.NodeProbe probe =
+          (node, onJoinable, onFailure) ->
+              formation.probeNodes(List.of(node), onJoinable, onFailure);
+      leadership =
+          new Leadership(
+              new CatalogService(
+                  writer, environment.getClock(), random, timers, peers, validator, probe),
+              new Controller(
+                  writer,
+                  settings.control(),
+                  timers,
+                  ControlLoop.this::getCatalogStatus,
+                  formation::invite));
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      if (leadership != null) {
+        leadership.service().close();
+        leadership = null;
+      }
+    }
+  }
+
+  private final class PeerHandler implements PeerMessenger.Handler {
+    @Override
+    public void onReplicationFrame(int fromNodeId, byte[] frame) {
+      host.onFrame(fromNodeId, frame);
+    }
+
+    @Override
+    public void onCall(int fromNodeId, String fromAddress, ClientSession session, byte[] frame) {
+      identities.suggestAddress(fromNodeId, fromAddress);
+      if (Frames.getGroupId(frame) > Frames.CATALOG_GROUP) {
+        partitionLoops.postClientFrame(session, frame);
+      } else {
+        onClientFrame(session, frame);
+      }
+    }
+
+    @Override
+    public void onInvitation(ClusterIdentity identity) {
+      formation.onInvitation(identity);
+    }
+
+    @Override
+    public void onReport(int fromNodeId, ControlMessage.Report report) {
+      if (leadership != null) {
+        leadership.controller().onReport(fromNodeId, report);
+      }
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.pawl.server.core;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.node.Reconciler;
+import dev.pawl.engine.Engine;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Frames;
+import dev.pawl.replication.ReplicaHost;
+import dev.pawl.replication.ReplicaListener;
+import dev.pawl.replication.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** A loop that hosts partitions: an engine, its replicas and their reconciler. */
+final class PartitionLoop implements NodeLoop {
+  private final Executor executor;
+  private final Engine engine;
+  private final ReplicaHost host;
+  private final Reconciler reconciler;
+  private long revision;
+
+  PartitionLoop(
+      int loopIndex,
+      NodeSettings settings,
+      long bootId,
+      Clock clock,
+      LoopResources resources,
+      Engine engine) {
+    int nodeId = settings.spec().id();
+    this.executor = resources.executor();
+    this.engine = engine;
+    host =
+        new ReplicaHost(
+            nodeId,
+            bootId,
+            settings.replication(),
+            clock,
+            resources.random(),
+            resources.storage(),
+            resources.transport(),
+            engine,
+            new ReplicaListener() {});
+    reconciler =
+        new Reconciler(
+            nodeId,
+            loopIndex,
+            settings.control(),
+            host,
+            resources.storage().getRecoveredGroupIds());
+  }
+
+  /** The only method that other threads call. */
+  void post(Runnable task) {
+    executor.execute(task);
+  }
+
+  ReplicaHost getHost() {
+    return host;
+  }
+
+  Reconciler getReconciler() {
+    return reconciler;
+  }
+
+  void onCatalog(Catalog catalog, boolean isCurrent) {
+    if (catalog.getRevision() > revision) {
+      revision = catalog.getRevision();
+      engine.setDefinitions(catalog);
+    }
+    reconciler.onCatalog(catalog, isCurrent);
+  }
+
+  void onClientFrame(ClientSession session, byte[] frame) {
+    if (Frames.getType(frame) == Frames.SEND) {
+      reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
+    }
+    engine.onClientFrame(session, frame);
+  }
+
+  @Override
+  public void endTurn() {
+    engine.endTurn();
+    host.endTurn();
+  }
+
+  @Override
+  public long getNextDeadlineNanos() {
+    return Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos());
+  }
+
+  @Override
+  public List<ReplicaStatus> getReplicaStatuses() {
+    return reconciler.getReplicaStatuses();
+  }
+
+  @Override
+  public EngineMetrics findEngineMetrics() {
+    return engine.getMetrics();
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+}

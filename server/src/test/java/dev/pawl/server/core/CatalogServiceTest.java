@@ -1,0 +1,292 @@
+package dev.pawl.server.core;
+
+import static dev.pawl.server.core.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
+import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.CatalogRequest.RemoveModule;
+import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.RevokeToken;
+import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogServiceTest {
+  private final TestCluster cluster = TestCluster.createHealthy(3, 12);
+  private long lastChangeId;
+
+  @BeforeEach
+  void createTenant() {
+    cluster.callCatalog(new CreateTenant("acme"));
+  }
+
+  @Test
+  void invalidOrOversizedModuleIsRefusedWithTheReason() {
+    byte[] wasm =
+        compile("(module (import \"wasi\" \"clock\" (func)) (memory (export \"memory\") 1))");
+    assertFails(
+        ErrorCode.INVALID_MODULE,
+        "wasi",
+        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", wasm, false, 1)));
+    byte[] large = new byte[Limits.MAX_MODULE_BYTES + 1];
+    assertFails(
+        ErrorCode.TOO_LARGE,
+        "limit",
+        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", large, false, 2)));
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams()).isEmpty();
+  }
+
+  @Test
+  void everyNodeSeesTheHoldBeforeTheNewVersion() {
+    cluster.callCatalog(createDeploy("s"));
+    int leaderId = cluster.getCatalogLeaderId();
+
+    var replacement = cluster.submit(leaderId, Principal.OPERATOR, createDeploy("s"));
+    cluster.events.runUntil(
+        () -> IntStream.rangeClosed(1, 3).allMatch(nodeId -> getStream(nodeId).isHeld()), 1_000);
+
+    assertThat(getStream(leaderId).modules().getFirst().versions()).hasSize(1);
+    assertThat(cluster.await(replacement).versions()).hasSize(2);
+    assertThat(cluster.callCatalog(new DescribeStream("acme", "s")).isHeld()).isFalse();
+  }
+
+  @Test
+  void concurrentChangesShareARoundAndARetryChangesNothing() {
+    List<String> streams = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
+    streams.forEach(stream -> cluster.callCatalog(createDeploy(stream)));
+    int leaderId = cluster.getCatalogLeaderId();
+    long versionBefore = cluster.callCatalog(new GetCatalogVersion()).version();
+    List<DeployModule> requests = streams.stream().map(this::createDeploy).toList();
+
+    var replies =
+        Stream.concat(requests.stream(), requests.stream())
+            .map(request -> cluster.submit(leaderId, Principal.OPERATOR, request))
+            .toList();
+
+    assertThat(replies).allMatch(reply -> cluster.await(reply).versions().size() == 2);
+    // A round of its own would cost each change three transactions.
+    assertThat(cluster.callCatalog(new GetCatalogVersion()).version() - versionBefore)
+        .isLessThan(2 * streams.size());
+  }
+
+  @Test
+  void newLeaderAbortsAnUnfinishedRound() {
+    cluster.callCatalog(createDeploy("s"));
+    int leaderId = cluster.getCatalogLeaderId();
+    int followerId = leaderId % 3 + 1;
+    DeployModule replacement = createDeploy("s");
+    var _ = cluster.submit(leaderId, Principal.OPERATOR, replacement);
+    cluster.events.runUntil(() -> getStream(followerId).isHeld(), 1_000);
+
+    cluster.kill(leaderId);
+    cluster.events.runUntil(() -> !getStream(followerId).isHeld(), 10_000);
+
+    assertThat(getStream(followerId).modules().getFirst().versions()).hasSize(1);
+    assertThat(cluster.callCatalog(replacement).versions()).hasSize(2);
+  }
+
+  @Test
+  void unavailablePartitionAbortsAReplacementButNotARemoval() {
+    TestCluster large = TestCluster.createHealthy(5, 30);
+    large.callCatalog(new CreateTenant("acme"));
+    large.callCatalog(createDeploy("s"));
+    large.kill(4);
+    large.kill(5);
+
+    assertFails(
+        ErrorCode.UNAVAILABLE, "nothing was changed", () -> large.callCatalog(createDeploy("s")));
+
+    StreamDefinition stream = large.callCatalog(new DescribeStream("acme", "s"));
+    assertThat(stream.isHeld()).isFalse();
+    assertThat(stream.modules().getFirst().versions()).hasSize(1);
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "did not answer",
+        () -> large.callCatalog(new CreateSubscription(stream.id(), "audit", false)));
+    large.callCatalog(createDeploy("new-stream"));
+    large.callCatalog(new RemoveStream("acme", "s"));
+    assertThat(large.callCatalog(new ListStreams("acme")).streams())
+        .extracting(StreamDefinition::name)
+        .containsExactly("new-stream");
+  }
+
+  @Test
+  void tokenWorksAtOnceOnEveryNodeUntilItIsRevoked() {
+    int leaderId = cluster.getCatalogLeaderId();
+    int followerId = leaderId % 3 + 1;
+    cluster.kill(followerId);
+    IssuedToken issued = cluster.callCatalog(new CreateToken("acme", Principal.Role.SEND));
+    cluster.start(followerId);
+    TestProcess follower = cluster.findProcess(followerId);
+
+    Authentication authentication = cluster.await(follower.node.authenticate(issued.secret()));
+    assertThat(authentication.principal().role()).isEqualTo(Principal.Role.SEND);
+    assertThat(follower.node.isValid(authentication)).isTrue();
+
+    cluster.callCatalog(new RevokeToken(issued.token().id()));
+    cluster.events.runUntil(() -> follower.revocationCount > 0, 1_000);
+    assertThat(follower.node.isValid(authentication)).isFalse();
+    for (String token : List.of(issued.secret(), "", "wrong")) {
+      assertFails(
+          ErrorCode.UNAUTHENTICATED,
+          "unknown",
+          () -> cluster.await(follower.node.authenticate(token)));
+    }
+    assertThat(cluster.await(follower.node.authenticate(TestCluster.OPERATOR_TOKEN)).principal())
+        .isEqualTo(Principal.OPERATOR);
+  }
+
+  @Test
+  void tenantTokenCannotTellAnotherTenantFromAMissingOne() {
+    Principal outsider =
+        new Principal(cluster.callCatalog(new CreateTenant("other")).id(), Principal.Role.ADMIN);
+    cluster.callCatalog(createDeploy("s"));
+    int streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();
+    String tokenId = cluster.callCatalog(new CreateToken("acme", Principal.Role.READ)).token().id();
+    cluster.callCatalog(new CreateToken(null, Principal.Role.READ));
+    List<Request<?>> requests =
+        List.of(
+            new CreateTenant("acme"),
+            new RemoveTenant("acme"),
+            new SetQuotas("acme", Quotas.DEFAULT),
+            new SetQuotas("other", Quotas.DEFAULT),
+            new CreateToken("acme", Principal.Role.READ),
+            new CreateToken(null, Principal.Role.READ),
+            new RevokeToken(tokenId),
+            new ListTokens("acme"),
+            createDeploy("s"),
+            new RollBackModule("acme", "s", "m", 1, 99),
+            new RemoveModule("acme", "s", "m"),
+            new RemoveStream("acme", "s"),
+            new DescribeStream("acme", "s"),
+            new FindStream("acme", "s"),
+            new ListStreams("acme"),
+            new CreateSubscription(streamId, "x", false),
+            new CreateSubscription(PartitionRequest.ALL_STREAMS, "x", false),
+            new DeleteSubscription(streamId, "default"),
+            new ListSubscriptions(streamId),
+            new ListSubscriptions(PartitionRequest.ALL_STREAMS),
+            new AddNode(TestCluster.getSpec(9)),
+            new DrainNode(1, false),
+            new RemoveNode(1),
+            new GetCatalogVersion(),
+            new GetNodeStatus(),
+            new GetClusterStatus(),
+            new ProceedWithout(1),
+            TestCluster.createInit(1, 1));
+    int leaderId = cluster.getCatalogLeaderId();
+    assertThat(cluster.await(cluster.submit(leaderId, outsider, new ListTenants())).tenants())
+        .extracting(Tenant::name)
+        .containsExactly("other");
+    assertThat(cluster.await(cluster.submit(leaderId, outsider, new ListStreams(null))).streams())
+        .isEmpty();
+    assertThat(cluster.await(cluster.submit(leaderId, outsider, new ListTokens(null))).tokens())
+        .isEmpty();
+
+    List<Failure> whileExisting =
+        requests.stream().map(request -> getFailure(leaderId, outsider, request)).toList();
+    cluster.callCatalog(new RemoveTenant("acme"));
+    List<Failure> whileMissing =
+        requests.stream().map(request -> getFailure(leaderId, outsider, request)).toList();
+
+    assertThat(whileExisting)
+        .isEqualTo(whileMissing)
+        .extracting(Failure::code)
+        .containsOnly(ErrorCode.PERMISSION_DENIED, ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void malformedRequestGetsAFailure() {
+    byte[] call = Frames.encodeCall(7, Frames.CATALOG_GROUP, new CreateTenant("truncated"));
+
+    byte[] answer =
+        cluster.await(
+            cluster.submitFrame(1, Principal.OPERATOR, Arrays.copyOf(call, call.length - 1)));
+
+    assertThat(Frames.decodeFailure(answer).code()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void wipedNodeRebuildsTheCatalogOfManyTenants() {
+    int leaderId = cluster.getCatalogLeaderId();
+    byte[] wasm = createDeploy("s").wasm();
+    for (int index = 0; index < 3_000; index++) {
+      cluster.callNode(leaderId, new CreateTenant("t" + index));
+      cluster.callNode(leaderId, new DeployModule("t" + index, "s", "m", wasm, false, 1));
+    }
+    cluster.events.runFor(20_000);
+    int followerId = leaderId % 3 + 1;
+
+    cluster.wipe(followerId);
+    cluster.start(followerId);
+
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callNode(followerId, new FindStream("t2999", "s")).id()).isEqualTo(3_000);
+  }
+
+  private Failure getFailure(int nodeId, Principal principal, Request<?> request) {
+    byte[] answer =
+        cluster.await(
+            cluster.submitFrame(
+                nodeId, principal, Frames.encodeCall(1, Frames.CATALOG_GROUP, request)));
+    assertThat(Frames.getType(answer)).as("the answer to %s", request).isEqualTo(Frames.FAILURE);
+    return Frames.decodeFailure(answer);
+  }
+
+  /** Returns the first stream, as a node's copy of the catalog has it. */
+  private StreamDefinition getStream(int nodeId) {
+    return cluster.findProcess(nodeId).node.findDefinitions().findStream(1);
+  }
+
+  private DeployModule createDeploy(String stream) {
+    lastChangeId++;
+    String wat =
+        "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))";
+    return new DeployModule(
+        "acme", stream, "m", compile(wat.formatted(lastChangeId)), false, lastChangeId);
+  }
+
+  private static byte[] compile(String wat) {
+    try {
+      return WatCompiler.compile(wat);
+    } catch (InvalidModuleException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

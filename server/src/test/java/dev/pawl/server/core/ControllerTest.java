@@ -1,0 +1,151 @@
+package dev.pawl.server.core;
+
+import static dev.pawl.server.core.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.Routing;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+  private static final int PARTITION_COUNT = 60;
+
+  @Test
+  void replacesTheReplicasAndSeatOfADeadCatalogLeader() {
+    TestCluster cluster = TestCluster.createHealthy(6, PARTITION_COUNT);
+    int deadId = cluster.getCatalogLeaderId();
+    long killTimeMillis = cluster.events.getEpochMillis();
+
+    cluster.kill(deadId);
+    ClusterStatus status =
+        cluster.waitUntil(
+            polled -> polled.isEveryReplicaNormal() && polled.movingPartitionCount() == 0);
+
+    assertThat(cluster.events.getEpochMillis() - killTimeMillis).isLessThan(60_000);
+    assertThat(status.members())
+        .filteredOn(ClusterStatus.Member::isUp)
+        .hasSize(5)
+        .allMatch(ClusterStatus.Member::isCatalogVoter);
+    cluster.waitUntil(polled -> isBalanced(polled, 5));
+
+    cluster.start(deadId);
+    cluster.waitUntil(polled -> isBalanced(polled, 6));
+  }
+
+  @Test
+  void shortOutageMovesNothingAndLeadershipReturns() {
+    TestCluster cluster = TestCluster.createHealthy(5, PARTITION_COUNT);
+    cluster.waitUntil(status -> isBalanced(status, 5));
+    Routing before = cluster.callNode(1, new GetRouting());
+
+    cluster.kill(4);
+    cluster.events.runFor(20_000);
+    cluster.start(4);
+
+    cluster.waitUntil(status -> isBalanced(status, 5));
+    assertThat(cluster.callNode(1, new GetRouting()).replicaIdsByGroup())
+        .isEqualTo(before.replicaIdsByGroup());
+  }
+
+  @Test
+  void growsFromSixToTwelveNodesAndShrinksAgain() {
+    TestCluster cluster = TestCluster.createHealthy(6, PARTITION_COUNT);
+    for (int nodeId = 7; nodeId <= 12; nodeId++) {
+      cluster.start(nodeId);
+      cluster.callCatalog(new AddNode(TestCluster.getSpec(nodeId)));
+    }
+    cluster.waitUntil(status -> isBalanced(status, 12));
+
+    // The first six include every voter of the catalog.
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      cluster.callCatalog(new RemoveNode(nodeId));
+    }
+    cluster.waitUntil(status -> status.members().size() == 6);
+    IntStream.rangeClosed(1, 6).forEach(cluster::kill);
+
+    assertThat(cluster.waitUntil(status -> isBalanced(status, 6)).problems()).isEmpty();
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "was removed",
+        () -> cluster.callCatalog(new AddNode(TestCluster.getSpec(1))));
+  }
+
+  @Test
+  void singleNodeGrowsToThreeReplicas() {
+    TestCluster cluster = TestCluster.createHealthy(1, PARTITION_COUNT);
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "node 2",
+        () -> cluster.callCatalog(new AddNode(TestCluster.getSpec(2))));
+
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster.start(nodeId);
+      cluster.callCatalog(new AddNode(TestCluster.getSpec(nodeId)));
+    }
+
+    assertThat(cluster.waitUntil(status -> isBalanced(status, 3)).members())
+        .allMatch(ClusterStatus.Member::isCatalogVoter);
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "add a node first",
+        () -> cluster.callCatalog(new DrainNode(1, true)));
+  }
+
+  @Test
+  void drainedNodeDeletesItsReplicasAndCanReturn() {
+    TestCluster cluster = TestCluster.createHealthy(4, PARTITION_COUNT);
+
+    cluster.callCatalog(new DrainNode(2, true));
+    cluster.waitUntil(
+        status ->
+            status.members().get(1).replicaCount() == 0
+                && !status.members().get(1).isCatalogVoter());
+    cluster.callCatalog(new DrainNode(2, false));
+
+    cluster.waitUntil(status -> isBalanced(status, 4));
+  }
+
+  @Test
+  void moveContinuesWhenItsDestinationDies() {
+    TestCluster cluster = TestCluster.createHealthy(5, PARTITION_COUNT);
+    cluster.callCatalog(new DrainNode(4, true));
+    cluster.getDisk(5).setHung(true);
+    cluster.waitUntil(status -> status.movingPartitionCount() > 0);
+
+    cluster.kill(5);
+
+    cluster.waitUntil(
+        status ->
+            status.isEveryReplicaNormal()
+                && status.members().subList(0, 3).stream()
+                    .allMatch(member -> member.replicaCount() == PARTITION_COUNT));
+  }
+
+  @Test
+  void nodeTalksToFewPeersInALargeCluster() {
+    TestCluster cluster = TestCluster.createHealthy(60, 240);
+    cluster.events.runFor(3_000);
+
+    // Its copysets, and the catalog's five voters.
+    assertThat(cluster.findProcess(40).contactedPeerIds).hasSizeBetween(6, 16);
+  }
+
+  private static boolean isBalanced(ClusterStatus status, int upCount) {
+    List<ClusterStatus.Member> members =
+        status.members().stream().filter(ClusterStatus.Member::isUp).toList();
+    return members.size() == upCount
+        && status.isEveryReplicaNormal()
+        && members.stream()
+            .allMatch(
+                member ->
+                    member.replicaCount() == 3 * PARTITION_COUNT / upCount
+                        && member.leaderCount() == PARTITION_COUNT / upCount);
+  }
+}

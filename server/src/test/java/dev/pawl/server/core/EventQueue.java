@@ -1,0 +1,55 @@
+package dev.pawl.server.core;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.storage.simulated.Scheduler;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/** Simulated time, and the tasks that are due in it. */
+final class EventQueue implements Scheduler, Clock {
+  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private record Event(long timeNanos, long sequence, Runnable task) {}
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private long nowNanos;
+  private long nextSequence;
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, nextSequence++, task));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return START_EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+  }
+
+  void runUntil(BooleanSupplier condition, long timeoutMillis) {
+    long deadlineMillis = getEpochMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      if (getEpochMillis() > deadlineMillis) {
+        throw new AssertionError("the condition is still false after " + timeoutMillis + " ms");
+      }
+      Event event = events.remove();
+      nowNanos = event.timeNanos();
+      event.task().run();
+    }
+  }
+
+  void runFor(long durationMillis) {
+    AtomicBoolean isOver = new AtomicBoolean();
+    schedule(TimeUnit.MILLISECONDS.toNanos(durationMillis), () -> isOver.set(true));
+    runUntil(isOver::get, durationMillis);
+  }
+}

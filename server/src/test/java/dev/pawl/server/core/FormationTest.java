@@ -1,0 +1,174 @@
+package dev.pawl.server.core;
+
+import static dev.pawl.server.core.TestCluster.assertFails;
+import static dev.pawl.server.core.TestCluster.createInit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormationTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 7})
+  void formsClusterFromAnyListedNode(int nodeCount) {
+    TestCluster cluster = new TestCluster(nodeCount);
+    assertFails(
+        ErrorCode.NOT_INITIALIZED, "cluster init", () -> cluster.callNode(1, new GetRouting()));
+
+    cluster.callNode(nodeCount, createInit(12, IntStream.rangeClosed(1, nodeCount).toArray()));
+
+    ClusterStatus status = cluster.waitUntilHealthy();
+    assertThat(status.members().stream().mapToInt(ClusterStatus.Member::replicaCount).sum())
+        .isEqualTo(12 * Math.min(3, nodeCount));
+    assertThat(status.members())
+        .filteredOn(ClusterStatus.Member::isCatalogVoter)
+        .hasSize(nodeCount >= 5 ? 5 : Math.min(3, nodeCount));
+    assertThat(status.members())
+        .allMatch(member -> member.usage().cpuNanos() == member.spec().id());
+  }
+
+  @Test
+  void concurrentInitsCreateOneCluster() {
+    TestCluster cluster = new TestCluster(3);
+    var first = cluster.submit(2, Principal.OPERATOR, createInit(6, 1, 2, 3));
+    var second = cluster.submit(3, Principal.OPERATOR, createInit(9, 1, 2, 3));
+
+    cluster.await(first);
+
+    assertThatThrownBy(() -> cluster.await(second)).isInstanceOf(PawlException.class);
+    assertThat(cluster.waitUntilHealthy().getPartitionCount()).isEqualTo(6);
+  }
+
+  @Test
+  void initIsRefusedUnlessEveryNodeAnswersWithTheSameLoopCount() {
+    TestCluster cluster = new TestCluster(2);
+    assertFails(ErrorCode.UNAVAILABLE, "node 3", () -> cluster.callNode(1, createInit(6, 1, 2, 3)));
+    cluster.start(3, TestCluster.LOOP_COUNT + 1);
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "loops", () -> cluster.callNode(1, createInit(6, 1, 2, 3)));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "partition count",
+        () -> cluster.callNode(1, createInit(0, 1, 2)));
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "id or address",
+        () -> cluster.callNode(1, createInit(6, 1, 1)));
+    assertThat(cluster.findProcess(1).node.getClusterId()).isEqualTo(NodeStatus.NO_CLUSTER);
+  }
+
+  @Test
+  void secondInitIsRefusedOnAWipedNodeToo() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    long clusterId = cluster.waitUntilHealthy().clusterId();
+    assertFails(
+        ErrorCode.ALREADY_EXISTS, "belongs", () -> cluster.callNode(2, createInit(6, 1, 2, 3)));
+
+    cluster.wipe(1);
+    cluster.start(1);
+
+    assertFails(
+        ErrorCode.ALREADY_EXISTS, "belongs", () -> cluster.callNode(1, createInit(6, 1, 2, 3)));
+    assertThat(cluster.waitUntilHealthy().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void wipedNodeThatFormsItsOwnClusterCountsAsDown() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.wipe(3);
+    cluster.start(3);
+
+    cluster.callNode(3, createInit(6, 3));
+    cluster.events.runFor(5_000);
+
+    ClusterStatus status = cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+    assertThat(status.problems()).containsExactly("Node 3 at node-3:7000 is down.");
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+    assertThat(cluster.callNode(3, new ListTenants()).tenants()).isEmpty();
+  }
+
+  @Test
+  void fullRestartWithOneEmptyDiskKeepsTheCatalog() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    Tenant tenant = cluster.callCatalog(new CreateTenant("acme"));
+    cluster.wipe(1);
+    cluster.kill(2);
+    cluster.kill(3);
+
+    IntStream.rangeClosed(1, 3).forEach(cluster::start);
+
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).containsExactly(tenant);
+  }
+
+  @Test
+  void powerLossRightAfterInitIsSurvived() {
+    TestCluster cluster = new TestCluster(6);
+    cluster.callNode(1, createInit(12, 1, 2, 3, 4, 5, 6));
+
+    IntStream.rangeClosed(1, 6).forEach(cluster::kill);
+    IntStream.rangeClosed(1, 6).forEach(cluster::start);
+
+    assertThat(cluster.waitUntilHealthy().members()).allMatch(member -> member.replicaCount() == 6);
+  }
+
+  @Test
+  void nodeRefusesToStartWithAnotherLoopCount() {
+    TestCluster cluster = TestCluster.createHealthy(1, 2);
+    cluster.kill(1);
+
+    assertThatThrownBy(() -> cluster.start(1, 5)).hasMessageContaining("loop count 3");
+  }
+
+  @Test
+  void statusIsUsefulOnANodeThatHasNoCatalog() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.wipe(3);
+    cluster.start(2);
+    cluster.start(3);
+    cluster.events.runFor(5_000);
+
+    ClusterStatus status = cluster.callNode(3, new GetClusterStatus());
+
+    assertThat(cluster.findProcess(3).node.findDefinitions()).isNull();
+    assertThat(status.blockers()).extracting(ClusterStatus.Blocker::nodeId).containsExactly(1);
+  }
+
+  @Test
+  void statusNamesTheAwaitedNodeAndTheOverrideProceeds() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    IntStream.rangeClosed(1, 3).forEach(cluster::kill);
+    cluster.start(1);
+    cluster.start(2);
+
+    ClusterStatus status = cluster.waitUntil(polled -> !polled.blockers().isEmpty());
+
+    assertThat(status.getCatalogLeaderId()).isZero();
+    assertThat(status.hasEveryPartitionLeader()).isFalse();
+    assertThat(status.blockers())
+        .extracting(ClusterStatus.Blocker::command)
+        .containsExactly("pawl cluster proceed-without 3");
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "is up", () -> cluster.callNode(1, new ProceedWithout(2)));
+    cluster.callNode(1, new ProceedWithout(3));
+    cluster.waitUntil(
+        polled -> polled.hasEveryPartitionLeader() && polled.getCatalogLeaderId() != 0);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Whole nodes on simulated time, disks and network, with a client that needs no socket. */
+final class TestCluster {
+  static final String OPERATOR_TOKEN = "operator-token";
+  static final int LOOP_COUNT = 3;
+
+  private static final long CALL_TIMEOUT_MILLIS = 30_000;
+  private static final long POLL_INTERVAL_MILLIS = 250;
+
+  final EventQueue events = new EventQueue();
+  final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Integer, SimulatedDisk> disksByNode = new HashMap<>();
+  private final TreeMap<Integer, TestProcess> processesByNode = new TreeMap<>();
+
+  /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */
+  TestCluster(int nodeCount) {
+    IntStream.rangeClosed(1, nodeCount).forEach(this::start);
+  }
+
+  static TestCluster createHealthy(int nodeCount, int partitionCount) {
+    TestCluster cluster = new TestCluster(nodeCount);
+    cluster.callNode(1, createInit(partitionCount, IntStream.rangeClosed(1, nodeCount).toArray()));
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  static NodeSpec getSpec(int nodeId) {
+    return new NodeSpec(nodeId, "node-" + nodeId + ":7000", "");
+  }
+
+  static InitCluster createInit(int partitionCount, int... nodeIds) {
+    return new InitCluster(
+        Arrays.stream(nodeIds).mapToObj(TestCluster::getSpec).toList(), partitionCount);
+  }
+
+  SimulatedDisk getDisk(int nodeId) {
+    return disksByNode.computeIfAbsent(nodeId, _ -> new SimulatedDisk(random.split(), events));
+  }
+
+  TestProcess findProcess(int nodeId) {
+    return processesByNode.get(nodeId);
+  }
+
+  void start(int nodeId) {
+    start(nodeId, LOOP_COUNT);
+  }
+
+  void start(int nodeId, int loopCount) {
+    processesByNode.put(nodeId, new TestProcess(this, getSpec(nodeId), loopCount, getDisk(nodeId)));
+  }
+
+  void kill(int nodeId) {
+    processesByNode.remove(nodeId).stop();
+    getDisk(nodeId).crash();
+    processesByNode.values().forEach(process -> process.onPeerDisconnected(nodeId));
+  }
+
+  void wipe(int nodeId) {
+    kill(nodeId);
+    getDisk(nodeId).wipe();
+  }
+
+  <R extends Record> CompletableFuture<R> submit(
+      int nodeId, Principal principal, Request<R> request) {
+    int groupId = request instanceof CatalogRequest ? Frames.CATALOG_GROUP : Frames.NO_GROUP;
+    return submitFrame(nodeId, principal, Frames.encodeCall(1, groupId, request))
+        .thenApply(
+            frame -> {
+              if (Frames.getType(frame) == Frames.FAILURE) {
+                throw Frames.decodeFailure(frame).toException();
+              }
+              return Frames.decodeReply(frame, request);
+            });
+  }
+
+  CompletableFuture<byte[]> submitFrame(int nodeId, Principal principal, byte[] frame) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    findProcess(nodeId).node.onClientFrame(new Session(principal, answer), frame);
+    return answer;
+  }
+
+  <R> R await(CompletableFuture<R> future) {
+    events.runUntil(future::isDone, CALL_TIMEOUT_MILLIS);
+    if (future.isCompletedExceptionally()) {
+      throw (RuntimeException) future.exceptionNow();
+    }
+    return future.resultNow();
+  }
+
+  <R extends Record> R callNode(int nodeId, Request<R> request) {
+    return await(submit(nodeId, Principal.OPERATOR, request));
+  }
+
+  <R extends Record> R callCatalog(CatalogRequest<R> request) {
+    return callNode(getCatalogLeaderId(), request);
+  }
+
+  int getCatalogLeaderId() {
+    return waitUntil(status -> status.getCatalogLeaderId() != 0).getCatalogLeaderId();
+  }
+
+  ClusterStatus waitUntilHealthy() {
+    return waitUntil(status -> status.isHealthy() && status.isEveryReplicaNormal());
+  }
+
+  /** Polls the lowest running node that has a catalog, for up to two simulated minutes. */
+  ClusterStatus waitUntil(Predicate<ClusterStatus> condition) {
+    long deadlineMillis = events.getEpochMillis() + 120_000;
+    ClusterStatus status = null;
+    while (events.getEpochMillis() < deadlineMillis) {
+      var node =
+          processesByNode.entrySet().stream()
+              .filter(entry -> entry.getValue().node.findDefinitions() != null)
+              .findFirst();
+      status = node.map(entry -> callNode(entry.getKey(), new GetClusterStatus())).orElse(null);
+      if (status != null && condition.test(status)) {
+        return status;
+      }
+      events.runFor(POLL_INTERVAL_MILLIS);
+    }
+    throw new AssertionError("the condition is still false for " + status);
+  }
+
+  static void assertFails(ErrorCode expectedCode, String expectedText, Runnable call) {
+    assertThatThrownBy(call::run)
+        .hasMessageContaining(expectedText)
+        .isInstanceOfSatisfying(
+            PawlException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  private record Session(Principal getPrincipal, CompletableFuture<byte[]> answer)
+      implements ClientSession {
+    @Override
+    public void send(byte[] frame) {
+      assertThat(answer.complete(frame)).as("the call has one answer").isTrue();
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+  }
+}

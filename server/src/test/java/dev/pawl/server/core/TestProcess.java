@@ -1,0 +1,152 @@
+package dev.pawl.server.core;
+
+import dev.pawl.control.ControlConfig;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.replication.PeerTransport;
+import dev.pawl.replication.ReplicationConfig;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+
+/** One boot of a {@link Node}, on simulated loops. */
+final class TestProcess implements NodeEnvironment {
+  private static final GuestRuntime RUNTIME = new WasmRuntime();
+  private static final long TURN_DELAY_NANOS = 20_000;
+  private static final long NETWORK_DELAY_NANOS = 200_000;
+
+  final Node node;
+  final Set<Integer> contactedPeerIds = new TreeSet<>();
+  int revocationCount;
+
+  private final TestCluster cluster;
+  private final int nodeId;
+  private final Map<Integer, String> addressesByPeer = new HashMap<>();
+  private final int loopCount;
+  private boolean isRunning = true;
+
+  TestProcess(TestCluster cluster, NodeSpec spec, int loopCount, SimulatedDisk disk) {
+    this.cluster = cluster;
+    this.nodeId = spec.id();
+    this.loopCount = loopCount;
+    List<LoopResources> loops = new ArrayList<>();
+    for (int index = 0; index < loopCount; index++) {
+      Loop loop = new Loop(index);
+      loops.add(
+          new LoopResources(loop, disk.createLoopStorage(loop), loop, cluster.random.split()));
+    }
+    NodeSettings settings =
+        new NodeSettings(
+            spec,
+            TestCluster.OPERATOR_TOKEN,
+            64 << 20,
+            ReplicationConfig.DEFAULT,
+            ControlConfig.DEFAULT);
+    node = new Node(settings, cluster.random.nextLong(), this, loops);
+  }
+
+  void stop() {
+    isRunning = false;
+  }
+
+  void onPeerDisconnected(int peerId) {
+    for (int index = 0; index < loopCount; index++) {
+      int loopIndex = index;
+      cluster.events.schedule(
+          NETWORK_DELAY_NANOS, () -> node.onPeerDisconnected(loopIndex, peerId));
+    }
+  }
+
+  @Override
+  public Clock getClock() {
+    return cluster.events;
+  }
+
+  @Override
+  public GuestRuntime getGuestRuntime() {
+    return RUNTIME;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return task -> cluster.events.schedule(TURN_DELAY_NANOS, task);
+  }
+
+  @Override
+  public ProcessUsage getProcessUsage() {
+    return new ProcessUsage(nodeId, 0, 0);
+  }
+
+  @Override
+  public void setPeerAddress(int peerId, String address) {
+    addressesByPeer.put(peerId, address);
+  }
+
+  @Override
+  public void removePeer(int peerId) {
+    addressesByPeer.remove(peerId);
+  }
+
+  @Override
+  public void onTokensRevoked() {
+    revocationCount++;
+  }
+
+  private final class Loop implements Executor, PeerTransport {
+    private final int index;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private long nextTurnNanos = Long.MAX_VALUE;
+
+    Loop(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+      scheduleTurn(0);
+    }
+
+    @Override
+    public void send(int peerId, byte[] frame) {
+      contactedPeerIds.add(peerId);
+      TestProcess peer = cluster.findProcess(peerId);
+      if (peer != null
+          && TestCluster.getSpec(peerId).address().equals(addressesByPeer.get(peerId))) {
+        long clusterId = node.getClusterId();
+        cluster.events.schedule(
+            NETWORK_DELAY_NANOS, () -> peer.node.onPeerFrame(index, nodeId, clusterId, frame));
+      }
+    }
+
+    private void scheduleTurn(long deadlineNanos) {
+      long nowNanos = cluster.events.getMonotonicNanos();
+      long turnNanos = Math.max(deadlineNanos, nowNanos + TURN_DELAY_NANOS);
+      if (turnNanos < nextTurnNanos) {
+        nextTurnNanos = turnNanos;
+        cluster.events.schedule(turnNanos - nowNanos, this::runTurn);
+      }
+    }
+
+    private void runTurn() {
+      if (isRunning && cluster.events.getMonotonicNanos() == nextTurnNanos) {
+        nextTurnNanos = Long.MAX_VALUE;
+        while (!tasks.isEmpty()) {
+          tasks.remove().run();
+        }
+        node.getLoop(index).endTurn();
+        scheduleTurn(node.getLoop(index).getNextDeadlineNanos());
+      }
+    }
+  }
+}
