@@ -195,6 +195,16 @@ class DiskFaultTest {
   }
 
   @Test
+  void stopsBeforeSecondLoopOverwritesAnOpenLog() {
+    Storage otherLoop = node.getNodeStorage().createLoopStorage(task -> {});
+    otherLoop.openLog(1).append(createEntry(1, 2, 10));
+    otherLoop.sync(() -> {});
+    assertThat(node.awaitFatalError()).hasMessageContaining("two loops opened the log of group 1");
+    node.restart();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
   void refusesDirectoryThatIsInUse() {
     assertThatThrownBy(() -> new DiskNode(directory, SMALL_CONFIG))
         .hasMessageContaining("is in use by another node");

@@ -35,7 +35,6 @@ final class GroupCommitter {
   private final SegmentReclaimer reclaimer;
   private long segmentStartNanos = System.nanoTime();
   private long windowAdvanceNanos = System.nanoTime();
-  private LongSupplier storeSequence = () -> 0L;
   private boolean stopped;
 
   GroupCommitter(
@@ -65,7 +64,6 @@ final class GroupCommitter {
 
   void runUntilStopped(BackgroundTasks tasks, LongSupplier durableStoreSequence)
       throws IOException, InterruptedException {
-    storeSequence = durableStoreSequence;
     List<Batch> batches = new ArrayList<>();
     while (!stopped) {
       long timeoutMillis = writer.isTailMarked() ? WINDOW_INTERVAL_MILLIS : TAIL_MARK_DELAY_MILLIS;
@@ -76,12 +74,12 @@ final class GroupCommitter {
       if (first != null) {
         batches.add(first);
         queue.drainTo(batches);
-        commitBatches(batches);
+        commitBatches(batches, durableStoreSequence);
         batches.clear();
       }
       long sinceAdvanceNanos = System.nanoTime() - windowAdvanceNanos;
       if (TimeUnit.NANOSECONDS.toMillis(sinceAdvanceNanos) >= WINDOW_INTERVAL_MILLIS
-          && advanceWindow()) {
+          && advanceWindow(durableStoreSequence.getAsLong())) {
         writer.addCheckpoint(index);
         writer.commit();
         onCheckpointDurable();
@@ -94,14 +92,15 @@ final class GroupCommitter {
     }
   }
 
-  private void commitBatches(List<Batch> batches) throws IOException {
+  private void commitBatches(List<Batch> batches, LongSupplier durableStoreSequence)
+      throws IOException {
     for (Batch batch : batches) {
       for (WalRecord record : batch.records) {
         if (writer.isFrameFull()) {
           commitFrame();
         }
         if (writer.isSegmentFull()) {
-          rollSegment();
+          rollSegment(durableStoreSequence.getAsLong());
         }
         writer.addRecord(record, index.getGroup(record.groupId()));
       }
@@ -117,21 +116,21 @@ final class GroupCommitter {
     uncommittedCompletions.clear();
   }
 
-  private void rollSegment() throws IOException {
+  private void rollSegment(long storeSequence) throws IOException {
     int sizeBytes = writer.getSegmentBytes();
     long nowNanos = System.nanoTime();
     spares.recordWriteRate(sizeBytes, nowNanos - segmentStartNanos);
     segmentStartNanos = nowNanos;
-    advanceWindow();
+    advanceWindow(storeSequence);
     writer.startSegment(spares, index);
     segments.sealActive(sizeBytes, System.currentTimeMillis());
     window.onSegmentStarted();
     onCheckpointDurable();
   }
 
-  private boolean advanceWindow() {
+  private boolean advanceWindow(long storeSequence) {
     windowAdvanceNanos = System.nanoTime();
-    index.setStoreSequence(storeSequence.getAsLong());
+    index.setStoreSequence(storeSequence);
     return window.advance(reclaimer.getForcedLogStart());
   }
 

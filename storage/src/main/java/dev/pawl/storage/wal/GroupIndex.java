@@ -83,12 +83,17 @@ final class GroupIndex {
   void apply(WalRecord record, long position) {
     if (record instanceof WalRecord.Append) {
       rootPositions[getNextChildCount()] = position;
+    } else if (record instanceof WalRecord.Delete) {
+      openLog = null;
     }
     record.applyTo(state);
   }
 
   /** Sets the loop's view of this group, which is told about its base and needed flushes. */
   void setOpenLog(WalLog openLog) {
+    if (this.openLog != null) {
+      throw new IllegalStateException("two loops opened the log of group " + groupId);
+    }
     this.openLog = openLog;
   }
 
