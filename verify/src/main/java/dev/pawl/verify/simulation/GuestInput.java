@@ -26,7 +26,7 @@ record GuestInput(long messageId, Action action, int argument, int delayMillis, 
           .flatMap(action -> Collections.nCopies(action.weight, action).stream())
           .toList();
 
-  /** In the order of the guest's branch table. All but the first also update the digest. */
+  /** In the order of the guest's branch table. The last three may trap. */
   enum Action {
     IGNORE(10),
     UPDATE(200),
@@ -63,6 +63,10 @@ record GuestInput(long messageId, Action action, int argument, int delayMillis, 
 
   static long readMessageId(byte[] payload) {
     return Bytes.getLong(payload, Long.BYTES);
+  }
+
+  boolean canTrap() {
+    return action.compareTo(Action.TRAP) >= 0;
   }
 
   byte[] encode() {

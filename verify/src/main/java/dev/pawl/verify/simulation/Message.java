@@ -22,7 +22,7 @@ final class Message {
   /** The modules for which an administrator has tried to resubmit its dead letter. */
   final Set<String> resubmittedModules = new HashSet<>();
 
-  /** The modules for which an administrator has tried to discard its dead letter. */
+  /** The modules for which an administrator or a quota may have discarded its dead letter. */
   final Set<String> discardedModules = new HashSet<>();
 
   Message(

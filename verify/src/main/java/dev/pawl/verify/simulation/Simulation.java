@@ -41,9 +41,9 @@ public final class Simulation {
   private static final Map<String, List<String>> MODULES_BY_STREAM =
       new TreeMap<>(Map.of("pair", List.of("first", "second"), "single", List.of("only")));
 
-  /** Refuses some messages in most seconds, and pauses timers behind a slow consumer. */
+  /** Delays and refuses messages, pauses timers behind a slow consumer, and drops dead letters. */
   private static final Quotas TIGHT_QUOTAS =
-      new Quotas(40, 2_000_000, 10_000, 1 << 30, 10_000, 16_000, 1_000, 1 << 20);
+      new Quotas(40, 100_000_000, 10_000, 1 << 30, 10_000, 16_000, 1_000, 1 << 20);
 
   private final Environment environment;
   private final Scenario scenario;
