@@ -58,6 +58,11 @@ final class Callbacks {
     boolean isConverted =
         !Instances.exists(instance)
             || Instances.getAttemptedVersion(instance) == module.getCurrentVersion();
+    if (!isConverted && Instances.isEmpty(instance)) {
+      // A reset left nothing to convert, and an on_upgrade that reads the state would trap.
+      change(RecordType.RESET, stream, module, key, instance);
+      return prepare(stream, module, key);
+    }
     int version =
         isConverted ? getVersion(module, instance) : Instances.getAttemptedVersion(instance) + 1;
     if (module.findCode(version) == null) {

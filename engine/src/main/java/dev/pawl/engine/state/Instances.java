@@ -75,7 +75,7 @@ public final class Instances {
     return getGeneration(instance) != NO_GENERATION;
   }
 
-  static boolean isEmpty(byte[] instance) {
+  public static boolean isEmpty(byte[] instance) {
     return getStateOffset(instance) == instance.length;
   }
 
