@@ -8,6 +8,7 @@ import dev.pawl.storage.Storage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +31,10 @@ final class DurabilityMonitor {
     }
   }
 
+  private record Append(int nodeId, int groupId, long index, long term, Copies copies) {}
+
   private final Environment environment;
+  private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
 
   DurabilityMonitor(Environment environment) {
@@ -60,7 +64,7 @@ final class DurabilityMonitor {
   private final class MonitoredStorage implements Storage {
     private final int nodeId;
     private final Storage storage;
-    private List<Copies> unsynced = new ArrayList<>();
+    private List<Append> appendsSinceSync = new ArrayList<>();
 
     MonitoredStorage(int nodeId, Storage storage) {
       this.nodeId = nodeId;
@@ -69,27 +73,45 @@ final class DurabilityMonitor {
 
     @Override
     public GroupLog openLog(int groupId) {
-      return new MonitoredLog(storage.openLog(groupId), this::findTokens);
+      GroupLog log = storage.openLog(groupId);
+      // A write can reach the disk before a crash, although its fsync never returned.
+      for (Append append : List.copyOf(unsyncedAppends)) {
+        if (append.nodeId() == nodeId && append.groupId() == groupId) {
+          unsyncedAppends.remove(append);
+          if (append.index() <= log.getLastIndex()
+              && (append.index() < log.getBaseIndex()
+                  || log.getTerm(append.index()) == append.term())) {
+            append.copies().syncedNodeIds.set(nodeId);
+          }
+        }
+      }
+      return new MonitoredLog(log, entry -> findTokens(groupId, entry));
     }
 
     @Override
     public void sync(Runnable onDurable) {
-      List<Copies> syncing = unsynced;
-      unsynced = new ArrayList<>();
+      List<Append> appends = appendsSinceSync;
+      appendsSinceSync = new ArrayList<>();
       storage.sync(
           () -> {
-            syncing.forEach(copies -> copies.syncedNodeIds.set(nodeId));
+            for (Append append : appends) {
+              unsyncedAppends.remove(append);
+              append.copies().syncedNodeIds.set(nodeId);
+            }
             onDurable.run();
           });
     }
 
-    private void findTokens(LogEntry entry) {
+    private void findTokens(int groupId, LogEntry entry) {
       byte[] payload = entry.payload();
       for (int offset = 0; offset + 2 * Long.BYTES <= payload.length; offset++) {
         if (Bytes.getLong(payload, offset) == MARKER) {
           long token = Bytes.getLong(payload, offset + Long.BYTES);
-          unsynced.add(
-              copiesByToken.computeIfAbsent(token, _ -> new Copies(environment.getNowNanos())));
+          Copies copies =
+              copiesByToken.computeIfAbsent(token, _ -> new Copies(environment.getNowNanos()));
+          Append append = new Append(nodeId, groupId, entry.index(), entry.term(), copies);
+          appendsSinceSync.add(append);
+          unsyncedAppends.add(append);
         }
       }
     }

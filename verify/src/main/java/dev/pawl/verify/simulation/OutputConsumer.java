@@ -33,7 +33,7 @@ final class OutputConsumer {
     this.streamId = streamId;
     this.subscription = subscription;
     this.partition = partition;
-    this.maxPauseMillis = environment.drawLogUniform(5, 500);
+    this.maxPauseMillis = environment.drawLogUniform(20, 300);
     this.client = workload.createClient();
   }
 

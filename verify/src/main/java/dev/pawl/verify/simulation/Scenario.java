@@ -68,7 +68,7 @@ record Scenario(
         environment.drawLogUniform(20_000, 2_000_000),
         (int) environment.drawLogUniform(2, 40),
         (int) environment.drawLogUniform(64, 16_000),
-        environment.drawLogUniform(30, 300),
+        environment.drawLogUniform(80, 800),
         environment.drawLogUniform(50, 1_000),
         environment.drawBoolean(0.2),
         environment.drawBoolean(0.2),

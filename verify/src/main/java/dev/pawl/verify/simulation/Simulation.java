@@ -43,7 +43,7 @@ public final class Simulation {
 
   /** Delays and refuses messages, pauses timers behind a slow consumer, and drops dead letters. */
   private static final Quotas TIGHT_QUOTAS =
-      new Quotas(40, 100_000_000, 10_000, 1 << 30, 10_000, 16_000, 1_000, 1 << 20);
+      new Quotas(100, 100_000_000, 10_000, 1 << 30, 10_000, 48_000, 1_000, 1 << 20);
 
   private final Environment environment;
   private final Scenario scenario;

@@ -1,0 +1,34 @@
+package dev.pawl.verify.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 60;
+
+  static LongStream getSeeds() {
+    return LongStream.rangeClosed(1, SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void keepsEveryInvariant(long seed) {
+    SimulationResult result = Simulation.runSeed(seed);
+
+    assertThat(result.failure()).as("pawl verify simulate --seed %d", seed).isNull();
+    assertThat(result.acknowledgedCount()).isPositive();
+  }
+
+  @Test
+  void repeatsTheRunOfASeedExactly() {
+    List<SimulationResult> results = LongStream.range(0, 8).mapToObj(Simulation::runSeed).toList();
+
+    assertThat(LongStream.range(0, 8).parallel().mapToObj(Simulation::runSeed)).isEqualTo(results);
+    assertThat(results).extracting(SimulationResult::fingerprint).doesNotHaveDuplicates();
+  }
+}
