@@ -41,9 +41,9 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,14 +95,15 @@ class CatalogServiceTest {
     List<DeployModule> requests = streams.stream().map(this::createDeploy).toList();
 
     var replies =
-        Stream.concat(requests.stream(), requests.stream())
+        Collections.nCopies(2, requests).stream()
+            .flatMap(List::stream)
             .map(request -> cluster.submit(leaderId, Principal.OPERATOR, request))
             .toList();
 
     assertThat(replies).allMatch(reply -> cluster.await(reply).versions().size() == 2);
     // A round of its own would cost each change three transactions.
     assertThat(cluster.callCatalog(new GetCatalogVersion()).version() - versionBefore)
-        .isLessThan(2 * streams.size());
+        .isLessThan(2L * streams.size());
   }
 
   @Test
@@ -277,9 +278,9 @@ class CatalogServiceTest {
   private DeployModule createDeploy(String stream) {
     lastChangeId++;
     String wat =
-        "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))";
-    return new DeployModule(
-        "acme", stream, "m", compile(wat.formatted(lastChangeId)), false, lastChangeId);
+        "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))"
+            .formatted(lastChangeId);
+    return new DeployModule("acme", stream, "m", compile(wat), false, lastChangeId);
   }
 
   private static byte[] compile(String wat) {

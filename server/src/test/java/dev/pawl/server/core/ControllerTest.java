@@ -8,8 +8,12 @@ import dev.pawl.protocol.CatalogRequest.DrainNode;
 import dev.pawl.protocol.CatalogRequest.RemoveNode;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,12 +133,49 @@ class ControllerTest {
   }
 
   @Test
+  void busyPartitionsSpreadOverTheLeadersAndThenStay() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    List<Integer> leaderIds = cluster.waitUntil(status -> isBalanced(status, 3)).leaderIdsByGroup();
+    List<Integer> busyPartitions =
+        IntStream.rangeClosed(1, PARTITION_COUNT)
+            .filter(partition -> leaderIds.get(partition) == 1)
+            .limit(12)
+            .boxed()
+            .toList();
+
+    List<Integer> balancedIds = sendLoad(cluster, busyPartitions, 60);
+
+    assertThat(busyPartitions.stream().filter(partition -> balancedIds.get(partition) == 1).count())
+        .isBetween(3L, 5L);
+    assertThat(sendLoad(cluster, busyPartitions, 120)).isEqualTo(balancedIds);
+  }
+
+  @Test
   void nodeTalksToFewPeersInALargeCluster() {
     TestCluster cluster = TestCluster.createHealthy(60, 240);
     cluster.events.runFor(3_000);
 
     // Its copysets, and the catalog's five voters.
     assertThat(cluster.findProcess(40).contactedPeerIds).hasSizeBetween(6, 16);
+  }
+
+  /** Sends about 1 MB a second to each partition, and returns the leaders at the end. */
+  private static List<Integer> sendLoad(
+      TestCluster cluster, List<Integer> partitions, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      List<Integer> leaderIds = cluster.waitUntilHealthy().leaderIdsByGroup();
+      for (int partition : partitions) {
+        // The engine refuses the frame's content, but its size counts as load.
+        byte[] frame = new byte[cluster.random.nextInt(500_000, 1_500_000)];
+        Arrays.fill(frame, (byte) -1);
+        byte[] header =
+            Frames.writeHeader(new WireWriter(), Frames.SEND, 1, partition).toByteArray();
+        System.arraycopy(header, 0, frame, 0, header.length);
+        cluster.await(cluster.submitFrame(leaderIds.get(partition), Principal.OPERATOR, frame));
+      }
+      cluster.events.runFor(1_000);
+    }
+    return cluster.waitUntilHealthy().leaderIdsByGroup();
   }
 
   private static boolean isBalanced(ClusterStatus status, int upCount) {
