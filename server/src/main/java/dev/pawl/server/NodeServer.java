@@ -1,6 +1,7 @@
 package dev.pawl.server;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
@@ -58,7 +59,10 @@ final class NodeServer implements AutoCloseable {
     this.config = config;
     loops =
         IntStream.range(0, config.resources().loopCount())
-            .mapToObj(index -> new EventLoop("pawl-loop-" + index, onFatalError))
+            .mapToObj(
+                index ->
+                    new EventLoop(
+                        "pawl-loop-" + index, index != Loops.CONTROL_LOOP_INDEX, onFatalError))
             .toList();
     transport = new Transport(createTransportConfig(config), loops);
     config.peers().forEach(transport::setPeerAddress);

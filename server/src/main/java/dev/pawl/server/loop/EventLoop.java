@@ -30,11 +30,17 @@ public final class EventLoop implements Executor {
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final AtomicBoolean needsUnpark = new AtomicBoolean();
   private final Thread thread;
+  private final boolean isBatching;
   private LongSupplier turnHandler = () -> 0;
   private volatile boolean isStopped;
 
-  /** Creates a loop that queues tasks, and runs none before {@link #start}. */
-  public EventLoop(String threadName, Consumer<Throwable> onFatalError) {
+  /**
+   * Creates a loop that queues tasks, and runs none before {@link #start}.
+   *
+   * @param isBatching false for a loop of latency-bound requests, whose turns are never spaced
+   */
+  public EventLoop(String threadName, boolean isBatching, Consumer<Throwable> onFatalError) {
+    this.isBatching = isBatching;
     thread =
         Thread.ofPlatform()
             .name(threadName)
@@ -102,7 +108,7 @@ public final class EventLoop implements Executor {
   private void waitForBatch(long turnStartNanos, long deadlineNanos) {
     long turnNanos = System.nanoTime() - turnStartNanos;
     long intervalNanos = Math.min(turnNanos * TURN_INTERVAL_FACTOR, MAX_TURN_INTERVAL_NANOS);
-    if (intervalNanos >= MIN_TURN_INTERVAL_NANOS) {
+    if (isBatching && intervalNanos >= MIN_TURN_INTERVAL_NANOS) {
       parkUntil(Math.min(turnStartNanos + intervalNanos, deadlineNanos));
     }
   }

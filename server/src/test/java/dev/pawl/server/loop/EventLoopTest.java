@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-  private final EventLoop loop = new EventLoop("test-loop", fatalError::complete);
+  private final EventLoop loop = new EventLoop("test-loop", true, fatalError::complete);
 
   @AfterEach
   void stopLoop() {
