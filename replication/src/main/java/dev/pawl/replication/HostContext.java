@@ -27,7 +27,10 @@ final class HostContext {
   /** The total size of the groups' {@link EntryCache}s. */
   long cachedBytes;
 
-  /** Whether a group has collected its changes in this turn, which only one may. */
+  /** The last snapshot transfer's id. None is reused, or a follower could mix two transfers. */
+long lastTransferId;
+
+/** Whether a group has collected its changes in this turn, which only one may. */
   boolean hasFlushedInTurn;
 
   HostContext(

@@ -201,7 +201,7 @@ final class Replicator {
   private void startSnapshot(boolean isForced) {
     cancelInFlight();
     isProbing = false;
-    snapshotSender = new SnapshotSender(group, this::send, ++probeId, isForced);
+    snapshotSender = new SnapshotSender(group, this::send, isForced);
     group.activate();
   }
 

@@ -27,12 +27,13 @@ final class SnapshotSender {
   private boolean isReading;
   private boolean isFinished;
 
-  SnapshotSender(Group group, Consumer<Message> follower, long transferId, boolean isForced) {
+  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced) {
     this.group = group;
     this.follower = follower;
-    this.transferId = transferId;
+    
     this.isForced = isForced;
     host = group.host;
+transferId = ++host.lastTransferId;
   }
 
   /** Returns whether the transfer has ended, in success or not; a probe tells which. */
