@@ -26,9 +26,6 @@ final class Applier implements Replica {
   /** Present between the calls to onLeadershipGained and onLeadershipLost. */
   private @Nullable Leader leader;
 
-  /** Whether the state machine is in the middle of an entry, and waits for the store. */
-  private boolean isBlocked;
-
   private boolean isClosed;
 
   /** Creates a state machine from the store. */
@@ -178,15 +175,11 @@ final class Applier implements Replica {
       if (entry == null) {
         return;
       }
-      isBlocked =
-          entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload());
-      if (isBlocked) {
+      if (entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload())) {
         return;
       }
       markApplied(entry);
       remainingBytes -= EntryCache.getSizeBytes(entry);
-      // A state machine that misses its cache often is blocked at the end of most turns.
-      flushIfDue();
     }
   }
 
@@ -211,7 +204,7 @@ final class Applier implements Replica {
     if (isClosed) {
       return;
     }
-    if (!isBlocked && flusher.tryBegin()) {
+    if (flusher.tryBegin()) {
       proposePending();
       flusher.collect(stateMachine, appliedIndex, appliedMembership);
     }

@@ -28,9 +28,9 @@ final class HostContext {
   long cachedBytes;
 
   /** The last snapshot transfer's id. None is reused, or a follower could mix two transfers. */
-long lastTransferId;
+  long lastTransferId;
 
-/** Whether a group has collected its changes in this turn, which only one may. */
+  /** Whether a group has collected its changes in this turn, which only one may. */
   boolean hasFlushedInTurn;
 
   HostContext(

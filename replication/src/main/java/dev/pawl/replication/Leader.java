@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's leadership of one term: appends entries, and counts the followers' responses. */
 final class Leader {
+  /** Followers commit without this disk, so its backlog needs a bound of its own, per host. */
+  private static final long MAX_UNSYNCED_WINDOWS = 32;
+
   private final Group group;
   private final HostContext host;
   private final ReplicaLog log;
@@ -54,6 +57,7 @@ final class Leader {
 
   boolean hasCapacity() {
     return uncommittedBytes < host.config.windowBytes()
+        && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
         && host.storage.hasFreeSpace();
   }

@@ -84,11 +84,6 @@ public final class ReplicaHost {
     }
   }
 
-  /** Joins a group whose targets have no version. */
-  public void joinGroup(int groupId) {
-    joinGroup(groupId, 0);
-  }
-
   /** Closes a group and deletes its data. Call it once a membership without this node committed. */
   public void removeGroup(int groupId) {
     Group group = groupsById.remove(groupId);

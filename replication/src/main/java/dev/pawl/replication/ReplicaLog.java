@@ -11,6 +11,7 @@ import java.util.List;
  */
 final class ReplicaLog {
   private final GroupLog wal;
+  private final WalSyncer walSyncer;
   private final EntryCache cache;
   private final Runnable onWrite;
   private HardState hardState;
@@ -27,6 +28,7 @@ final class ReplicaLog {
   ReplicaLog(HostContext host, GroupLog wal, Runnable onWrite) {
     this.wal = wal;
     this.onWrite = onWrite;
+    walSyncer = host.walSyncer;
     cache = new EntryCache(host);
     hardState = HardState.decode(wal.getHardState());
     durableTerm = hardState.term();
@@ -132,6 +134,7 @@ final class ReplicaLog {
       saveMembershipEntry(entry);
     }
     wal.append(entry);
+    walSyncer.onAppended(EntryCache.getSizeBytes(entry));
     cache.add(entry);
     onWrite.run();
     if (isTruncation || entry.type() == EntryTypes.MEMBERSHIP) {

@@ -30,10 +30,10 @@ final class SnapshotSender {
   SnapshotSender(Group group, Consumer<Message> follower, boolean isForced) {
     this.group = group;
     this.follower = follower;
-    
+
     this.isForced = isForced;
     host = group.host;
-transferId = ++host.lastTransferId;
+    transferId = ++host.lastTransferId;
   }
 
   /** Returns whether the transfer has ended, in success or not; a probe tells which. */

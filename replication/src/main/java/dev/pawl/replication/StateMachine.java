@@ -16,8 +16,8 @@ public interface StateMachine {
   /**
    * Applies the next committed command that this object did not propose itself.
    *
-   * @return false if it waits for a store read; the same entry is passed again on a later turn, and
-   *     {@link #collectChanges} is not called in between
+   * @return false if it has changed nothing and waits for a store read; the same entry is passed
+   *     again on a later turn, perhaps after {@link #collectChanges}
    */
   boolean apply(long index, byte[] payload);
 

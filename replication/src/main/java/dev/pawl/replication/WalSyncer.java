@@ -14,6 +14,8 @@ final class WalSyncer {
   private final long sampleLifetimeNanos;
   private final Set<Group> writtenGroups = new LinkedHashSet<>();
   private final ArrayDeque<Long> pendingStartNanos = new ArrayDeque<>();
+  private long writtenBytes;
+  private long durableBytes;
   private long lastLatencyNanos;
   private long lastCompletionNanos;
 
@@ -28,6 +30,15 @@ final class WalSyncer {
     writtenGroups.add(group);
   }
 
+  void onAppended(int sizeBytes) {
+    writtenBytes += sizeBytes;
+  }
+
+  /** Returns the size of the entries that wait in memory for the disk. */
+  long getUnsyncedBytes() {
+    return writtenBytes - durableBytes;
+  }
+
   void sync() {
     if (writtenGroups.isEmpty()) {
       return;
@@ -38,8 +49,10 @@ final class WalSyncer {
     }
     writtenGroups.clear();
     pendingStartNanos.add(scheduler.getNowNanos());
+    long coveredBytes = writtenBytes;
     storage.sync(
         () -> {
+          durableBytes = coveredBytes;
           scheduler.readClock();
           lastCompletionNanos = scheduler.getNowNanos();
           lastLatencyNanos = lastCompletionNanos - pendingStartNanos.remove();

@@ -14,8 +14,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * A state machine whose state is a hash of all its commands, plus rows that must agree with it.
- * Like a partition, it batches commands into entries, and sometimes waits for the store in
- * mid-entry.
+ * Like a partition, it batches commands into entries, and sometimes waits for the store in apply.
  */
 final class HashChainMachine implements StateMachine {
   private static final byte[] HEAD_KEY = {1};
@@ -142,7 +141,7 @@ final class HashChainMachine implements StateMachine {
   @Override
   public void collectChanges(WriteBatch batch) {
     require(isLoaded && !isFlushing, "collectChanges while loading or flushing");
-    require(blockedIndex == 0 && pendingCommands.isEmpty(), "collectChanges in mid-entry");
+    require(pendingCommands.isEmpty(), "collectChanges before proposePending");
     isFlushing = true;
     WireWriter head = new WireWriter().writeLong(commandCount).writeLong(hash);
     batch.put(HEAD_KEY, head.writeInt(Arrays.hashCode(rows)).toByteArray());

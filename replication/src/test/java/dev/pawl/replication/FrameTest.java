@@ -1,0 +1,96 @@
+package dev.pawl.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.replication.Message.Append;
+import dev.pawl.replication.Message.AppendAccepted;
+import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.PollRequest;
+import dev.pawl.replication.Message.PollResponse;
+import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VotePhase;
+import dev.pawl.replication.Message.VoteRequest;
+import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FrameTest {
+  private static final int SENDER_ID = 2;
+  private static final LogPosition POSITION = new LogPosition(3, 1L << 40);
+  private static final Electorate ELECTORATE = new Electorate(List.of(1, 2, 300), 9);
+  private static final List<Message> MESSAGES =
+      List.of(
+          new PollRequest(1, 2),
+          new PollResponse(3),
+          new VoteRequest(VotePhase.CONFIRMATION, POSITION, ELECTORATE),
+          new VoteResponse(VotePhase.PRE_VOTE, 4, true, false),
+          new Append(
+              5,
+              POSITION,
+              6,
+              7,
+              true,
+              new RecoveryTarget(ELECTORATE, 8),
+              List.of(
+                  new LogEntry(POSITION.index() + 1, 4, LogEntry.COMMAND, new byte[] {1, 2, 3}))),
+          new AppendAccepted(9, 8, 7, true),
+          new AppendRejected(10, POSITION, 11),
+          new TimeoutNow(),
+          new SnapshotChunk(
+              12, 13, POSITION, true, List.of(new KeyValue(new byte[] {4}, new byte[] {5, 6}))),
+          new SnapshotResponse(14, 15, true));
+  private static final List<Envelope> ENVELOPES =
+      IntStream.range(0, MESSAGES.size())
+          .mapToObj(i -> new Envelope(SENDER_ID, i * 100, 4, -1L - i / 3, i / 2, MESSAGES.get(i)))
+          .toList();
+
+  @Test
+  void everyMessageSurvivesEncoding() {
+    assertThat(FrameReader.decode(SENDER_ID, encodeFrame()))
+        .usingRecursiveComparison()
+        .isEqualTo(new FrameReader.Frame(1234, 56, ENVELOPES));
+  }
+
+  @Test
+  void everyTruncationIsMalformed() {
+    byte[] frame = encodeFrame();
+    for (int length = 0; length < frame.length; length++) {
+      byte[] truncated = Arrays.copyOf(frame, length);
+      assertThatThrownBy(() -> FrameReader.decode(SENDER_ID, truncated))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void corruptedFrameDecodesOrIsMalformed() {
+    RandomGenerator random = new SplittableRandom(1);
+    int malformedCount = 0;
+    for (int i = 0; i < 20_000; i++) {
+      byte[] frame = encodeFrame();
+      frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      try {
+        FrameReader.decode(SENDER_ID, frame);
+      } catch (MalformedDataException e) {
+        malformedCount++;
+      }
+    }
+    assertThat(malformedCount).isPositive();
+  }
+
+  private static byte[] encodeFrame() {
+    FrameWriter writer = new FrameWriter();
+    ENVELOPES.forEach(writer::add);
+    return writer.finish(1234, 56);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.pawl.replication;
+
+import static dev.pawl.replication.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Moves, learners and replaced nodes. */
+class MembershipChangeTest {
+  private final TestCluster cluster = TestCluster.startGroup(6, 3);
+
+  @Test
+  void groupMovesToDisjointVotersUnderLoad() {
+    cluster.startLoad(2);
+
+    cluster.move(getNodes(4, 5, 6), 1);
+    getNodes(1, 2, 3).forEach(node -> node.getHost().removeGroup(GROUP));
+
+    cluster.commitCommands(10);
+    assertThat(cluster.waitForLeader().id).isEqualTo(4);
+    assertThat(cluster.getChecker(GROUP).getUnknownOutcomeCount()).isZero();
+  }
+
+  @Test
+  void deadVoterIsReplaced() {
+    cluster.getNode(3).kill();
+
+    cluster.move(getNodes(1, 2, 4), 1);
+
+    cluster.healAndConverge(getNodes(1, 2, 4));
+  }
+
+  @Test
+  void deadVoterIsDroppedFirstWhenMostOfTheTargetIsNew() {
+    cluster.getNode(3).kill();
+
+    cluster.move(getNodes(1, 4, 5), 1);
+
+    cluster.healAndConverge(getNodes(1, 4, 5));
+  }
+
+  @Test
+  void deadNewcomerIsNotPromoted() {
+    cluster.getNode(4).kill();
+
+    cluster.startMove(getNodes(1, 2, 4), 1);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getNode(1).getStatus(GROUP).membership())
+        .isEqualTo(new Membership(List.of(1, 2, 3), List.of(), List.of(4), 1));
+    cluster.move(getNodes(1, 2, 5), 2);
+    cluster.healAndConverge(getNodes(1, 2, 5));
+  }
+
+  @Test
+  void outdatedTargetDoesNotUndoAMove() {
+    cluster.move(getNodes(1, 2, 4), 2);
+
+    cluster.getNode(1).getHost().setTargetMembership(GROUP, List.of(1, 2, 3), List.of(), 1);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getNode(1).getStatus(GROUP).membership().getAllMembers())
+        .containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void rejoinedReplicasIgnoreALeaderOfTheirFormerMembership() {
+    TestNode staleLeader = cluster.getNode(1);
+    staleLeader.setPaused(true);
+    cluster.network.isolate(staleLeader);
+    cluster.move(getNodes(4, 5, 6), 1);
+    getNodes(2, 3).forEach(node -> node.getHost().removeGroup(GROUP));
+    cluster.commitCommands(3);
+
+    getNodes(2, 3).forEach(node -> node.getHost().joinGroup(GROUP, 2));
+    cluster.network.heal();
+    staleLeader.setPaused(false);
+    staleLeader.getMachine(GROUP).write();
+    cluster.runFor(5_000);
+
+    assertThat(getNodes(2, 3)).allMatch(node -> node.getStatus(GROUP).lastIndex() == 0);
+    cluster.move(getNodes(2, 3, 4), 2);
+    cluster.healAndConverge(getNodes(2, 3, 4));
+  }
+
+  @Test
+  void catalogGrowsFromOneVoterToFiveVotersAndManyLearners() {
+    int catalog = ReplicaHost.CATALOG_GROUP_ID;
+    TestCluster large = new TestCluster(1, 100, ReplicationConfig.DEFAULT);
+    TestNode first = large.getNode(1);
+    large.bootstrap(catalog, List.of(first));
+    large.getNodes().forEach(node -> node.getHost().openGroup(catalog));
+    List<Integer> voters = List.of(1, 2, 3, 4, 5);
+
+    first.getHost().setTargetMembership(catalog, voters, TestCluster.getIds(large.getNodes()));
+    large.waitUntil("there are five voters", () -> large.hasCommittedVoters(catalog, voters, 0));
+    large.runFor(1_000);
+
+    for (int i = 0; i < 5; i++) {
+      large.submit(catalog, HashChainMachine::write);
+      long delayMillis =
+          large.waitUntil(
+              "every node has the commit", () -> large.hasConverged(catalog, large.getNodes()));
+      assertThat(delayMillis).isLessThan(large.config.heartbeatIntervalMillis() / 4);
+    }
+  }
+
+  private List<TestNode> getNodes(int... nodeIds) {
+    return IntStream.of(nodeIds).mapToObj(cluster::getNode).toList();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.pawl.replication;
+
+import static dev.pawl.replication.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.MalformedDataException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The data path, its bounds, and bad input. */
+class ReplicaHostTest {
+  @Test
+  void singleVoterCommitsReadsAndRestarts() {
+    TestCluster cluster = TestCluster.startGroup(1, 1);
+    cluster.submit(GROUP, HashChainMachine::read);
+    cluster.runFor(1);
+    assertThat(cluster.getChecker(GROUP).getConfirmedReadCount()).isEqualTo(1);
+
+    cluster.getNode(1).restart();
+
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void nothingIsAcknowledgedOrReadWithoutAMajority() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    GroupChecker checker = cluster.getChecker(GROUP);
+    long acknowledgedCount = checker.getAcknowledgedCount();
+    cluster.network.isolate(cluster.getNode(1));
+
+    cluster.submit(GROUP, HashChainMachine::read);
+    cluster.submit(GROUP, HashChainMachine::write);
+    cluster.runFor(2_000);
+
+    assertThat(checker.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    assertThat(checker.getUnknownOutcomeCount()).isEqualTo(2);
+  }
+
+  @Test
+  void intakeStopsAtTheWindowWhileTwoDisksHang() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    cluster.getNode(2).disk.setHung(true);
+    cluster.getNode(3).disk.setHung(true);
+
+    cluster.startLoad(1);
+    cluster.runFor(5_000);
+
+    ReplicaStatus status = cluster.getNode(1).getStatus(GROUP);
+    assertThat(status.lastIndex() - status.commitIndex()).isBetween(1L, 20L);
+  }
+
+  @Test
+  void leaderWithAHungDiskStopsIntakeAtItsUnsyncedBound() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode leader = cluster.getNode(1);
+    leader.disk.setHung(true);
+
+    cluster.startLoad(1);
+    cluster.runFor(900);
+
+    assertThat(leader.isLeading(GROUP)).isTrue();
+    assertThat(leader.getStatus(GROUP).commitIndex()).isBetween(100L, 500L);
+  }
+
+  @Test
+  void fullDiskStopsIntakeUntilThereIsSpace() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode leader = cluster.getNode(1);
+
+    leader.disk.setFull(true);
+    assertThat(leader.getMachine(GROUP).getReplica().hasCapacity()).isFalse();
+
+    leader.disk.setFull(false);
+    cluster.commitCommands(1);
+  }
+
+  @Test
+  void followerWithAHungDiskGatesNothingAndReceivesOneWindow() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode slow = cluster.getNode(3);
+    long healthyMillis = cluster.commitCommands(500);
+    long lastIndex = slow.getStatus(GROUP).lastIndex();
+    slow.disk.setHung(true);
+
+    assertThat(cluster.commitCommands(500)).isLessThan(2 * healthyMillis);
+    assertThat(slow.getStatus(GROUP).lastIndex() - lastIndex).isLessThan(20);
+
+    slow.disk.setHung(false);
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void idleGroupsShareOneHeartbeatFramePerPeer() {
+    int groupCount = 240;
+    TestCluster cluster = new TestCluster(1, 3, ReplicationConfig.DEFAULT);
+    IntStream.rangeClosed(1, groupCount).forEach(id -> cluster.bootstrap(id, cluster.getNodes()));
+    cluster.runFor(2_000);
+    long frameCount = cluster.network.getFrameCount();
+    long byteCount = cluster.network.getByteCount();
+    int intervalCount = 10;
+
+    cluster.runFor(intervalCount * cluster.config.heartbeatIntervalMillis());
+
+    // Node 1 leads every group: two heartbeats and two responses per interval.
+    assertThat(cluster.network.getFrameCount() - frameCount).isEqualTo(4L * intervalCount);
+    assertThat(cluster.network.getByteCount() - byteCount)
+        .isLessThan(16L * 4 * intervalCount * groupCount);
+  }
+
+  @Test
+  void allGroupsRecoverWithinAnElectionTimeoutOfAFullRestart() {
+    List<Integer> groupIds = IntStream.rangeClosed(1, 240).boxed().toList();
+    TestCluster cluster = new TestCluster(1, 3, ReplicationConfig.DEFAULT);
+    groupIds.forEach(groupId -> cluster.bootstrap(groupId, cluster.getNodes()));
+    cluster.runFor(2_000);
+
+    cluster.getNodes().forEach(TestNode::restart);
+    cluster.runFor(cluster.config.electionTimeoutMillis());
+
+    assertThat(groupIds)
+        .allMatch(
+            id ->
+                cluster.findLeader(id).isPresent() && cluster.hasConverged(id, cluster.getNodes()));
+  }
+
+  @Test
+  void malformedFrameIsRefusedAndTheHostContinues() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+
+    assertThatThrownBy(() -> cluster.getNode(1).getHost().onFrame(2, new byte[] {9, 9}))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("format version 9");
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void invalidArgumentsAreRefused() {
+    ReplicaHost host = TestCluster.startGroup(1, 1).getNode(1).getHost();
+
+    assertThatThrownBy(() -> host.getStatus(7)).hasMessage("group 7 is not open on node 1");
+    assertThatThrownBy(() -> host.bootstrapGroup(2, List.of(1, 1))).hasMessageContaining("[1, 1]");
+    assertThatThrownBy(() -> host.setTargetMembership(GROUP, List.of(), List.of()))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> ReplicationConfig.DEFAULT.withTimeouts(200, 300))
+        .hasMessageContaining("electionTimeoutMillis 300");
+  }
+}

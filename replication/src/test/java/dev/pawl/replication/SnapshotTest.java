@@ -1,0 +1,150 @@
+package dev.pawl.replication;
+
+import static dev.pawl.replication.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.replication.Message.SnapshotChunk;
+import dev.pawl.storage.Storage;
+import dev.pawl.storage.WriteBatch;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Flushes, trimmed logs and snapshots. */
+class SnapshotTest {
+  @Test
+  void nodeAddedAfterTheLogWasTrimmedGetsASnapshot() {
+    TestCluster cluster = TestCluster.startGroup(4, 3);
+    trimLeaderLog(cluster);
+    TestNode newcomer = cluster.getNode(4);
+    List<TestNode> voters = List.of(cluster.getNode(1), cluster.getNode(2), newcomer);
+
+    cluster.move(voters, 1);
+
+    cluster.healAndConverge(voters);
+    assertThat(newcomer.getCreatedMachineCount()).isEqualTo(2);
+  }
+
+  @Test
+  void installInterruptedAtEachStepNeverCountsAsComplete() {
+    int stepCount = 0;
+    for (boolean isComplete = false; !isComplete; stepCount++) {
+      TestCluster cluster = TestCluster.startGroup(3, 3);
+      TestNode follower = cluster.getNode(3);
+      follower.kill();
+      trimLeaderLog(cluster);
+      cluster.network.hold(it -> it.getMessage() instanceof SnapshotChunk);
+      follower.start();
+      cluster.waitUntil("a transfer starts", () -> cluster.network.isHeld(it -> true));
+      cluster.network.heal();
+      cluster.network.deliverHeld(it -> true);
+      int[] remainingEventCount = {stepCount};
+      cluster.waitUntil("the next step", () -> remainingEventCount[0]-- == 0);
+      isComplete = follower.isNormal(GROUP);
+
+      follower.restart();
+
+      // The state machine checks, as it loads, that the store is one committed cut.
+      cluster.healAndConverge(cluster.getNodes());
+    }
+    assertThat(stepCount).isGreaterThan(20);
+  }
+
+  @Test
+  void chunksOfTwoTransfersAreNotMixedWhenALearnerIsAddedAgain() {
+    TestCluster cluster = TestCluster.startGroup(4, 3);
+    trimLeaderLog(cluster);
+    TestNode leader = cluster.getNode(1);
+    List<Integer> voters = List.of(1, 2, 3);
+    cluster.network.hold(
+        it -> it.getMessage() instanceof SnapshotChunk chunk && chunk.sequence() > 0);
+    cluster.getNode(4).getHost().openGroup(GROUP);
+    leader.getHost().setTargetMembership(GROUP, voters, List.of(4));
+    cluster.waitUntil("the first chunk is staged", () -> cluster.network.isHeld(it -> true));
+
+    leader.getHost().setTargetMembership(GROUP, voters, List.of());
+    trimLeaderLog(cluster);
+    cluster.network.heal();
+    leader.getHost().setTargetMembership(GROUP, voters, List.of(4));
+
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void storeAheadOfTheWalIsASnapshot() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode node = cluster.getNode(3);
+    node.kill();
+    StoreCut cut = readStoredCut(cluster.getNode(1), cluster);
+    Storage storage = node.disk.createLoopStorage(Runnable::run);
+    WriteBatch batch = new WriteBatch();
+    LogPosition position = new LogPosition(cut.position().term(), cut.position().index() + 10);
+    new StoreCut(position, 7, cut.membership()).writeTo(batch);
+    storage.openStore(GROUP).write(batch, () -> {}, () -> {});
+    cluster.runFor(10_000);
+
+    cluster.network.isolate(node);
+    node.restart();
+    cluster.runFor(100);
+
+    assertThat(node.getStatus(GROUP))
+        .returns(7L, ReplicaStatus::term)
+        .returns(position.index(), ReplicaStatus::commitIndex)
+        .returns(position.index(), ReplicaStatus::lastIndex);
+  }
+
+  @Test
+  void idleGroupReleasesItsWholeLog() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    cluster.commitCommands(1);
+
+    for (TestNode node : cluster.getNodes()) {
+      assertThat(readStoredCut(node, cluster).position().index())
+          .isEqualTo(node.getStatus(GROUP).lastIndex());
+    }
+  }
+
+  @Test
+  void walThatNeedsSpaceGetsAFlushLongBeforeTheInterval() {
+    TestCluster cluster =
+        new TestCluster(1, 1, ReplicationConfig.DEFAULT.withFlushPolicy(3_600_000, Long.MAX_VALUE));
+    cluster.bootstrap(GROUP, cluster.getNodes());
+
+    // The simulated log asks for a flush after about 200 entries.
+    cluster.commitCommands(2_000);
+
+    assertThat(readStoredCut(cluster.getNode(1), cluster).position().index()).isPositive();
+  }
+
+  @Test
+  void uncommittedChangesDoNotReachTheStore() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode leader = cluster.getNode(1);
+    long commitIndex = leader.getStatus(GROUP).commitIndex();
+    cluster.network.isolate(leader);
+
+    leader.getMachine(GROUP).write();
+    leader.getMachine(GROUP).getReplica().requestFlush();
+
+    assertThat(readStoredCut(leader, cluster).position().index()).isLessThanOrEqualTo(commitIndex);
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  private static void trimLeaderLog(TestCluster cluster) {
+    cluster.getNode(1).disk.setTrimProbability(1);
+    cluster.commitCommands(500);
+    cluster.runFor(5_000);
+  }
+
+  /** Waits for the flush interval, and returns the cut that would survive a power loss. */
+  private static StoreCut readStoredCut(TestNode node, TestCluster cluster) {
+    cluster.runFor(10_000);
+    SimulatedDisk copy = new SimulatedDisk(cluster.random, cluster.events::schedule);
+    copy.restore(node.disk.copy());
+    List<StoreCut> cuts = new ArrayList<>();
+    copy.createLoopStorage(Runnable::run).openStore(GROUP).read(StoreCut::readFrom, cuts::add);
+    cluster.waitUntil("the store is read", () -> !cuts.isEmpty());
+    return cuts.getFirst();
+  }
+}
