@@ -43,7 +43,8 @@ Counted with an execution listener in Chicory's interpreter, over 5,000 callback
 | `zipf` | 132 | about the same |
 
 The first steering scan compiled to branch-free code of about 40 instructions per sample. Skipping still samples and unrolling brought the mean of the
-three to 990. No guest has a padding loop.
+three to 990. No guest has a padding loop. A first test bounded the sandbox's fuel instead, and broke when the interpreter began to fuse
+instructions (736 fuel for 895 instructions); the test now counts Wasm instructions in Chicory.
 
 The fatigue detector sets its timer on every message. A watchdog that re-arms only when it fires would remove a timer change from a third of the
 checkpoints. It was rejected: in a short run no watchdog would ever fire, so the benchmark would hide the cost that a real fleet pays.

@@ -74,7 +74,7 @@ final class ResultFormat {
         result.refusedCount(),
         result.unsentCount(),
         result.slowWindowCount(),
-        result.windowAckP99Millis().size(),
+        result.checkedWindowCount(),
         result.slowTenantCount(),
         result.checkedTenantCount());
     addRow(

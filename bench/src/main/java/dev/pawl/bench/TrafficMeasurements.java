@@ -63,6 +63,10 @@ public record TrafficMeasurements(
     return windows.stream().reduce(Window::merge).orElseThrow();
   }
 
+  int countCheckedWindows() {
+    return (int) windows.stream().filter(window -> !window.isDisturbed).count();
+  }
+
   int countSlowWindows() {
     return (int) windows.stream().filter(Window::exceedsLimits).count();
   }

@@ -45,10 +45,6 @@ final class SandboxInstance implements GuestHost {
     }
   }
 
-  long getFuelUsed() {
-    return executor.getFuelUsed();
-  }
-
   List<String> getTextOutputs() {
     return outputs.stream().map(output -> new String(output, StandardCharsets.UTF_8)).toList();
   }

@@ -104,16 +104,18 @@ class WorkloadTest {
   }
 
   @Test
-  void fleetCallbacksUseAboutOneThousandFuel() throws Exception {
+  void fleetCallbacksExecuteAboutOneThousandInstructions() {
     Workload workload = createWorkload(WorkloadKind.FLEET);
     for (int tenant = 0; tenant < 3; tenant++) {
-      var guest = new SandboxInstance(workload.createModule(tenant, 0));
-      long fuel = 0;
-      for (int ordinal = 0; ordinal <= 100; ordinal++) {
-        guest.send(createPayload(workload, findFirstKey(workload, tenant), ordinal));
-        fuel += ordinal == 0 ? 0 : guest.getFuelUsed();
-      }
-      assertThat(fuel / 100).isBetween(800L, 2_000L);
+      int key = findFirstKey(workload, tenant);
+      var counter = new InstructionCounter(workload.createModule(tenant, 0));
+      counter.countInstructions(createPayload(workload, key, 0));
+      long total =
+          IntStream.rangeClosed(1, 200)
+              .mapToLong(
+                  ordinal -> counter.countInstructions(createPayload(workload, key, ordinal)))
+              .sum();
+      assertThat(total / 200).isBetween(850L, 1_150L);
     }
   }
 

@@ -1,0 +1,125 @@
+package dev.pawl.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Runs small benchmarks on one cluster of real processes. */
+class BenchCommandTest {
+  private static LocalCluster cluster;
+
+  private record Execution(int exitStatus, String out, String err) {}
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(3).withPartitionCount(4).withSmallFootprint());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static Execution execute(String arguments) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exitStatus =
+        new CommandLine(new BenchCommand())
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(arguments.split(" "));
+    return new Execution(exitStatus, out.toString(), err.toString());
+  }
+
+  private static JsonNode runVerified(String arguments) throws IOException {
+    Execution execution = execute(arguments + " --json");
+    assertThat(execution.exitStatus).as(execution.toString()).isZero();
+    JsonNode result = ResultFormat.JSON.readTree(execution.out);
+    assertThat(result.required("verified").asBoolean()).isTrue();
+    assertThat(result.required("verified_output_count").asLong()).isPositive();
+    assertThat(result.required("refused_count").asLong()).isZero();
+    assertThat(result.required("server_cpu_micros_per_message").asDouble()).isPositive();
+    return result;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--workload fanout, 900, ack_p99_millis",
+    "--workload burst, 300, backlog_drain_seconds",
+    "--workload rewrite --fault kill, 300, ack_p99_during_fault_millis"
+  })
+  void verifiesWorkloadAndRemovesItsTenants(String arguments, int instanceCount, String field)
+      throws IOException {
+    cluster.waitUntilReady();
+    JsonNode result =
+        runVerified(
+            arguments
+                + " --seed 1 --keys 300 --rate 1000 --duration 2s --data-dir "
+                + cluster.getDirectory());
+    assertThat(result.required("verified_instance_count").asInt()).isEqualTo(instanceCount);
+    assertThat(result.required(field).asDouble()).isPositive();
+    try (PawlClient client = cluster.connect()) {
+      assertThat(client.getAdmin().listTenants()).isEmpty();
+      assertThat(client.getAdmin().listSubscriptions(PartitionRequest.ALL_STREAMS)).isEmpty();
+    }
+  }
+
+  @Test
+  void twoClientsShareOneRun(@TempDir Path directory) throws IOException {
+    cluster.waitUntilReady();
+    String common =
+        "--workload zipf --seed 1 --keys 300 --rate 1000 --duration 2s --client-count 2 --start-time %s --address %s --token %s"
+            .formatted(
+                Instant.now().plusSeconds(10),
+                cluster.getClientOptions().addresses().getFirst(),
+                cluster.getClientOptions().token());
+    List<Path> files = List.of(directory.resolve("0.json"), directory.resolve("1.json"));
+    Concurrently.forEach(
+        files,
+        files.size(),
+        file ->
+            execute(common + " --client-index " + files.indexOf(file) + " --result-file " + file));
+    JsonNode result = runVerified("--merge " + files.get(0) + " " + files.get(1));
+    assertThat(result.required("verified_instance_count").asInt()).isEqualTo(300);
+    // Each of up to eight sending threads rounds its share up.
+    assertThat(
+            result.required("acknowledged_count").asLong()
+                + result.required("unsent_count").asLong())
+        .isBetween(2_000L, 2_008L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--rate 0, rate is 0",
+    "--rate fast, neither a whole number nor max",
+    "--duration 60, not a duration",
+    "--keys 1, key count is 1",
+    "--nodes 0, node count 0",
+    "--rate max --fault kill, cannot be combined",
+    "--client-count 2, needs a cluster"
+  })
+  void refusesInvalidOptions(String arguments, String message) {
+    Execution execution = execute(arguments);
+    assertThat(execution.exitStatus).isEqualTo(2);
+    assertThat(execution.err).contains(message);
+  }
+}
