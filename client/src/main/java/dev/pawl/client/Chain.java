@@ -44,7 +44,6 @@ final class Chain {
   @Nullable Backlog backlog;
   @Nullable Fault fault;
 
-  private long lastCreatedSequence = Sources.NO_SEQUENCE;
   private long lastUnknownSequence = Sources.NO_SEQUENCE;
 
   Chain(Source source, int partition, long sourceId, long lastSequence) {
@@ -52,11 +51,6 @@ final class Chain {
     this.partition = partition;
     this.sourceId = sourceId;
     this.lastSequence = lastSequence;
-  }
-
-  /** Returns a sequence that this chain has never used. */
-  long createSequence() {
-    return ++lastCreatedSequence;
   }
 
   boolean isDrained() {

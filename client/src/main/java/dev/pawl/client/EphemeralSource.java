@@ -53,7 +53,7 @@ public final class EphemeralSource extends Source {
   @Override
   void admit(
       Chain chain, long sequence, int checksum, Message message, SendCallback callback, long tag) {
-    long nowMillis = Threads.getMonotonicMillis();
+
     Chain.Fault fault = chain.fault;
     if (fault != null) {
       if (!chain.isDrained()) {
@@ -67,12 +67,19 @@ public final class EphemeralSource extends Source {
         chain.rewind();
       }
     }
-    if (nowMillis - chain.markedAtMillis > MAX_IDLE_MILLIS && chain.isDrained()) {
+    if (sender.getSubmitTimeMillis() - chain.markedAtMillis > MAX_IDLE_MILLIS
+        && chain.isDrained()) {
       chain.renew(createSourceId());
     }
-    long epoch = Sources.createEpoch(sender.toClusterTimeMillis(nowMillis), 0);
+
     sender.append(
-        chain, epoch, chain.createSequence(), checksum, message, callback, tag, nowMillis);
+        chain,
+        sender.createEphemeralEpoch(),
+        sender.createSequence(),
+        checksum,
+        message,
+        callback,
+        tag);
   }
 
   @Override

@@ -62,9 +62,8 @@ final class IdempotentSource extends Source {
       sender.complete(callback, tag, SendStatus.REJECTED, chain.fault.describeForLaterMessage());
       return;
     }
-    long nowMillis = Threads.getMonotonicMillis();
-    long epoch = Sources.createEpoch(sender.toClusterTimeMillis(nowMillis), 0);
-    sender.append(chain, epoch, sequence, checksum, message, callback, tag, nowMillis);
+
+    sender.append(chain, sender.createEphemeralEpoch(), sequence, checksum, message, callback, tag);
   }
 
   /** After a mismatch, a duplicate means only that another batch used the sequence. */

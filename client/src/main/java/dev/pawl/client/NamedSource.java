@@ -103,8 +103,7 @@ public final class NamedSource extends Source {
       throw new IllegalArgumentException(
           "sequence " + sequence + " must exceed the previous one, " + chain.lastSequence);
     }
-    sender.append(
-        chain, epoch, sequence, checksum, message, callback, tag, Threads.getMonotonicMillis());
+    sender.append(chain, epoch, sequence, checksum, message, callback, tag);
   }
 
   private void compareWithMark(int index, SourceMark mark, long sequence, int checksum) {

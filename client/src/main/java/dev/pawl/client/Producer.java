@@ -16,10 +16,12 @@ public final class Producer implements AutoCloseable {
   private static final int MAX_OPEN_ATTEMPTS = 5;
 
   private final PawlClient client;
+  private final Router router;
   private final Sender sender;
 
   Producer(PawlClient client, Router router, ProducerOptions options) {
     this.client = client;
+    this.router = router;
     sender = new Sender(router, options);
     sender.start();
   }
@@ -36,7 +38,7 @@ public final class Producer implements AutoCloseable {
 
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
-    long nowMillis = sender.toClusterTimeMillis(Threads.getMonotonicMillis());
+    long nowMillis = router.toClusterTimeMillis(Threads.getMonotonicMillis());
     return openWithEpoch(streamId, name, nowMillis, 1);
   }
 

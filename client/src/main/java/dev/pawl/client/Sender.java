@@ -6,6 +6,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A producer's thread and lock. Callers append to batches under the lock. The thread transmits
  * them, applies the answers that connections pass to it, and runs callbacks outside the lock.
+ *
+ * <p>Under heavy load, callers take over transmitting and applying answers, once per millisecond,
+ * so that batches and chains stay in one core's cache. The thread resumes when they pause.
  */
 final class Sender {
   private static final int EXPIRY_INTERVAL_MILLIS = 100;
+  private static final int CALLER_TURN_GRACE_MILLIS = 3;
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the producer is closed");
 
   private final Router router;
@@ -32,11 +37,18 @@ final class Sender {
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSignaled = new AtomicBoolean();
 
+  /** Until this time, the thread leaves the work to callers. Written under the lock. */
+  private volatile long callerTurnsEndMillis;
+
   // Guarded by this object's monitor.
   private final Ledger ledger;
   private final Linger linger;
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
+  private long submitTimeMillis;
+  private long nextSequence;
+  private long nextTransmitNanos = System.nanoTime();
+  private long nextExpiryMillis;
   private int untransmittedCount;
   private int waiterCount;
   private int flusherCount;
@@ -45,8 +57,6 @@ final class Sender {
 
   // Used by the thread only.
   private Completions dueCompletions = new Completions();
-  private long nextTransmitNanos = System.nanoTime();
-  private long nextExpiryMillis;
 
   Sender(Router router, ProducerOptions options) {
     this.router = router;
@@ -69,8 +79,19 @@ final class Sender {
     return partitioner;
   }
 
-  long toClusterTimeMillis(long monotonicMillis) {
-    return router.toClusterTimeMillis(monotonicMillis);
+  /** Returns when the current message was submitted. Needs the lock. */
+  long getSubmitTimeMillis() {
+    return submitTimeMillis;
+  }
+
+  /** Needs the lock. */
+  long createEphemeralEpoch() {
+    return Sources.createEpoch(router.toClusterTimeMillis(submitTimeMillis), 0);
+  }
+
+  /** Returns a sequence above all that this producer has created. Needs the lock. */
+  long createSequence() {
+    return nextSequence++;
   }
 
   /** Needs the lock. */
@@ -90,6 +111,11 @@ final class Sender {
     Failure tooLarge = message.checkLimits();
     int partition = message.getPartition(partitioner, source.streamId);
     synchronized (this) {
+      long nowMillis = Threads.getMonotonicMillis();
+      if (nowMillis != submitTimeMillis) {
+        submitTimeMillis = nowMillis;
+        runCallerTurn();
+      }
       while (!isStopped && !ledger.hasCapacity(source)) {
         if (!mayBlock) {
           return false;
@@ -97,6 +123,7 @@ final class Sender {
           break; // A callback cannot wait for its own thread to free space.
         }
         awaitTurn();
+        submitTimeMillis = Threads.getMonotonicMillis();
       }
       if (isStopped) {
         throw CLOSED.toException();
@@ -125,8 +152,7 @@ final class Sender {
       int checksum,
       Message message,
       SendCallback callback,
-      long tag,
-      long nowMillis) {
+      long tag) {
     Backlog backlog = chain.backlog;
     Batch batch = backlog == null ? getQueue(chain.partition).getOpenBatch() : new Batch();
     int streamId = chain.source.streamId;
@@ -141,7 +167,7 @@ final class Sender {
             checksum));
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
-        chain, batch.add(chain, callback, tag, nowMillis + deliveryTimeoutMillis, flags));
+        chain, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
     chain.lastSequence = sequence;
     chain.batchedCount++;
     if (backlog != null) {
@@ -174,6 +200,10 @@ final class Sender {
 
   @SuppressWarnings("WaitNotInLoop") // Each caller loops on its own condition.
   private void awaitTurn() {
+    if (callerTurnsEndMillis != 0) {
+      callerTurnsEndMillis = 0;
+      signal();
+    }
     waiterCount++;
     try {
       wait();
@@ -186,12 +216,23 @@ final class Sender {
 
   private void postAnswer(Runnable answer) {
     answers.add(answer);
-    signal();
+    if (Threads.getMonotonicMillis() >= callerTurnsEndMillis) {
+      signal();
+    }
   }
 
   private void signal() {
     if (!isSignaled.get() && !isSignaled.getAndSet(true)) {
       LockSupport.unpark(thread);
+    }
+  }
+
+  private void runCallerTurn() {
+    if (linger.isHeavilyLoaded() && waiterCount == 0 && !isStopped) {
+      callerTurnsEndMillis = submitTimeMillis + CALLER_TURN_GRACE_MILLIS;
+      applyAnswers();
+      transmit();
+      signal();
     }
   }
 
@@ -201,16 +242,9 @@ final class Sender {
       isSignaled.set(false);
       long wakeUpNanos;
       synchronized (this) {
-        // Callers wait meanwhile, so the queue is bounded by what is in flight.
-        for (Runnable answer; (answer = answers.poll()) != null; ) {
-          answer.run();
-        }
         isStopped |= router.isClosed();
         isLastTurn = isStopped;
-        if (isLastTurn) {
-          expire(Long.MAX_VALUE, lastFailure -> CLOSED);
-        }
-        wakeUpNanos = transmit();
+        wakeUpNanos = runThreadTurn();
         dueCompletions = ledger.swapCompletions(dueCompletions);
         isRunningCallbacks = true;
       }
@@ -224,6 +258,25 @@ final class Sender {
       if (!isSignaled.get()) {
         LockSupport.parkNanos(wakeUpNanos - System.nanoTime());
       }
+    }
+  }
+
+  /** Returns when the thread must next wake up. */
+  private long runThreadTurn() {
+    long remainingMillis = callerTurnsEndMillis - Threads.getMonotonicMillis();
+    if (remainingMillis > 0 && !isStopped) {
+      return System.nanoTime() + MILLISECONDS.toNanos(remainingMillis);
+    }
+    applyAnswers();
+    if (isStopped) {
+      expire(Long.MAX_VALUE, lastFailure -> CLOSED);
+    }
+    return transmit();
+  }
+
+  private void applyAnswers() {
+    for (Runnable answer; (answer = answers.poll()) != null; ) {
+      answer.run();
     }
   }
 

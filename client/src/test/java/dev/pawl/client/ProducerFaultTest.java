@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,6 +95,35 @@ class ProducerFaultTest extends FakeClusterTestBase {
     }
 
     assertThat(cluster.getPayloads()).hasSize(lineCount).doesNotHaveDuplicates();
+  }
+
+  /** Sends fast enough for the callers to take over the producer thread's work. */
+  @Test
+  void concurrentCallersUnderHeavyLoadLoseNothing() {
+    cluster.faultProbability = 0.005;
+    int messagesPerStream = 100_000;
+    AtomicInteger acknowledgedCount = new AtomicInteger();
+    SendCallback callback =
+        (tag, status, failure) -> acknowledgedCount.addAndGet(status.isAcknowledged() ? 1 : 0);
+    try (Producer producer = client.createProducer()) {
+      IntStream.range(0, STREAM_COUNT)
+          .parallel()
+          .forEach(
+              stream -> {
+                EphemeralSource source = producer.createSource(stream + 1);
+                for (int index = 0; index < messagesPerStream; index++) {
+                  source.send(
+                      createMessage("key-" + index % 40, stream * messagesPerStream + index),
+                      callback,
+                      0);
+                }
+              });
+    }
+
+    assertThat(acknowledgedCount).hasValue(STREAM_COUNT * messagesPerStream);
+    assertThat(cluster.getPayloads().size())
+        .isEqualTo(Set.copyOf(cluster.getPayloads()).size())
+        .isEqualTo(acknowledgedCount.get());
   }
 
   private SendStatus[] sendMessages(long seed, ProducerOptions options, IntConsumer beforeSend) {
