@@ -8,4 +8,7 @@ import java.util.function.Function;
 public interface PartitionLoops {
   /** Runs {@code task} on each partition loop, and then {@code onDone} on the control loop. */
   <T> void gather(Function<Reconciler, T> task, Consumer<List<T>> onDone);
+
+  /** Runs {@code onDone} on the control loop, once each loop's log writes so far are durable. */
+  void awaitDurability(Runnable onDone);
 }

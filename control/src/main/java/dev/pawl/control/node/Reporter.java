@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Sends the node's heartbeat to the controller, on the control loop. Every loop contributes to it,
- * so a node with a hung loop is silent.
+ * so a node with a hung loop or a hung disk is silent, and is replaced like a dead one.
  */
 public final class Reporter {
   private static final long INTERVAL_MILLIS = 500;
@@ -30,7 +30,10 @@ public final class Reporter {
     timers.schedule(
         INTERVAL_MILLIS,
         () ->
-            loops.gather(reconciler -> reconciler.createReport(INTERVAL_MILLIS), this::sendReport));
+            loops.awaitDurability(
+                () ->
+                    loops.gather(
+                        reconciler -> reconciler.createReport(INTERVAL_MILLIS), this::sendReport)));
   }
 
   private void sendReport(List<ControlMessage.Report> parts) {

@@ -10,12 +10,12 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.storage.Storage;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /** A loop that hosts partitions: an engine, its replicas and their reconciler. */
 final class PartitionLoop implements NodeLoop {
-  private final Executor executor;
+  private final LoopResources resources;
   private final Engine engine;
   private final ReplicaHost host;
   private final Reconciler reconciler;
@@ -29,7 +29,7 @@ final class PartitionLoop implements NodeLoop {
       LoopResources resources,
       Engine engine) {
     int nodeId = settings.spec().id();
-    this.executor = resources.executor();
+    this.resources = resources;
     this.engine = engine;
     host =
         new ReplicaHost(
@@ -53,7 +53,11 @@ final class PartitionLoop implements NodeLoop {
 
   /** The only method that other threads call. */
   void post(Runnable task) {
-    executor.execute(task);
+    resources.executor().execute(task);
+  }
+
+  Storage getStorage() {
+    return resources.storage();
   }
 
   ReplicaHost getHost() {

@@ -6,9 +6,11 @@ import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Request.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,11 +45,21 @@ final class PartitionLoopSet implements PartitionLoops {
 
   @Override
   public <T> void gather(Function<Reconciler, T> task, Consumer<List<T>> onDone) {
+    collect((loop, onResult) -> onResult.accept(task.apply(loop.getReconciler())), onDone);
+  }
+
+  @Override
+  public void awaitDurability(Runnable onDone) {
+    this.<Done>collect(
+        (loop, onResult) -> loop.getStorage().sync(() -> onResult.accept(new Done())),
+        _ -> onDone.run());
+  }
+
+  /** Starts {@code task} on each loop, and passes all results to the control loop. */
+  private <T> void collect(BiConsumer<PartitionLoop, Consumer<T>> task, Consumer<List<T>> onDone) {
     List<T> results = new ArrayList<>();
-    for (PartitionLoop loop : loops) {
-      loop.post(
-          () -> {
-            T result = task.apply(loop.getReconciler());
+    Consumer<T> onResult =
+        result ->
             controlExecutor.execute(
                 () -> {
                   results.add(result);
@@ -55,7 +67,6 @@ final class PartitionLoopSet implements PartitionLoops {
                     onDone.accept(results);
                   }
                 });
-          });
-    }
+    loops.forEach(loop -> loop.post(() -> task.accept(loop, onResult)));
   }
 }

@@ -4,17 +4,20 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.DrainNode;
 import dev.pawl.protocol.CatalogRequest.RemoveNode;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,24 @@ class ControllerTest {
 
     cluster.start(deadId);
     cluster.waitUntil(polled -> isBalanced(polled, 6));
+  }
+
+  @Test
+  void replacesANodeWhoseDiskHangs() {
+    TestCluster cluster = TestCluster.createHealthy(4, PARTITION_COUNT);
+
+    cluster.getDisk(4).setHung(true);
+    // Every partition logs this revision.
+    var _ =
+        cluster.submit(
+            cluster.getCatalogLeaderId(),
+            Principal.OPERATOR,
+            new CreateSubscription(PartitionRequest.ALL_STREAMS, "all", false));
+
+    ClusterStatus status =
+        cluster.waitUntil(polled -> polled.members().get(3).assignedReplicaCount() == 0);
+    assertThat(status.members().subList(0, 3))
+        .allMatch(member -> member.replicaCount() == PARTITION_COUNT);
   }
 
   @Test
@@ -120,7 +141,7 @@ class ControllerTest {
   void moveContinuesWhenItsDestinationDies() {
     TestCluster cluster = TestCluster.createHealthy(5, PARTITION_COUNT);
     cluster.callCatalog(new DrainNode(4, true));
-    cluster.getDisk(5).setHung(true);
+    cluster.getDisk(5).setExtraLatencyNanos(TimeUnit.MILLISECONDS.toNanos(200));
     cluster.waitUntil(status -> status.movingPartitionCount() > 0);
 
     cluster.kill(5);
