@@ -63,12 +63,25 @@ final class Housekeeping {
       return;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-    if (--checksUntilSweep <= 0 || sweptRevision != directory.getRevision()) {
-      checksUntilSweep = CHECKS_PER_SWEEP;
-      sweptRevision = directory.getRevision();
-      leader.state().getStreams().list().forEach(this::sweep);
-      expireSources();
+    if (--checksUntilSweep <= 0) {
+      sweepAll();
+    } else {
+      sweepIfCatalogChanged();
     }
+  }
+
+  /** Drops what the catalog no longer defines. The catalog must be current. */
+  void sweepIfCatalogChanged() {
+    if (sweptRevision != directory.getRevision()) {
+      sweepAll();
+    }
+  }
+
+  private void sweepAll() {
+    checksUntilSweep = CHECKS_PER_SWEEP;
+    sweptRevision = directory.getRevision();
+    leader.state().getStreams().list().forEach(this::sweep);
+    expireSources();
   }
 
   private void sweep(StreamState held) {

@@ -118,6 +118,7 @@ final class RequestRouter {
               logs.listLines(authorize(call, request.streamId(), Role.READ).id()));
       case GetUsage request -> {
         authorizeScope(call, request.streamId());
+        housekeeping.sweepIfCatalogChanged();
         call.replyAfterConfirmation(getUsage(request.streamId()));
       }
       case AwaitRevision request -> {
