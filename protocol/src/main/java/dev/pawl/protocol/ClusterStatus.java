@@ -26,7 +26,7 @@ public record ClusterStatus(
   }
 
   /** Returns 0 if the answering node knows its peers, but has no catalog yet. */
- public int getPartitionCount() {
+  public int getPartitionCount() {
     return leaderIdsByGroup.size() - 1;
   }
 
@@ -36,7 +36,8 @@ public record ClusterStatus(
   }
 
   public boolean hasEveryPartitionLeader() {
-    return getPartitionCount() > 0 && !leaderIdsByGroup.subList(1, leaderIdsByGroup.size()).contains(0);
+    return getPartitionCount() > 0
+        && !leaderIdsByGroup.subList(1, leaderIdsByGroup.size()).contains(0);
   }
 
   /**

@@ -90,7 +90,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param subscription whose cursor {@link #STORED_CURSOR} stands for, or null
    * @param cursor the sequence of the last output seen, 0 before the first, or {@link
    *     #STORED_CURSOR}
-   * @param waitMillis how long to wait if there is none; with 0, the read is linearizable
+   * @param waitMillis how long to wait if there is none; with 0, or from the stored cursor, the
+   *     read does not wait and is linearizable
    */
   record ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis)
       implements PartitionRequest<OutputPage> {}

@@ -212,7 +212,11 @@ final class Intake {
   /** Passes all outcomes so far to the commit gate. */
   void releaseOutcomes() {
     for (SendBatch batch : batchesWithOutcomes) {
-      leader.log().releaseAfterCommit(batch.takeReply());
+      if (batch.hasUnknownSource()) {
+        leader.log().releaseAfterConfirmation(batch.takeReply());
+      } else {
+        leader.log().releaseAfterCommit(batch.takeReply());
+      }
     }
     batchesWithOutcomes.clear();
   }

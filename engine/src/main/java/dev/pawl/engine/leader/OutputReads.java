@@ -49,11 +49,14 @@ final class OutputReads {
   void read(Call call, ReadOutputs request) {
     long cursor = resolveCursor(request);
     List<Retained> entries = listPage(request.streamId(), cursor);
-    if (!entries.isEmpty() || request.waitMillis() <= 0) {
+    // A deposed leader may hold an old stored cursor, from which it would repeat outputs.
+    boolean isLinearizable =
+        request.waitMillis() <= 0 || request.cursor() == PartitionRequest.STORED_CURSOR;
+    if (!entries.isEmpty() || isLinearizable) {
       readPage(
           request.streamId(),
           entries,
-          request.waitMillis() <= 0 ? call::replyAfterConfirmation : call::replyAfterCommit);
+          isLinearizable ? call::replyAfterConfirmation : call::replyAfterCommit);
       return;
     }
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS));

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Principal;
@@ -18,6 +19,7 @@ final class SendBatch {
   private final long arrivalNanos;
   private final WireWriter results = new WireWriter();
   private int acknowledgedCount;
+  private boolean hasUnknownSource;
   private int runStart;
   private int runLength;
   private Outcome runOutcome = Outcome.APPLIED;
@@ -39,6 +41,11 @@ final class SendBatch {
     return runLength > 0;
   }
 
+  /** Returns whether one of them ends its source, which a deposed leader may simply not know. */
+  boolean hasUnknownSource() {
+    return hasUnknownSource;
+  }
+
   void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
     if (runLength > 0
         && (ordinal != runStart + runLength
@@ -52,6 +59,7 @@ final class SendBatch {
       runRejection = rejection;
     }
     acknowledgedCount += rejection == null ? 1 : 0;
+    hasUnknownSource |= rejection != null && rejection.code() == ErrorCode.SOURCE_EXPIRED;
   }
 
   private void writeRun() {
@@ -77,6 +85,7 @@ final class SendBatch {
         };
     results.truncate(0);
     acknowledgedCount = 0;
+    hasUnknownSource = false;
     return reply;
   }
 }
