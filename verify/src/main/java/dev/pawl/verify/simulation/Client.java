@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Client {
   private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  private static final double FORGET_LEADER_PROBABILITY = 0.1;
   private static final Set<ErrorCode> RETRYABLE_CODES =
       EnumSet.of(
           ErrorCode.NOT_LEADER,
@@ -120,6 +121,9 @@ final class Client {
 
   void send(int groupId, LongFunction<byte[]> encoder, Exchange exchange) {
     long requestId = ++lastRequestId;
+    if (groupId != Frames.NO_GROUP && environment.drawBoolean(FORGET_LEADER_PROBABILITY)) {
+      leaderIdsByGroup.remove(groupId);
+    }
     int nodeId = leaderIdsByGroup.computeIfAbsent(groupId, _ -> drawNodeId());
     pendingByRequestId.put(requestId, new Pending(groupId, nodeId, exchange));
     ClientConnection connection = findConnection(nodeId);

@@ -1,14 +1,15 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.replication.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The machines of one run and the network between them. Node ids start at 1. */
 final class Cluster {
   private final Scenario scenario;
   private final Network network;
   private final DurabilityMonitor durability;
+  private final CommitMonitor commits = new CommitMonitor();
   private final List<Machine> machines = new ArrayList<>();
 
   Cluster(Environment environment, Scenario scenario) {
@@ -42,8 +43,18 @@ final class Cluster {
     return machines.get(nodeId - 1);
   }
 
-  List<NodeProcess> getProcesses() {
-    return machines.stream().flatMap(machine -> Stream.ofNullable(machine.findProcess())).toList();
+  /** Checks and traces the replicas of every running node. */
+  void inspectReplicas() {
+    for (Machine machine : machines) {
+      NodeProcess process = machine.findProcess();
+      if (process != null) {
+        for (ReplicaStatus status : process.getReplicaStatuses()) {
+          process.traceReplica(status);
+          commits.checkReplica(
+              machine.getId(), status, durability.getLog(machine.getId(), status.groupId()));
+        }
+      }
+    }
   }
 
   /** Tells {@code observer}, through the network, that its connections from {@code peer} closed. */

@@ -34,6 +34,7 @@ final class DurabilityMonitor {
   private record Append(int nodeId, int groupId, long index, long term, Copies copies) {}
 
   private final Environment environment;
+  private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
   private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
 
@@ -43,6 +44,11 @@ final class DurabilityMonitor {
 
   Storage monitor(int nodeId, Storage storage) {
     return new MonitoredStorage(nodeId, storage);
+  }
+
+  /** Returns the log of an open replica. */
+  GroupLog getLog(int nodeId, int groupId) {
+    return Objects.requireNonNull(logsByNodeAndGroup.get(List.of(nodeId, groupId)));
   }
 
   /** Checks that what a client has just received was fsynced on enough nodes. */
@@ -74,6 +80,7 @@ final class DurabilityMonitor {
     @Override
     public GroupLog openLog(int groupId) {
       GroupLog log = storage.openLog(groupId);
+      logsByNodeAndGroup.put(List.of(nodeId, groupId), log);
       // A write can reach the disk before a crash, although its fsync never returned.
       for (Append append : List.copyOf(unsyncedAppends)) {
         if (append.nodeId() == nodeId && append.groupId() == groupId) {

@@ -12,7 +12,11 @@ enum Fault {
   /** Cuts a node off, so that it misses entries, and then another that holds them loses data. */
   ISOLATE_THEN_LOSE_DATA,
   PAUSE,
+  /** A pause that also stops the monotonic clock, as a virtual machine's does, and loses frames. */
+  SUSPEND,
   ISOLATE,
+  /** An isolation that only the other nodes notice at once, so they elect while it still leads. */
+  HALF_OPEN_CONNECTIONS,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Blocks random links, so that two nodes may reach a third but not each other. */
@@ -24,5 +28,9 @@ enum Fault {
   HUNG_DISK,
   FULL_DISK,
   CLOCK_JUMP,
-  MEMBERSHIP_CHANGE
+  MEMBERSHIP_CHANGE;
+
+  boolean losesData() {
+    return this == EMPTY_DISK || this == OLD_DISK || this == ISOLATE_THEN_LOSE_DATA;
+  }
 }

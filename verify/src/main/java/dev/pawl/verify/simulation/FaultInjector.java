@@ -77,10 +77,18 @@ final class FaultInjector {
               others,
               () -> {
                 loseData(others.getFirst(), environment.drawBoolean(0.3));
-                pause(others.getLast());
+                pause(others.getLast(), false);
               });
-      case PAUSE -> pause(target);
+      case PAUSE -> pause(target, false);
+      case SUSPEND -> {
+        pause(target, true);
+        blockEachLink(target, others);
+      }
       case ISOLATE -> partition(List.of(target), others, true);
+      case HALF_OPEN_CONNECTIONS -> {
+        others.forEach(other -> cluster.reportDisconnect(target, other));
+        blockEachLink(target, others);
+      }
       case PARTITION -> partition(left, right, true);
       case ONE_WAY_PARTITION -> partition(left, right, false);
       case PARTIAL_PARTITION -> partition(List.of(target), right, true);
@@ -112,9 +120,12 @@ final class FaultInjector {
     addFault("stop " + machine, machine::start);
   }
 
-  private void pause(Machine machine) {
-    machine.setPaused(true);
-    addFault("pause " + machine, () -> machine.setPaused(false));
+  private void pause(Machine machine, boolean stopsClock) {
+    NodeProcess process = machine.findProcess();
+    if (process != null) {
+      process.pause(stopsClock);
+      addFault((stopsClock ? "suspend " : "pause ") + machine, process::resume);
+    }
   }
 
   private void loseData(Machine machine, boolean isEmpty) {
@@ -154,6 +165,11 @@ final class FaultInjector {
     return addFault(
         "block " + senders + (isSymmetric ? " <-> " : " -> ") + receivers,
         () -> routes.forEach(network::unblock));
+  }
+
+  /** The links return one by one, so a deposed leader may reach a follower before its successor. */
+  private void blockEachLink(Machine target, List<Machine> others) {
+    others.forEach(other -> partition(List.of(target), List.of(other), true));
   }
 
   private void resetConnections(Machine first, Machine second) {
@@ -219,7 +235,8 @@ final class FaultInjector {
   }
 
   private long drawDurationMillis() {
-    return environment.drawLogUniform(environment.drawBoolean(0.2) ? 1 : 100, 3_000);
+    return environment.drawLogUniform(
+        environment.drawBoolean(0.2) ? 1 : 100, environment.drawBoolean(0.1) ? 10_000 : 3_000);
   }
 
   private void scheduleFault(long maxDelayMillis, Runnable fault) {

@@ -11,6 +11,8 @@ public enum Invariant {
   P2_STATE_EQUALS_REPLAY,
   /** Generations never decrease, and a new lifetime never reuses one. */
   P3_GENERATIONS_FENCE,
+  /** The committed entries of all replicas of a group agree, so no fenced leader commits. */
+  P3_SINGLE_HISTORY,
   /** All partitions change to a module's new version at once, and convert every instance. */
   P3_ATOMIC_REPLACEMENT,
   /** Consumers get every output, in input order, and repeat none before their cursor. */

@@ -72,12 +72,6 @@ final class Machine {
     }
   }
 
-  void setPaused(boolean isPaused) {
-    if (process != null) {
-      process.setPaused(isPaused);
-    }
-  }
-
   @Override
   public String toString() {
     return "node " + getId();

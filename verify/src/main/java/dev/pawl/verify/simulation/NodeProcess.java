@@ -29,7 +29,8 @@ final class NodeProcess implements NodeEnvironment, Clock {
 
   private final Environment environment;
   private final Machine machine;
-  private final long monotonicOriginNanos;
+  private long monotonicOriginNanos;
+  private long stoppedClockNanos = Environment.NEVER;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final BitSet addressedPeerIds = new BitSet();
   private final Map<Integer, String> tracedStatuses = new HashMap<>();
@@ -74,13 +75,22 @@ final class NodeProcess implements NodeEnvironment, Clock {
     return isRunning;
   }
 
-  void setPaused(boolean isPaused) {
-    loops.forEach(loop -> loop.setPaused(isPaused || !isRunning));
+  void pause(boolean stopsClock) {
+    loops.forEach(loop -> loop.setPaused(true));
+    if (stopsClock) {
+      stoppedClockNanos = getMonotonicNanos();
+    }
+  }
+
+  void resume() {
+    monotonicOriginNanos = getMonotonicNanos() - environment.getNowNanos();
+    stoppedClockNanos = Environment.NEVER;
+    loops.forEach(loop -> loop.setPaused(!isRunning));
   }
 
   void stop() {
     isRunning = false;
-    setPaused(true);
+    pause(false);
   }
 
   void onPeerDisconnected(int peerId) {
@@ -96,28 +106,26 @@ final class NodeProcess implements NodeEnvironment, Clock {
         .toList();
   }
 
-  /** Adds each replica whose role, term, leader or membership has changed to the trace. */
-  void traceReplicas() {
-    for (ReplicaStatus status : getReplicaStatuses()) {
-      String text =
-          (status.isRecovering() ? "recovering " : "")
-              + status.role()
-              + " in term "
-              + status.term()
-              + ", leader "
-              + status.leaderId()
-              + ", "
-              + status.membership();
-      if (!text.equals(tracedStatuses.put(status.groupId(), text))) {
-        environment.addTrace(
-            "  node %d, group %d: %s, commit index %d of %d"
-                .formatted(
-                    machine.getId(),
-                    status.groupId(),
-                    text,
-                    status.commitIndex(),
-                    status.lastIndex()));
-      }
+  /** Adds a replica to the trace if its role, term, leader or membership has changed. */
+  void traceReplica(ReplicaStatus status) {
+    String text =
+        (status.isRecovering() ? "recovering " : "")
+            + status.role()
+            + " in term "
+            + status.term()
+            + ", leader "
+            + status.leaderId()
+            + ", "
+            + status.membership();
+    if (!text.equals(tracedStatuses.put(status.groupId(), text))) {
+      environment.addTrace(
+          "  node %d, group %d: %s, commit index %d of %d"
+              .formatted(
+                  machine.getId(),
+                  status.groupId(),
+                  text,
+                  status.commitIndex(),
+                  status.lastIndex()));
     }
   }
 
@@ -146,7 +154,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
 
   @Override
   public long getMonotonicNanos() {
-    return monotonicOriginNanos + environment.getNowNanos();
+    return Math.min(stoppedClockNanos, monotonicOriginNanos + environment.getNowNanos());
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.Request.Done;
 import java.util.ArrayList;
@@ -140,6 +141,9 @@ final class Operator {
 
   private void onStatus(ClusterStatus status, long startNanos) {
     lastStatus = status;
+    if (cluster.getScenario().usesOverride()) {
+      status.blockers().forEach(blocker -> proceedWithout(blocker.nodeId()));
+    }
     if (status.isEveryReplicaNormal() && status.members().stream().allMatch(Member::isUp)) {
       normalAtNanos = startNanos;
       if (status.hasEveryPartitionLeader()
@@ -148,6 +152,17 @@ final class Operator {
         settledAtNanos = startNanos;
       }
     }
+  }
+
+  private void proceedWithout(int nodeId) {
+    ProceedWithout request = new ProceedWithout(nodeId);
+    client.call(
+        Frames.NO_GROUP,
+        request,
+        _ -> environment.addTrace(request + " done"),
+        failure ->
+            Client.requireExpected(
+                request, failure, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND));
   }
 
   @Override

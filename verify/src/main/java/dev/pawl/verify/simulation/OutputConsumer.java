@@ -13,7 +13,7 @@ import dev.pawl.verify.simulation.History.Page;
  */
 final class OutputConsumer {
   private static final int WAIT_MILLIS = 250;
-  private static final long MAX_RESTART_INTERVAL_MILLIS = 8_000;
+  private static final long MAX_RESTART_INTERVAL_MILLIS = 2_500;
 
   private final Workload workload;
   private final Environment environment;

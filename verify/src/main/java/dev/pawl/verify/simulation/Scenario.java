@@ -12,6 +12,8 @@ import java.util.random.RandomGenerator;
  * snapshots happen all the time, and each seed enables its own subset of the faults.
  *
  * @param nodeCount including those that join after the first {@code initialNodeCount}
+ * @param usesOverride whether the operator proceeds without every node that blocks a recovery,
+ *     which is safe only if no node loses data
  * @param faults a fault appears in proportion to its weight
  */
 record Scenario(
@@ -31,6 +33,7 @@ record Scenario(
     long adminIntervalMillis,
     boolean hasTightQuotas,
     boolean hasFaultsDuringSetup,
+    boolean usesOverride,
     long faultIntervalMillis,
     List<Fault> faults) {
   static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
@@ -43,6 +46,10 @@ record Scenario(
     List<Fault> faults = new ArrayList<>(List.of(environment.drawElement(List.of(Fault.values()))));
     for (Fault fault : Fault.values()) {
       faults.addAll(Collections.nCopies(environment.drawElement(List.of(0, 0, 1, 3)), fault));
+    }
+    boolean usesOverride = environment.drawBoolean(0.2);
+    if (usesOverride) {
+      faults.replaceAll(fault -> fault.losesData() ? Fault.CRASH_MAJORITY : fault);
     }
     return new Scenario(
         nodeCount,
@@ -72,6 +79,7 @@ record Scenario(
         environment.drawLogUniform(50, 1_000),
         environment.drawBoolean(0.2),
         environment.drawBoolean(0.2),
+        usesOverride,
         environment.drawLogUniform(200, 3_000),
         List.copyOf(faults));
   }

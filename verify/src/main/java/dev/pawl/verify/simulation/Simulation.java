@@ -36,7 +36,7 @@ public final class Simulation {
   /** Outlasts the requests of closed clients, which may still take effect. */
   private static final long QUIET_PERIOD_MILLIS = 2_000;
 
-  private static final long TRACE_INTERVAL_MILLIS = 25;
+  private static final long INSPECTION_INTERVAL_MILLIS = 25;
   private static final String SECOND_SUBSCRIPTION = "second";
   private static final Map<String, List<String>> MODULES_BY_STREAM =
       new TreeMap<>(Map.of("pair", List.of("first", "second"), "single", List.of("only")));
@@ -97,7 +97,7 @@ public final class Simulation {
   private void runPhases() {
     environment.addTrace(scenario.toString());
     cluster.getMachines().forEach(Machine::start);
-    traceReplicas();
+    inspectReplicas();
     operator.createCluster();
     if (scenario.hasFaultsDuringSetup()) {
       faults.injectFor(SETUP_FAULT_MILLIS);
@@ -212,8 +212,8 @@ public final class Simulation {
     }
   }
 
-  private void traceReplicas() {
-    cluster.getProcesses().forEach(NodeProcess::traceReplicas);
-    environment.schedule(Environment.toNanos(TRACE_INTERVAL_MILLIS), this::traceReplicas);
+  private void inspectReplicas() {
+    cluster.inspectReplicas();
+    environment.schedule(Environment.toNanos(INSPECTION_INTERVAL_MILLIS), this::inspectReplicas);
   }
 }
