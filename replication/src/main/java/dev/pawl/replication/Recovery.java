@@ -26,7 +26,7 @@ final class Recovery {
    * What a poll without an excluded node adds to the term. That node may have led in any term that
    * the others forgot, and its entries must lose against all later ones when it returns.
    */
-  private static final long OVERRIDE_TERM_INCREMENT = 1 << 20;
+  static final long OVERRIDE_TERM_INCREMENT = 1 << 20;
 
   private final Group group;
   private final TermPoll poll = new TermPoll();

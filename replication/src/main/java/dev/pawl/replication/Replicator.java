@@ -176,17 +176,27 @@ final class Replicator {
     }
     long index = log.findPossibleMatch(rejected.hint());
     if (index < rejected.commitIndex()) {
-      LOGGER.log(
-          System.Logger.Level.WARNING,
-          "group %d: node %d has entries up to commit index %d that an override has discarded"
-              .formatted(group.id, nodeId, rejected.commitIndex()));
-      matchIndex = 0;
-      startSnapshot(true);
+      onDivergence(rejected.commitIndex());
     } else if (index < log.getBaseIndex()) {
       startSnapshot(false);
     } else {
       startProbe(index + 1);
     }
+  }
+
+  /**
+   * Committed entries are replaced only in a group that has been through an operator's override.
+   */
+  private void onDivergence(long followerCommitIndex) {
+    String description =
+        "group %d: the log of node %d up to its commit index %d differs from that of leader %d"
+            .formatted(group.id, nodeId, followerCommitIndex, host.nodeId);
+    if (group.getTerm() < Recovery.OVERRIDE_TERM_INCREMENT) {
+      throw new IllegalStateException(description);
+    }
+    LOGGER.log(System.Logger.Level.WARNING, description + " after an override; replacing it");
+    matchIndex = 0;
+    startSnapshot(true);
   }
 
   private void startProbe(long newNextIndex) {

@@ -132,8 +132,11 @@ class RecoveryTest {
     // C rolls back to ABC, and reaches only A and B.
     cluster.network.heal();
     cluster.network.isolate(d);
+    cluster.network.hold(it -> !isPoll(it));
     c.restartWithDisk(oldDiskOfC);
     b.setPaused(false);
+    cluster.runFor(300);
+    cluster.network.hold(it -> false);
     b.getMachine(GROUP).write();
     cluster.runFor(3_000);
 

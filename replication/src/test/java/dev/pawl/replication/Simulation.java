@@ -199,7 +199,13 @@ final class Simulation {
 
   private void pauseNode(TestNode node) {
     node.setPaused(true);
-    scheduleRepair(() -> node.setPaused(false));
+    scheduleRepair(() -> resumeNode(node));
+  }
+
+  /** Reads arrive before the node has learned whether it still leads. */
+  private void resumeNode(TestNode node) {
+    node.setPaused(false);
+    placements.forEach(placement -> cluster.submit(placement.groupId(), HashChainMachine::read));
   }
 
   private void cutLinks(TestNode node) {
