@@ -64,6 +64,8 @@ silence: longer than the 20 s pause that must move nothing, and leaving half of 
 In simulated time, with empty partitions, 300 nodes and 1,200 partitions were healthy 0.8 s after init, and had three replicas again 30 s after the
 catalog's leader was killed. A node that is not a voter of the catalog had contacted 9 to 13 peers, the five voters included.
 
+With five real processes and almost no state, every partition had three replicas again within 36 s of a SIGKILL of the catalog's leader.
+
 ## Known limits
 
 - A partition starts only once all three of its first nodes are up. If one dies for good between init and that start, the partition never starts.
