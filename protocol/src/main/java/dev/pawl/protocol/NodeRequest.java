@@ -30,6 +30,7 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    */
   record InitCluster(List<NodeSpec> nodes, int partitionCount) implements NodeRequest<Done> {
     public static final int DEFAULT_PARTITION_COUNT = 240;
+    public static final int MAX_PARTITION_COUNT = 4096;
   }
 
   /** Describes this node, for operators only. It is answered before the node has a cluster too. */

@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
 public final class Formation {
   private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
   private static final int MAX_NODE_COUNT = 1_000;
-  private static final int MAX_PARTITION_COUNT = 4_096;
   private static final long PROBE_TIMEOUT_MILLIS = 5_000;
   private static final long INIT_TIMEOUT_MILLIS = 20_000;
   private static final long INVITATION_INTERVAL_MILLIS = 500;
@@ -218,7 +217,7 @@ public final class Formation {
   }
 
   private void requireValid(InitCluster request) {
-    requireRange("partition count", request.partitionCount(), MAX_PARTITION_COUNT);
+    requireRange("partition count", request.partitionCount(), InitCluster.MAX_PARTITION_COUNT);
     requireRange("node count", request.nodes().size(), MAX_NODE_COUNT);
     for (int index = 0; index < request.nodes().size(); index++) {
       NodeCommands.requireNewNode(request.nodes().get(index), request.nodes().subList(0, index));

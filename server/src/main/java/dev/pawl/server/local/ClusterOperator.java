@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Forms, extends and observes a cluster of running nodes, wherever they run. */
 public final class ClusterOperator {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   private final Credentials credentials;
 

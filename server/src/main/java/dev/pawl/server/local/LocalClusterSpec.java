@@ -17,10 +17,8 @@ public record LocalClusterSpec(
   private static final int MAX_NODE_COUNT = 1000;
 
   public LocalClusterSpec {
-    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
-      throw new IllegalArgumentException(
-          "node count %d is not in 1..%d".formatted(nodeCount, MAX_NODE_COUNT));
-    }
+    requireRange("node count", nodeCount, MAX_NODE_COUNT);
+    requireRange("partition count", partitionCount, InitCluster.MAX_PARTITION_COUNT);
     settings = Map.copyOf(settings);
   }
 
@@ -46,5 +44,11 @@ public record LocalClusterSpec(
   /** Gives each node one core and a small heap, which suits tests. */
   public LocalClusterSpec withSmallFootprint() {
     return withSetting("core-count", "1").withSetting("memory-mib", "512");
+  }
+
+  private static void requireRange(String name, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException("%s %d is not in 1..%d".formatted(name, value, maximum));
+    }
   }
 }

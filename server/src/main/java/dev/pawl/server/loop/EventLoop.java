@@ -14,16 +14,19 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  * or deadline. Any thread may submit tasks. Producers bound the queue: each connection limits the
  * bytes that it has submitted, and storage only answers the loop's own requests.
  *
- * <p>Each turn costs a WAL write and a frame per peer, whatever its size. So the loop spaces turns
- * in proportion to the duration of the last one: a short turn is followed by the next at once, and
- * under load turns start {@link #MAX_TURN_INTERVAL_NANOS} apart and carry large batches.
+ * <p>Each turn costs a WAL write and a frame per peer, whatever its size. So after a turn that
+ * shows load, by its task count or its duration, the next starts {@link #TURN_INTERVAL_NANOS} later
+ * and carries a larger batch. The turns of a lone request follow each other at once.
  */
 public final class EventLoop implements Executor {
   private static final long MAX_TASK_NANOS_PER_TURN = 4_000_000;
-  private static final long MIN_TURN_INTERVAL_NANOS = 400_000;
-  private static final long MAX_TURN_INTERVAL_NANOS = 2_000_000;
+  private static final long TURN_INTERVAL_NANOS = 2_000_000;
+  private static final long LOADED_TURN_NANOS = 500_000;
+
+  /** A lone request brings at most three tasks at once: two followers' answers and an fsync. */
+  private static final int LOADED_TASK_COUNT = 4;
+
   private static final long MAX_PARK_NANOS = 60_000_000_000L;
-  private static final int TURN_INTERVAL_FACTOR = 16;
   private static final int QUEUE_CHUNK_SIZE = 1024;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -82,35 +85,28 @@ public final class EventLoop implements Executor {
   private void runTurns() {
     while (!isStopped) {
       long startNanos = System.nanoTime();
-      boolean isDrained = runTasks(startNanos);
+      int taskCount = runTasks(startNanos);
       long deadlineNanos = turnHandler.getAsLong();
-      if (isDrained) {
-        waitForBatch(startNanos, deadlineNanos);
-        waitForTask(deadlineNanos);
+      long turnNanos = System.nanoTime() - startNanos;
+      if (isBatching && (taskCount >= LOADED_TASK_COUNT || turnNanos >= LOADED_TURN_NANOS)) {
+        // Producers do not wake the thread meanwhile, which also saves their system calls.
+        parkUntil(Math.min(startNanos + TURN_INTERVAL_NANOS, deadlineNanos));
       }
+      waitForTask(deadlineNanos);
     }
   }
 
-  /** Runs tasks for a bounded time, and returns whether it emptied the queue. */
-  private boolean runTasks(long turnStartNanos) {
+  /** Runs tasks for a bounded time, and returns their count. */
+  private int runTasks(long turnStartNanos) {
+    int taskCount = 0;
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
+      taskCount++;
       if (System.nanoTime() - turnStartNanos > MAX_TASK_NANOS_PER_TURN) {
-        return false;
+        break;
       }
     }
-    return true;
-  }
-
-  /**
-   * Lets tasks accumulate. Producers do not wake the thread, which also saves their system call.
-   */
-  private void waitForBatch(long turnStartNanos, long deadlineNanos) {
-    long turnNanos = System.nanoTime() - turnStartNanos;
-    long intervalNanos = Math.min(turnNanos * TURN_INTERVAL_FACTOR, MAX_TURN_INTERVAL_NANOS);
-    if (isBatching && intervalNanos >= MIN_TURN_INTERVAL_NANOS) {
-      parkUntil(Math.min(turnStartNanos + intervalNanos, deadlineNanos));
-    }
+    return taskCount;
   }
 
   private void waitForTask(long deadlineNanos) {

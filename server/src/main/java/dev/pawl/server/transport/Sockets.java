@@ -128,7 +128,11 @@ public final class Sockets implements AutoCloseable {
     resolver.execute(
         () -> {
           try {
-            ChannelFuture connected = connectResolved(address, address.resolve(), ioThread);
+            InetSocketAddress resolved = address.resolve();
+            if (ioThread.isShuttingDown()) {
+              return;
+            }
+            ChannelFuture connected = connectResolved(address, resolved, ioThread);
             var _ =
                 connected.addListener(
                     _ -> {
