@@ -197,7 +197,10 @@ public final class Formation {
     timers.repeatWhile(INVITATION_INTERVAL_MILLIS, () -> true, this::inviteVoters);
   }
 
-  /** While the catalog has no leader, a voter with an empty disk may be needed to elect one. */
+  /**
+   * A voter with an empty disk may be needed to elect a leader, or for the recovery without which
+   * that leader commits nothing and starts no controller.
+   */
   private void inviteVoters() {
     ReplicaStatus status = host.getStatus(Frames.CATALOG_GROUP);
     ClusterIdentity.Genesis genesis = identities.getIdentity().genesis();
@@ -205,6 +208,8 @@ public final class Formation {
         genesis != null ? genesis.voterIds() : status.membership().getAllVoters();
     if (status.leaderId() == Replica.NO_NODE && voterIds.contains(nodeId)) {
       voterIds.forEach(this::invite);
+    } else {
+      status.awaitedNodeIds().forEach(this::invite);
     }
   }
 
