@@ -29,6 +29,7 @@ record Scenario(
     long turnDelayNanos,
     int keyCount,
     int maxStateBytes,
+    long durationMillis,
     long sendIntervalMillis,
     long adminIntervalMillis,
     boolean hasTightQuotas,
@@ -41,12 +42,15 @@ record Scenario(
 
   static Scenario draw(Environment environment) {
     RandomGenerator random = environment.getRandom();
-    int nodeCount = environment.drawElement(List.of(3, 3, 4, 4, 5, 6));
+    // The controller plans for seconds, so only a long run with a light load has many moves.
+    boolean isLong = environment.drawBoolean(0.12);
+    int nodeCount = environment.drawElement(isLong ? List.of(4, 5, 6) : List.of(3, 3, 4, 4, 5, 6));
     long heartbeatIntervalMillis = random.nextInt(30, 80);
     List<Fault> faults = new ArrayList<>(List.of(environment.drawElement(List.of(Fault.values()))));
     for (Fault fault : Fault.values()) {
       faults.addAll(Collections.nCopies(environment.drawElement(List.of(0, 0, 1, 3)), fault));
     }
+    faults.addAll(Collections.nCopies(isLong ? faults.size() / 3 : 0, Fault.MEMBERSHIP_CHANGE));
     boolean usesOverride = environment.drawBoolean(0.2);
     if (usesOverride) {
       faults.replaceAll(fault -> fault.losesData() ? Fault.CRASH_MAJORITY : fault);
@@ -67,7 +71,7 @@ record Scenario(
             environment.drawLogUniform(1 << 20, 1 << 26),
             MAX_CLOCK_SKEW_MILLIS),
         new ControlConfig(
-            environment.drawLogUniform(1_000, 10_000),
+            environment.drawLogUniform(700, isLong ? 2_000 : 10_000),
             environment.drawLogUniform(300, 5_000),
             random.nextInt(1, 4)),
         environment.drawElement(List.of(0.0, 0.2, 0.9)),
@@ -75,12 +79,13 @@ record Scenario(
         environment.drawLogUniform(20_000, 2_000_000),
         (int) environment.drawLogUniform(2, 40),
         (int) environment.drawLogUniform(64, 16_000),
-        environment.drawLogUniform(80, 800),
+        isLong ? 40_000 : 10_000,
+        environment.drawLogUniform(isLong ? 600 : 80, 800),
         environment.drawLogUniform(50, 1_000),
         environment.drawBoolean(0.2),
         environment.drawBoolean(0.2),
         usesOverride,
-        environment.drawLogUniform(200, 3_000),
+        environment.drawLogUniform(isLong ? 600 : 200, 3_000),
         List.copyOf(faults));
   }
 }

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 60_000;
   private static final long SETUP_FAULT_MILLIS = 1_000;
-  private static final long LOAD_MILLIS = 10_000;
 
   /** Outlasts the requests of closed clients, which may still take effect. */
   private static final long QUIET_PERIOD_MILLIS = 2_000;
@@ -105,7 +104,7 @@ public final class Simulation {
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
     Workload workload = new Workload(environment, cluster, createStreams(), history);
     startClients(workload);
-    faults.injectFor(LOAD_MILLIS);
+    faults.injectFor(scenario.durationMillis());
     workload.stop();
     demandProgress(workload);
     long maxClockErrorMillis = Scenario.MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;

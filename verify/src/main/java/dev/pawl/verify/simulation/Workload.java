@@ -26,6 +26,10 @@ final class Workload {
     isStopped = true;
   }
 
+  boolean isStopped() {
+    return isStopped;
+  }
+
   /** Runs {@code task} after a random delay, unless the workload has stopped by then. */
   void scheduleWithin(long maxDelayMillis, Runnable task) {
     environment.scheduleWithin(
