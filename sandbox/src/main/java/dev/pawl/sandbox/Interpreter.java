@@ -33,6 +33,7 @@ final class Interpreter implements GuestExecutor {
   private long prefetchSink;
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // The same array is already in the cache.
   public @Nullable Trap run(
       GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
     CompiledModule compiled = (CompiledModule) module;
@@ -41,7 +42,9 @@ final class Interpreter implements GuestExecutor {
       fuelUsed = 0;
       return null;
     }
-    prefetch(compiled);
+    if (compiled.code() != machine.code) {
+      prefetch(compiled);
+    }
     reset(compiled);
     setArgument(0, argument);
     return invoke(compiled, entry, fuelLimit, host);

@@ -60,6 +60,10 @@ final class MemoryImage {
         endAddress);
   }
 
+  int getContentBytes() {
+    return contents.length;
+  }
+
   int getEndAddress() {
     return endAddress;
   }

@@ -41,10 +41,13 @@ final class ModuleCompiler {
             module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
             module.tables.stream().map(Table::entries).toArray(int[][]::new),
             segments);
-    return module.startFunction == ABSENT
-        ? compiled
-        : new Interpreter()
-            .runStartFunction(compiled, compiled.getFunctionEntry(module.startFunction));
+    if (module.startFunction == ABSENT) {
+      return compiled;
+    }
+    int startEntry = compiled.getFunctionEntry(module.startFunction);
+    CompiledModule started = new Interpreter().runStartFunction(compiled, startEntry);
+    budget.charge(started.image().getContentBytes());
+    return started;
   }
 
   private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget)

@@ -7,6 +7,8 @@ package dev.pawl.sandbox;
  * therefore share their comparisons, bitwise operations, loads and stores.
  */
 final class Op {
+  // In these comments, ? is the operation that the opcode names.
+
   // a = b ? c. Flipping the lowest bit of an opcode negates the condition.
   static final int EQ = 0;
   static final int NE = 1;
