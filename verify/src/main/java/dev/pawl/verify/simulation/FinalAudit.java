@@ -1,9 +1,11 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Usage;
 import dev.pawl.verify.simulation.Topology.StreamLayout;
 import java.util.ArrayList;
@@ -79,7 +81,7 @@ final class FinalAudit {
             workload.history.deadLetters.addAll(letters);
             client.callUntilSuccess(
                 shard.partition(),
-                new GetUsage(shard.streamId()),
+                new GetUsage(PartitionRequest.ALL_STREAMS),
                 usage -> checkUsage(shard, letters.size(), usage));
           }
         });
@@ -91,6 +93,7 @@ final class FinalAudit {
     List<Long> expected = List.of((long) instances.size(), stateBytes, 0L, deadLetterCount);
     List<Long> actual =
         usage.streams().stream()
+            .filter(stream -> stream.streamId() == shard.streamId())
             .map(
                 s ->
                     List.of(s.instanceCount(), s.stateBytes(), s.timerCount(), s.deadLetterCount()))
@@ -102,6 +105,12 @@ final class FinalAudit {
         shard,
         expected,
         actual);
+    List<Integer> streamIds = workload.topology.streams().stream().map(StreamLayout::id).toList();
+    Invariant.USAGE_MATCHES.require(
+        usage.streams().stream().map(StreamUsage::streamId).allMatch(streamIds::contains),
+        "partition %d holds a removed stream: %s",
+        shard.partition(),
+        usage);
     pending.remove(shard);
   }
 

@@ -54,7 +54,11 @@ record GuestInput(long messageId, Action action, int argument, int delayMillis, 
     int argument =
         switch (action) {
           case SET_TIMER, CANCEL_TIMER -> random.nextInt(GuestModel.TIMER_COUNT);
-          default -> (int) environment.drawLogUniform(GuestModel.MIN_STATE_BYTES, maxStateBytes);
+          default ->
+              (int)
+                  Math.min(
+                      maxStateBytes,
+                      environment.drawLogUniform(GuestModel.MIN_STATE_BYTES, 2L * maxStateBytes));
         };
     int paddingBytes = (int) environment.drawLogUniform(1, 500);
     return new GuestInput(

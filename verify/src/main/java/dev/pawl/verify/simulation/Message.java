@@ -1,6 +1,10 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.WireWriter;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** A source's message, and what its producers have learned about it. */
@@ -40,6 +44,25 @@ final class Message {
     this.sequence = sequence;
     this.key = key;
     this.input = input;
+  }
+
+  /** Returns a SEND frame with messages of one partition. */
+  static byte[] encodeSend(long requestId, long epoch, List<Message> messages) {
+    WireWriter writer =
+        Frames.writeHeader(new WireWriter(), Frames.SEND, requestId, messages.getFirst().partition);
+    for (Message message : messages) {
+      MessageCursor.writeHeader(
+              writer,
+              message.streamId,
+              message.sourceId,
+              epoch,
+              message.previousSequence,
+              message.sequence,
+              message.getChecksum())
+          .writeString(message.key)
+          .writeSized(message.input.encode());
+    }
+    return writer.toByteArray();
   }
 
   int getChecksum() {

@@ -6,6 +6,7 @@ import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.verify.simulation.History.Page;
+import java.util.List;
 
 /**
  * Reads one subscription in one partition with its own cursor, and commits it now and then. After a
@@ -68,8 +69,13 @@ final class OutputConsumer {
         });
   }
 
-  private void onPage(ReadOutputs request, long startNanos, OutputPage result) {
-    for (Output output : result.outputs()) {
+  private void onPage(ReadOutputs request, long startNanos, OutputPage page) {
+    List<Output> outputs =
+        page.outputs().stream()
+            .filter(output -> !output.stream().equals(StreamChurn.NAME))
+            .toList();
+    OutputPage result = new OutputPage(outputs, page.nextCursor(), page.lastSequence());
+    for (Output output : outputs) {
       workload.history.addDelivery(workload.topology.getStream(output.stream()).id(), output);
     }
     boolean isStored = cursor == PartitionRequest.STORED_CURSOR;

@@ -2,14 +2,11 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.SendResults;
 import dev.pawl.protocol.SendResults.Outcome;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.WireWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +60,10 @@ final class ProducerLane {
       Batch batch = new Batch(nextIndex, Math.min(size, endIndex - nextIndex));
       nextIndex += batch.messages.size();
       batch.messages.forEach(message -> message.possibleAttemptCount++);
-      client.send(partition, batch::encode, batch);
+      client.send(
+          partition,
+          requestId -> Message.encodeSend(requestId, identity.epoch(), batch.messages),
+          batch);
     }
   }
 
@@ -104,23 +104,6 @@ final class ProducerLane {
     Batch(int firstIndex, int size) {
       this.firstIndex = firstIndex;
       this.messages = List.copyOf(log.messages.subList(firstIndex, firstIndex + size));
-    }
-
-    byte[] encode(long requestId) {
-      WireWriter writer = Frames.writeHeader(new WireWriter(), Frames.SEND, requestId, partition);
-      for (Message message : messages) {
-        MessageCursor.writeHeader(
-                writer,
-                identity.streamId(),
-                identity.sourceId(),
-                identity.epoch(),
-                message.previousSequence,
-                message.sequence,
-                message.getChecksum())
-            .writeString(message.key)
-            .writeSized(message.input.encode());
-      }
-      return writer.toByteArray();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.protocol.Limits;
 import dev.pawl.replication.ReplicationConfig;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,7 @@ record Scenario(
     long durationMillis,
     long sendIntervalMillis,
     long adminIntervalMillis,
+    boolean hasStreamChurn,
     boolean hasTightQuotas,
     boolean hasFaultsDuringSetup,
     boolean usesOverride,
@@ -78,10 +80,13 @@ record Scenario(
         environment.drawLogUniform(50_000, 5_000_000),
         environment.drawLogUniform(20_000, 2_000_000),
         (int) environment.drawLogUniform(2, 40),
-        (int) environment.drawLogUniform(64, 16_000),
+        environment.drawBoolean(0.03)
+            ? Limits.MAX_STATE_BYTES
+            : (int) environment.drawLogUniform(64, 8_000),
         isLong ? 40_000 : 10_000,
         environment.drawLogUniform(isLong ? 600 : 80, 800),
         environment.drawLogUniform(50, 1_000),
+        environment.drawBoolean(0.3),
         environment.drawBoolean(0.2),
         environment.drawBoolean(0.2),
         usesOverride,

@@ -104,8 +104,15 @@ public final class Simulation {
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
     Workload workload = new Workload(environment, cluster, createStreams(), history);
     startClients(workload);
+    StreamChurn churn = new StreamChurn(workload);
+    if (scenario.hasStreamChurn()) {
+      churn.start();
+    }
     faults.injectFor(scenario.durationMillis());
     workload.stop();
+    if (scenario.hasStreamChurn()) {
+      waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
+    }
     demandProgress(workload);
     long maxClockErrorMillis = Scenario.MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;
     new HistoryChecker(history, workload.topology, cluster.getDurability(), maxClockErrorMillis)

@@ -15,7 +15,7 @@
   (import "pawl" "random_u64" (func $random_u64 (result i64)))
   (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
   (import "pawl" "timer_cancel" (func $timer_cancel (param i32)))
-  (memory (export "memory") 1)
+  (memory (export "memory") 2)
   (global $random (mut i64) (i64.const 0))
   (global $digest (mut i64) (i64.const 0))
   (global $key_length (mut i32) (i32.const 0))
