@@ -68,3 +68,17 @@ every partition: four producers, 240 partitions and a 5 ms linger make 192,000 f
 
 An all-tenant subscription can replace every stream's `default` one. On a cluster with real tenants, that would let the benchmark discard their unread
 alerts. So it deletes only the `default` subscriptions of its own streams, at one more catalog change per tenant.
+
+## What the first runs showed
+
+Three nodes, at most 200,000 keys and 20 s, with a load average of 15 to 80 from other work. All five workloads and all four faults verified. The
+latencies only show where to look:
+
+- The search for the maximum began at 400,000 messages/s. On cold nodes both attempts can fail, which caps the search there for good. It now begins at
+  50,000 and doubles.
+- A short run with a fault has no window left to judge, and printed "0 of 2 windows slow". It now reports how many windows it checked.
+- With `hostile-tenant` on fresh nodes, p99 rose from about 25 ms to 530 and 660 ms, mostly in the window of the onset. On nodes that had seen that
+  tenant before, it rose from 10 to 24 ms. A profile has samples of the dispatch loop in the JVM's bytecode interpreter at the onset, which suggests
+  deoptimization; the sandbox alone, on one thread, paused for at most 12 ms. The cause is not established.
+- The client process used 6 to 8 us of CPU per message at 400,000 messages/s. Generating is 0.1 us of that. With 240 partitions and a 5 ms linger a frame
+  holds 8 messages, so the cost of frames, wake-ups and the consumer's 4,000 reads/s probably dominates, and should shrink per message as the rate rises.

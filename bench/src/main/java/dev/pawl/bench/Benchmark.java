@@ -17,6 +17,10 @@ public final class Benchmark {
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(5);
   private static final Duration MAX_TRIAL_DURATION = Duration.ofSeconds(5);
   private static final Duration TRIAL_WARM_UP = Duration.ofSeconds(1);
+
+  /** Low, so that the JIT compiler has warmed up before a trial nears the capacity. */
+  private static final long FIRST_TRIAL_MESSAGES_PER_SECOND = 50_000;
+
   private static final int MAX_CONFIRMATION_COUNT = 4;
   private static final double CONFIRMATION_BACKOFF = 0.85;
 
@@ -112,7 +116,7 @@ public final class Benchmark {
   private long findMaxRate(Session session) throws InterruptedException {
     Duration duration = getShorter(options.duration(), MAX_TRIAL_DURATION);
     return RateSearch.findMaxRate(
-        options.workload().getDefaultRate(),
+        FIRST_TRIAL_MESSAGES_PER_SECOND,
         rate -> {
           Timeline timeline = Timeline.create(Timeline.getNowNanos(), TRIAL_WARM_UP, duration);
           TrafficMeasurements traffic = session.measure(timeline, rate).traffic();
