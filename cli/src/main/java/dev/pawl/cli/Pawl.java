@@ -18,7 +18,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -105,7 +107,10 @@ public final class Pawl {
   }
 
   private static int reportFailure(Throwable error, CommandLine command) {
-    command.getOut().flush();
+    if (command.getOut().checkError() && !Files.isRegularFile(Path.of("/dev/stdout"))) {
+      // The reader of a pipe, such as head, has exited. Like other tools, end silently.
+      return ExitCode.SOFTWARE;
+    }
     command
         .getErr()
         .println(

@@ -52,7 +52,7 @@ final class CsvRowReader implements RowReader {
     records = reader.iterator();
     CsvRecord header = readRecord();
     if (header != null) {
-      parseHeader(header.getFields());
+      parseHeader(header.getFields().stream().map(builder::checkText).map(String::strip).toList());
     }
   }
 
@@ -89,7 +89,7 @@ final class CsvRowReader implements RowReader {
   }
 
   private void parseHeader(List<String> names) {
-    keyIndex = names.stream().map(builder::checkText).toList().indexOf(keyField);
+    keyIndex = names.indexOf(keyField);
     if (keyIndex < 0) {
       String excerpt = names.stream().map(name -> '"' + name + '"').toList().toString();
       throw builder.createError(

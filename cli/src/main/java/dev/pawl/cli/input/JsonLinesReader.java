@@ -13,6 +13,7 @@ import dev.pawl.protocol.Limits;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Base64;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesReader implements RowReader {
   /** Enough for the largest payload in base64. */
   private static final int MAX_STRING_CHARS = 2 * Limits.MAX_PAYLOAD_BYTES;
+
+  /** The ends of Jackson's messages that name its settings, or repeat the location. */
+  private static final Pattern PARSER_DETAILS =
+      Pattern.compile("(?s)(: enable `| \\((start marker|for \\w+ starting|not recognized)).*");
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -64,8 +69,7 @@ final class JsonLinesReader implements RowReader {
       if (!isInsideRow) {
         builder.startRow(parser.currentLocation().getLineNr());
       }
-      String cause =
-          e.getOriginalMessage().replaceFirst("(?s) \\((start marker|for \\w+ starting) at.*", "");
+      String cause = PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceFirst("");
       throw builder.createError("invalid JSON: " + builder.checkText(cause));
     }
   }

@@ -48,7 +48,7 @@ class InputOptionsTest {
 
   @Test
   void readsCsvAsSpreadsheetsSaveIt() throws IOException {
-    String input = "\uFEFF\"id\";note;\r\n\r\n007;\"a;\"\"b\"\"\nc\";\r\n;;\r\n8;5\" pipe;\r\n";
+    String input = "\uFEFF\"id\"; note ;\r\n\r\n007;\"a;\"\"b\"\"\nc\";\r\n;;\r\n8;5\" pipe;\r\n";
 
     assertThat(readAll(input, "--key-field", "id", "--delimiter", ";"))
         .containsExactly(
