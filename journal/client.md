@@ -74,7 +74,8 @@ checks that). Jackson's CSV parser was not tried: it was expected to read ahead 
 
 A file is parsed twice, first only to validate it. That is included in the 23 s that 10 million CSV rows (400 MB, 500,000 keys) take on three local nodes,
 and means that a typo never leaves a file half applied. Every instance ended with the expected count. That run reported 13,129 duplicates with no injected
-fault; whether leader balancing or a dropped connection caused them was not established. Repeating the file under the same source takes 9 s.
+fault; whether leader balancing or a dropped connection caused them was not established; a later run of 6 million rows had none, and kept its connections.
+Repeating the file under the same source takes 9 s.
 `instance list` printed the 500,000 instances in 6.8 s, and `outputs` a million outputs in 3.3 s.
 
 The command keeps about one second of messages in flight, at the rate that it has seen. With the producer's whole buffer, a slow module would let the tail time out.
