@@ -20,6 +20,9 @@ final only for a message whose predecessors were all acknowledged.
 The first draft sent no probe while any batch was in flight. Reading it again showed that one held tenant's unanswered message would then
 block the partition for all, so probes are spaced by time (40 ms).
 
+A test that counted frames found a second flaw, in one of its first three runs: 45,558 frames for 30,000 messages. New batches followed the newest batch in
+flight, and once a probe had been answered, that could be an old one at the former leader. They now follow only batches sent since the last failure.
+
 A source may hold no more buffer than is still free, as in a switch's dynamic threshold. That needs no count of sources and no setting.
 
 ## False duplicates

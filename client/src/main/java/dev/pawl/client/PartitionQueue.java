@@ -130,10 +130,14 @@ final class PartitionQueue {
     queued.removeIf(batch -> batch.getPendingCount() == 0);
   }
 
-  /** Follows the batches in flight, even if another request has made the router doubt the node. */
+  /**
+   * Follows the batches sent since the last failure, even if another request has made the router
+   * doubt their node.
+   */
   private Router.Route chooseRoute() {
-    return failureCount == 0 && !flights.isEmpty()
-        ? flights.getLast().route
+    Flight newest = flights.peekLast();
+    return newest != null && newest.sentInRound == round
+        ? newest.route
         : router.routeToGroup(partition);
   }
 

@@ -44,6 +44,10 @@ abstract class FakeClusterTestBase {
     return Message.of(key, payload.toString().getBytes(UTF_8));
   }
 
+  static int getPartition(int streamId, String key) {
+    return FakeCluster.PARTITIONER.getPartition(streamId, key.getBytes(UTF_8));
+  }
+
   static void assertEnds(CompletableFuture<SendResult> send, SendStatus status, ErrorCode code) {
     SendResult result = send.join();
     assertThat(result.status()).isEqualTo(status);

@@ -4,7 +4,6 @@ import static dev.pawl.client.SendStatus.APPLIED;
 import static dev.pawl.client.SendStatus.DUPLICATE;
 import static dev.pawl.client.SendStatus.REJECTED;
 import static dev.pawl.client.SendStatus.UNKNOWN;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,7 +50,7 @@ class ProducerTest extends FakeClusterTestBase {
   void ephemeralSourceChangesIdentityBeforeAnIdleMarkCanExpire() {
     EphemeralSource source = client.createProducer().createSource(1);
     assertEnds(source.send(createMessage("key", "a")), APPLIED, null);
-    int partition = FakeCluster.PARTITIONER.getPartition(1, "key".getBytes(UTF_8));
+    int partition = getPartition(1, "key");
     source.getChain(partition).markedAtMillis -= Sources.EPHEMERAL_RETENTION_MILLIS / 2;
     cluster.forgetMarks();
 

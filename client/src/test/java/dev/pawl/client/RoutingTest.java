@@ -6,6 +6,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest extends FakeClusterTestBase {
@@ -34,6 +35,29 @@ class RoutingTest extends FakeClusterTestBase {
         ErrorCode.UNAVAILABLE);
     assertThat(cluster.getNode(1).acceptedCount).hasValue(1);
     assertThat(cluster.sendFrameCount).hasValue(1);
+  }
+
+  @Test
+  void unansweredBatchDoesNotDrawLaterOnesToAFormerLeader() {
+    cluster.setLeader(1);
+    cluster.stalledStreamIds.add(1);
+    Producer producer = client.createProducer();
+    EphemeralSource stalled = producer.createSource(1);
+    String stalledKey =
+        IntStream.range(0, 100)
+            .mapToObj(Integer::toString)
+            .filter(key -> getPartition(1, key) == getPartition(2, "key"))
+            .findFirst()
+            .orElseThrow();
+    stalled.send(createMessage(stalledKey, "stalled"), (tag, status, failure) -> {}, 0);
+    EphemeralSource source = producer.createSource(2);
+    assertEnds(source.send(createMessage("key", "before")), SendStatus.APPLIED, null);
+    cluster.setLeader(2);
+    assertEnds(source.send(createMessage("key", "probe")), SendStatus.APPLIED, null);
+    int frameCount = cluster.sendFrameCount.get();
+
+    assertEnds(source.send(createMessage("key", "after")), SendStatus.APPLIED, null);
+    assertThat(cluster.sendFrameCount).hasValue(frameCount + 1);
   }
 
   @Test
