@@ -27,10 +27,12 @@ class InputOptionsTest {
   @Test
   void readsEnvelopesAsPeopleSaveThem() throws IOException {
     String input =
-        "\uFEFF{\"key\": \"a\", \"payload\": \"é😀\"}\r\n"
-            + "\r\n"
-            + "{\"payload\": {\"n\": [1e5, -0.0, 0.10, null, \"😀\"]}, \"key\": 7, \"other\": {}}\r\n"
-            + "{\"key\": \"\", \"payload_base64\": \"aGk=\"}";
+        """
+        \uFEFF{"key": "a", "payload": "é😀"}\r
+        \r
+        {"payload": {"n": [1e5, -0.0, 0.10, null, "😀"]}, "key": 7, "other": {}}\r
+        {"key": "", "payload_base64": "aGk="}\
+        """;
 
     assertThat(readAll(input))
         .containsExactly("1 a é😀", "3 7 {\"n\":[1e5,-0.0,0.10,null,\"😀\"]}", "4  hi");
@@ -119,6 +121,7 @@ class InputOptionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"{\"id\": 1, \"x\": \"", "{\"id\": 1, \"x\": [", "id,x\n1,\""})
+  @SuppressWarnings("InputStreamSlowMultibyteRead") // Only a few megabytes are read.
   void refusesAnEndlessRow(String prefix) {
     InputStream endless =
         new InputStream() {
