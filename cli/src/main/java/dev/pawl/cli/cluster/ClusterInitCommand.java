@@ -36,7 +36,6 @@ import picocli.CommandLine.Spec;
       "2. With --data-dir, once those nodes run, it forms the cluster."
     })
 final class ClusterInitCommand implements Callable<Integer> {
-  private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";
   private static final String DEFAULT_LOOP_COUNT = "4";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -121,7 +120,6 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   private static NewNode parseNode(String text) {
     String[] parts = text.split("@", 2);
-    return new NewNode(
-        Address.parse(parts[0]), parts.length == 2 ? parts[1] : "", DEFAULT_DATA_DIRECTORY);
+    return new NewNode(Address.parse(parts[0]), parts.length == 2 ? parts[1] : "", null);
   }
 }

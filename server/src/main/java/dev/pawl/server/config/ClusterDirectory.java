@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The generated configuration of a cluster, whose nodes are numbered from 1.
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
 public record ClusterDirectory(Path root) {
   private static final int SECRET_BYTES = 32;
   private static final int CA_NAME_BYTES = 4;
+  private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";
   private static final String CA_CERTIFICATE = "ca.pem";
   private static final String NODE_CERTIFICATE = "node.pem";
   private static final String NODE_KEY = "node.key";
@@ -36,10 +38,9 @@ public record ClusterDirectory(Path root) {
   /**
    * A node to configure.
    *
-   * @param dataDirectory as the node's machine sees it; a relative one starts at {@code
-   *     config/node-N}
+   * @param dataDirectory a path of its own, or null for the one that the cluster's nodes share
    */
-  public record NewNode(Address address, String zone, String dataDirectory) {}
+  public record NewNode(Address address, String zone, @Nullable String dataDirectory) {}
 
   /** Returns whether a cluster has been configured here. */
   public boolean exists() {
@@ -137,6 +138,7 @@ public record ClusterDirectory(Path root) {
 
   private static Map<String, String> generateCommonValues(boolean useTls) {
     Map<String, String> values = new TreeMap<>();
+    values.put("data-directory", DEFAULT_DATA_DIRECTORY);
     values.put("cluster-secret", Secrets.generateHex(SECRET_BYTES));
     values.put("operator-token", Secrets.generateHex(SECRET_BYTES));
     if (useTls) {
@@ -149,7 +151,7 @@ public record ClusterDirectory(Path root) {
 
   private Map<String, String> readCommonValues() throws IOException {
     Map<String, String> values = Settings.read(getConfigFile(1)).getValues();
-    values.keySet().removeAll(Set.of("zone", "bind-address", "data-directory"));
+    values.keySet().removeAll(Set.of("zone", "bind-address"));
     return values;
   }
 
@@ -157,7 +159,9 @@ public record ClusterDirectory(Path root) {
     Map<String, String> values = new TreeMap<>(common);
     values.put("node-id", Integer.toString(nodeId));
     values.put("address", node.address().toString());
-    values.putIfAbsent("data-directory", node.dataDirectory());
+    if (node.dataDirectory() != null) {
+      values.put("data-directory", node.dataDirectory());
+    }
     if (!node.zone().isEmpty()) {
       values.put("zone", node.zone());
     }

@@ -64,11 +64,24 @@ public final class ClusterOperator {
 
   /** Adds the running node at {@code address}, and returns its identity. */
   public NodeSpec addNode(Address address) {
-    NodeSpec node = getNodeStatus(address).spec();
-    try (PawlClient client = PawlClient.connect(credentials.toClientOptions())) {
-      PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNode(node)));
+    NodeStatus node = getNodeStatus(address);
+    // The new node must not supply the routing table: its disk may hold that of another cluster.
+    List<Address> others =
+        credentials.addresses().stream().filter(other -> !other.equals(address)).toList();
+    try (PawlClient client =
+        PawlClient.connect(credentials.withAddresses(others).toClientOptions())) {
+      long clusterId = PawlClient.await(client.callAnyNode(new GetNodeStatus())).clusterId();
+      if (node.clusterId() != NodeStatus.NO_CLUSTER
+          && clusterId != NodeStatus.NO_CLUSTER
+          && node.clusterId() != clusterId) {
+        throw new PawlException(
+            ErrorCode.ALREADY_EXISTS,
+            "the node at %s has the data of cluster %016x; give it an empty data-directory"
+                .formatted(address, node.clusterId()));
+      }
+      PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNode(node.spec())));
     }
-    return node;
+    return node.spec();
   }
 
   public ClusterStatus getStatus() {

@@ -28,6 +28,9 @@ final class LocalConfiguration {
           "%s has %d nodes, which is more than %d; 'pawl node remove' removes a node"
               .formatted(directory.root(), existingCount, spec.nodeCount()));
     }
+    if (spec.settings().containsKey("data-directory")) {
+      throw new IllegalArgumentException("a local cluster's data-directory cannot be set");
+    }
     int newCount = spec.nodeCount() - existingCount;
     if (newCount == 0) {
       return;

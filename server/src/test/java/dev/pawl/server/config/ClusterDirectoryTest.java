@@ -22,7 +22,7 @@ class ClusterDirectoryTest {
     directory.addNodes(
         List.of(createNode("127.0.0.1:7401", "a"), createNode("[::1]:7402", "b")),
         true,
-        Map.of("loop-count", "5"));
+        Map.of("loop-count", "5", "data-directory", "data"));
     directory.addNodes(List.of(createNode("localhost:7403", "")), false, Map.of());
 
     List<NodeConfig> configs = directory.readNodeConfigs();
@@ -31,6 +31,7 @@ class ClusterDirectoryTest {
     assertThat(added.nodeId()).isEqualTo(3);
     assertThat(added.clusterSecret()).isEqualTo(configs.getFirst().clusterSecret());
     assertThat(added.resources().loopCount()).isEqualTo(5);
+    assertThat(added.dataDirectory()).isEqualTo(root.resolve("config/node-3/data"));
     assertThat(added.peers()).containsEntry(2, new Address("::1", 7402));
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(root.resolve("ca.pem"));
     assertThat(directory.readCredentials().addresses()).hasSize(3);
@@ -66,6 +67,6 @@ class ClusterDirectoryTest {
   }
 
   private static NewNode createNode(String address, String zone) {
-    return new NewNode(Address.parse(address), zone, "data");
+    return new NewNode(Address.parse(address), zone, null);
   }
 }
