@@ -3,6 +3,8 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.sandbox.GuestModule;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A module of the current catalog revision, as an event loop uses it. */
@@ -12,6 +14,7 @@ final class ActiveModule {
   private final int id;
   private final String name;
   private final int currentVersion;
+  private final Map<Integer, GuestModule> olderCodeByVersion = new HashMap<>(0);
   private @Nullable GuestModule currentCode;
 
   ActiveModule(ModuleProvider provider, ModuleDefinition definition) {
@@ -22,10 +25,14 @@ final class ActiveModule {
     currentVersion = definition.getCurrentVersion().number();
   }
 
-  /** Returns the code of a version, or null while it is being compiled. */
+  /**
+   * Returns the code of a version, or null while it is being compiled. Once found, it stays: the
+   * catalog's thread may remove it from the provider between two calls.
+   */
   @Nullable GuestModule findCode(int version) {
     if (version != currentVersion) {
-      return provider.findModule(definition.getVersion(version).sha256());
+      return olderCodeByVersion.computeIfAbsent(
+          version, _ -> provider.findModule(definition.getVersion(version).sha256()));
     }
     if (currentCode == null) {
       currentCode = provider.findModule(definition.getCurrentVersion().sha256());
