@@ -16,6 +16,8 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.replication.Role;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +116,25 @@ class FormationTest {
 
     cluster.waitUntilHealthy();
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).containsExactly(tenant);
+  }
+
+  @Test
+  void leaderThatHasCommittedNothingGetsBackAVoterWithAnEmptyDisk() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    IntStream.rangeClosed(1, 3).forEach(cluster::kill);
+    IntStream.rangeClosed(1, 3).forEach(cluster::start);
+    IntPredicate isLeader =
+        id ->
+            cluster.findProcess(id).node.getLoop(0).getReplicaStatuses().stream()
+                .anyMatch(status -> status.role() == Role.LEADER);
+    cluster.events.runUntil(() -> IntStream.rangeClosed(1, 3).anyMatch(isLeader), 10_000);
+    int[] followerIds = IntStream.rangeClosed(1, 3).filter(isLeader.negate()).toArray();
+
+    cluster.wipe(followerIds[0]);
+    cluster.kill(followerIds[1]);
+    IntStream.of(followerIds).forEach(cluster::start);
+
+    assertThat(cluster.waitUntilHealthy().members()).allMatch(member -> member.replicaCount() == 6);
   }
 
   @Test
