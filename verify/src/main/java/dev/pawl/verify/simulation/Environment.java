@@ -4,8 +4,12 @@ import dev.pawl.storage.simulated.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -25,6 +29,8 @@ final class Environment implements Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<String> trace = new ArrayList<>();
+  private final NavigableMap<Long, Long> originMillisByTime =
+      new TreeMap<>(Map.of(0L, START_EPOCH_MILLIS));
   private final RandomGenerator random;
   private long nowNanos;
   private long scheduledCount;
@@ -38,17 +44,28 @@ final class Environment implements Scheduler {
     return TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
-  /** Returns what a correct wall clock shows at {@code timeNanos}. */
-  static long toEpochMillis(long timeNanos) {
-    return START_EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(timeNanos);
-  }
-
   static String formatTime(long timeNanos) {
     return timeNanos == NEVER ? "never" : String.format(Locale.ROOT, "%.6f", timeNanos / 1e9);
   }
 
   long getNowNanos() {
     return nowNanos;
+  }
+
+  long getEpochMillis() {
+    return toEpochMillis(nowNanos);
+  }
+
+  /** Returns what a correct wall clock shows at {@code timeNanos}. */
+  long toEpochMillis(long timeNanos) {
+    long originMillis = Objects.requireNonNull(originMillisByTime.floorEntry(timeNanos)).getValue();
+    return originMillis + TimeUnit.NANOSECONDS.toMillis(timeNanos);
+  }
+
+  /** Lets wall-clock time pass in which nothing runs. */
+  void skipWallTime(long millis) {
+    originMillisByTime.put(
+        nowNanos, toEpochMillis(nowNanos) - TimeUnit.NANOSECONDS.toMillis(nowNanos) + millis);
   }
 
   RandomGenerator getRandom() {

@@ -28,6 +28,8 @@ enum Fault {
   HUNG_DISK,
   FULL_DISK,
   CLOCK_JUMP,
+  /** All nodes are down for so long that ephemeral sources expire. */
+  LONG_OUTAGE,
   MEMBERSHIP_CHANGE;
 
   boolean losesData() {

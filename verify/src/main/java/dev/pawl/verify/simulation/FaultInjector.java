@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Sources;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.verify.simulation.Network.Route;
 import java.util.ArrayList;
@@ -108,6 +109,14 @@ final class FaultInjector {
       case HUNG_DISK -> degradeDisks(fault, left, SimulatedDisk::setHung);
       case FULL_DISK -> degradeDisks(fault, left, SimulatedDisk::setFull);
       case CLOCK_JUMP -> jumpClock(faultyClockMachine);
+      case LONG_OUTAGE -> {
+        machines.forEach(this::crash);
+        long millis =
+            (long)
+                (Sources.EPHEMERAL_RETENTION_MILLIS * environment.getRandom().nextDouble(0.9, 1.5));
+        environment.addTrace("skip " + millis + " ms of wall-clock time");
+        environment.skipWallTime(millis);
+      }
       case MEMBERSHIP_CHANGE -> {
         faultCount++;
         operator.changeMembership();

@@ -26,21 +26,20 @@ final class HistoryChecker {
 
   private record SourceLane(long sourceId, int partition, String module) {}
 
+  private final Environment environment;
   private final History history;
   private final Topology topology;
   private final DurabilityMonitor durability;
-  private final long maxClockErrorMillis;
   private final Map<InstanceId, GuestModel> models = new HashMap<>();
   private final Map<InstanceId, List<Step>> stepsByInstance = new HashMap<>();
   private final Map<Application, Integer> applicationCounts = new HashMap<>();
   private final Map<SourceLane, Long> lastSequences = new HashMap<>();
 
-  HistoryChecker(
-      History history, Topology topology, DurabilityMonitor durability, long maxClockErrorMillis) {
-    this.history = history;
-    this.topology = topology;
-    this.durability = durability;
-    this.maxClockErrorMillis = maxClockErrorMillis;
+  HistoryChecker(Workload workload) {
+    this.environment = workload.environment;
+    this.history = workload.history;
+    this.topology = workload.topology;
+    this.durability = workload.cluster.getDurability();
   }
 
   void checkHistory() {
@@ -131,7 +130,8 @@ final class HistoryChecker {
           new Interval(
               durability.getFirstAppendNanos(content.random()),
               Objects.requireNonNull(knownAtNanos.get(delivery.output().sequence())));
-      long maxTimeMillis = Environment.toEpochMillis(interval.startNanos()) + maxClockErrorMillis;
+      long maxTimeMillis =
+          environment.toEpochMillis(interval.startNanos()) + Scenario.MAX_CLOCK_ERROR_MILLIS;
       Invariant.RECORDED_TIME.require(
           previousTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",

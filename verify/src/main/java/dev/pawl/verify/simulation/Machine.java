@@ -42,9 +42,7 @@ final class Machine {
   }
 
   long getEpochMillis() {
-    return Environment.toEpochMillis(environment.getNowNanos())
-        + clockOffsetMillis
-        + clockJumpMillis;
+    return environment.getEpochMillis() + clockOffsetMillis + clockJumpMillis;
   }
 
   void setClockJumpMillis(long clockJumpMillis) {

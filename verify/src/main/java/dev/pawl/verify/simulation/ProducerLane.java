@@ -29,6 +29,7 @@ final class ProducerLane {
   private int nextIndex;
   private int retryCount;
   private boolean canSend;
+  private boolean isExpired;
 
   ProducerLane(
       Workload workload, Client client, int partition, OpenSource identity, SourceLog log) {
@@ -49,13 +50,15 @@ final class ProducerLane {
   }
 
   Optional<Message> findPendingMessage() {
-    return log.messages.stream().skip(acknowledged.nextClearBit(0)).findFirst();
+    return isExpired
+        ? Optional.empty()
+        : log.messages.stream().skip(acknowledged.nextClearBit(0)).findFirst();
   }
 
   void sendPending() {
     int endIndex =
         Math.min(log.messages.size(), acknowledged.nextClearBit(0) + MAX_IN_FLIGHT_COUNT);
-    while (canSend && nextIndex < endIndex) {
+    while (canSend && !isExpired && nextIndex < endIndex) {
       int size = workload.environment.getRandom().nextInt(MAX_BATCH_SIZE) + 1;
       Batch batch = new Batch(nextIndex, Math.min(size, endIndex - nextIndex));
       nextIndex += batch.messages.size();
@@ -85,6 +88,13 @@ final class ProducerLane {
     if (mark.epoch() == identity.epoch()) {
       resume();
     }
+  }
+
+  private boolean mayHaveExpired() {
+    long ageMillis =
+        workload.environment.getEpochMillis() - Sources.getIssueTimeMillis(identity.epoch());
+    return !Sources.isNamed(identity.sourceId())
+        && ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS - Scenario.MAX_CLOCK_ERROR_MILLIS;
   }
 
   private void resume() {
@@ -153,6 +163,10 @@ final class ProducerLane {
     }
 
     private void retry(Failure failure) {
+      if (failure.code() == ErrorCode.SOURCE_EXPIRED && mayHaveExpired()) {
+        isExpired = true;
+        return;
+      }
       Client.requireExpected(
           messages.getFirst(), failure, ErrorCode.OUT_OF_ORDER, ErrorCode.SOURCE_FENCED);
       if (retryCountAtSend == retryCount) {

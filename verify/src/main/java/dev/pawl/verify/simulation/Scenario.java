@@ -39,7 +39,9 @@ record Scenario(
     boolean usesOverride,
     long faultIntervalMillis,
     List<Fault> faults) {
-  static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+  static final long MAX_CLOCK_ERROR_MILLIS =
+      MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;
   static final int REPLICA_COUNT = 3;
 
   static Scenario draw(Environment environment) {

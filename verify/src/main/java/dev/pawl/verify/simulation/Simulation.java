@@ -114,9 +114,7 @@ public final class Simulation {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
     }
     demandProgress(workload);
-    long maxClockErrorMillis = Scenario.MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;
-    new HistoryChecker(history, workload.topology, cluster.getDurability(), maxClockErrorMillis)
-        .checkHistory();
+    new HistoryChecker(workload).checkHistory();
   }
 
   private Topology createStreams() {

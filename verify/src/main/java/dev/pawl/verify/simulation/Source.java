@@ -57,7 +57,7 @@ final class Source {
       sourceId = isNamed ? Sources.getNamedId("source") : Sources.getEphemeralId(randomBits);
       workload.topology.getPartitions().forEach(id -> logsByPartition.put(id, new SourceLog()));
     }
-    long nowMillis = Environment.toEpochMillis(environment.getNowNanos());
+    long nowMillis = environment.getEpochMillis();
     epoch = Math.max(epoch + 1, Sources.createEpoch(nowMillis, (int) randomBits));
     logsByPartition.forEach(
         (partition, log) -> {

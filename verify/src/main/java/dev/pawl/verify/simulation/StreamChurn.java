@@ -73,7 +73,7 @@ final class StreamChurn {
     String key = workload.topology.drawKey(environment);
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(random.nextLong());
-    long epoch = Sources.createEpoch(Environment.toEpochMillis(environment.getNowNanos()), 0);
+    long epoch = Sources.createEpoch(environment.getEpochMillis(), 0);
     GuestInput input = GuestInput.draw(environment, 0, workload.scenario.maxStateBytes());
     Message message =
         new Message(streamId, sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
