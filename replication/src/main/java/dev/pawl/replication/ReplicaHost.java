@@ -74,9 +74,9 @@ public final class ReplicaHost {
   }
 
   /**
-   * Opens a group to which the target with {@code version} adds this node. If the node was a member
-   * before, it has deleted what it knew. So the replica ignores every older membership, which could
-   * otherwise use it to win an election or a commit. Does nothing if the group is open.
+   * Opens a group to which a target with at least {@code version} adds this node. If the node was a
+   * member before, it has deleted what it knew. So the replica ignores every older membership,
+   * which could otherwise use it to win an election or a commit. Does nothing if the group is open.
    */
   public void joinGroup(int groupId, long version) {
     if (!hasGroup(groupId)) {

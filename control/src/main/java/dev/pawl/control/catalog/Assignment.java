@@ -12,10 +12,17 @@ import java.util.stream.Stream;
  * @param version the catalog version that last changed one of the sets of nodes
  * @param target the voters toward which the group works, in order of leader preference
  * @param settled the voters when it last settled; empty until the group is known to have started
+ * @param settledVersion the catalog version at which it last settled. A node outside {@code
+ *     settled} has deleted what it knew of older memberships, but may be a voter of any later one
  * @param abandoned nodes of earlier targets since then, which may have become voters
  */
 public record Assignment(
-    int groupId, long version, List<Integer> target, List<Integer> settled, List<Integer> abandoned)
+    int groupId,
+    long version,
+    List<Integer> target,
+    List<Integer> settled,
+    long settledVersion,
+    List<Integer> abandoned)
     implements Row {
 
   public boolean isNew() {
@@ -52,10 +59,11 @@ public record Assignment(
             .filter(id -> !newTarget.contains(id) && !settled.contains(id))
             .toList();
     long newVersion = hasTargetNodes(newTarget) ? version : catalogVersion;
-    return new Assignment(groupId, newVersion, List.copyOf(newTarget), settled, newAbandoned);
+    return new Assignment(
+        groupId, newVersion, List.copyOf(newTarget), settled, settledVersion, newAbandoned);
   }
 
   public Assignment settle(long catalogVersion) {
-    return new Assignment(groupId, catalogVersion, target, target, List.of());
+    return new Assignment(groupId, catalogVersion, target, target, catalogVersion, List.of());
   }
 }

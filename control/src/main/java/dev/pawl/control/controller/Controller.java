@@ -86,14 +86,20 @@ public final class Controller {
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     transaction.put(
         new Assignment(
-            Frames.CATALOG_GROUP, version, genesis.voterIds(), genesis.voterIds(), List.of()));
+            Frames.CATALOG_GROUP,
+            version,
+            genesis.voterIds(),
+            genesis.voterIds(),
+            version,
+            List.of()));
     List<List<Integer>> layout =
         LeaderPlanner.planNewCluster(
             identity.nodes().stream().map(Candidate::ofAvailable).toList(),
             genesis.partitioner().partitionCount(),
             identity.loopCount());
     for (int index = 0; index < layout.size(); index++) {
-      transaction.put(new Assignment(index + 1, version, layout.get(index), List.of(), List.of()));
+      transaction.put(
+          new Assignment(index + 1, version, layout.get(index), List.of(), 0, List.of()));
     }
   }
 

@@ -171,7 +171,7 @@ public final class Reconciler {
     if ((assignment.isNew() ? assignment.target() : assignment.settled()).contains(nodeId)) {
       host.openGroup(assignment.groupId());
     } else {
-      host.joinGroup(assignment.groupId(), assignment.version());
+      host.joinGroup(assignment.groupId(), assignment.settledVersion());
     }
   }
 

@@ -148,7 +148,7 @@ public final class StatusService {
     Transaction transaction = new Transaction(Catalog.EMPTY);
     transaction.put(
         new ClusterRow(identity.clusterId(), Catalog.EMPTY.getPartitioner(), identity.loopCount()));
-    transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), List.of()));
+    transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), 0, List.of()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     return transaction.getCatalog();
   }
