@@ -3,8 +3,6 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.sandbox.GuestModule;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A module of the current catalog revision, as an event loop uses it. */
@@ -14,8 +12,7 @@ final class ActiveModule {
   private final int id;
   private final String name;
   private final int currentVersion;
-  private final Map<Integer, GuestModule> olderCodeByVersion = new HashMap<>(0);
-  private @Nullable GuestModule currentCode;
+  private final @Nullable GuestModule[] codeNewestFirst;
 
   ActiveModule(ModuleProvider provider, ModuleDefinition definition) {
     this.provider = provider;
@@ -23,6 +20,7 @@ final class ActiveModule {
     id = definition.id();
     name = definition.name();
     currentVersion = definition.getCurrentVersion().number();
+    codeNewestFirst = new GuestModule[definition.versions().size()];
   }
 
   /**
@@ -30,14 +28,11 @@ final class ActiveModule {
    * catalog's thread may remove it from the provider between two calls.
    */
   @Nullable GuestModule findCode(int version) {
-    if (version != currentVersion) {
-      return olderCodeByVersion.computeIfAbsent(
-          version, _ -> provider.findModule(definition.getVersion(version).sha256()));
+    int index = currentVersion - version;
+    if (codeNewestFirst[index] == null) {
+      codeNewestFirst[index] = provider.findModule(definition.getVersion(version).sha256());
     }
-    if (currentCode == null) {
-      currentCode = provider.findModule(definition.getCurrentVersion().sha256());
-    }
-    return currentCode;
+    return codeNewestFirst[index];
   }
 
   public int getId() {
