@@ -60,6 +60,8 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     long firstSeed =
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    // The simulated nodes' own progress lines would bury the report.
+    System.setProperty("org.slf4j.simpleLogger.log.dev.pawl.control", "warn");
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, seedCount)
         .parallel()
