@@ -67,6 +67,11 @@ final class DurabilityMonitor {
     return Objects.requireNonNull(copiesByToken.get(token)).firstAppendNanos;
   }
 
+  private void markSynced(Append append) {
+    unsyncedAppends.remove(append);
+    append.copies().syncedNodeIds.set(append.nodeId());
+  }
+
   private final class MonitoredStorage implements Storage {
     private final int nodeId;
     private final Storage storage;
@@ -81,15 +86,15 @@ final class DurabilityMonitor {
     public GroupLog openLog(int groupId) {
       GroupLog log = storage.openLog(groupId);
       logsByNodeAndGroup.put(List.of(nodeId, groupId), log);
-      // A write can reach the disk before a crash, although its fsync never returned.
+      // A write can reach the disk although its fsync never returned. That may show only after
+      // several boots, when a copy of that disk is restored.
       for (Append append : List.copyOf(unsyncedAppends)) {
-        if (append.nodeId() == nodeId && append.groupId() == groupId) {
-          unsyncedAppends.remove(append);
-          if (append.index() <= log.getLastIndex()
-              && (append.index() < log.getBaseIndex()
-                  || log.getTerm(append.index()) == append.term())) {
-            append.copies().syncedNodeIds.set(nodeId);
-          }
+        if (append.nodeId() == nodeId
+            && append.groupId() == groupId
+            && append.index() >= log.getBaseIndex()
+            && append.index() <= log.getLastIndex()
+            && log.getTerm(append.index()) == append.term()) {
+          markSynced(append);
         }
       }
       return new MonitoredLog(log, entry -> findTokens(groupId, entry));
@@ -101,10 +106,7 @@ final class DurabilityMonitor {
       appendsSinceSync = new ArrayList<>();
       storage.sync(
           () -> {
-            for (Append append : appends) {
-              unsyncedAppends.remove(append);
-              append.copies().syncedNodeIds.set(nodeId);
-            }
+            appends.forEach(DurabilityMonitor.this::markSynced);
             onDurable.run();
           });
     }

@@ -1,0 +1,74 @@
+# The whole-cluster simulator
+
+## Problem
+
+Replication has its own simulation with a toy state machine. That says nothing about the seams: the catalog and the partitions, the engine and the
+commit gate, the controller and recovery. Those had to be tested together, under faults, with failures that repeat.
+
+## Design
+
+The hard part is the oracle. Several sources, timers, upgrades and resets race on one instance, so no client knows the order of its inputs.
+
+| Option | Verdict |
+|---|---|
+| Decode the engine's log entries | Not built: the checker would share the format, and the misunderstandings, of the code that it checks |
+| Search over all orders of messages | Not built: exponential, and time and randomness are unknown anyway |
+| The guest emits, in every callback, its time, randomness and the hash of the state that it found | Chosen. Outputs then give the committed order, and a Java model repeats it in one pass |
+
+Only resets and deletes leave no output. `InstanceChecker` places them, and the reads, with a linearizability search that branches on those few.
+
+Two monitors look inside, because waiting for the crash that exposes a missing fsync wastes seeds. `DurabilityMonitor` finds a marker in the bytes of
+log entries, so it needs no format. `CommitMonitor` compares the terms of committed entries every 25 ms.
+
+A seed costs about 0.2 s of CPU and acknowledges 1,400 messages under 65 faults (on a loaded machine, so a rough figure). The profile is flat:
+the largest item is the marker scan, at 7%. The first load was more than twice as heavy and was cut, since faults find the bugs, not messages.
+
+## Bugs in the system
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `P3_ATOMIC_REPLACEMENT`, 7 of the first 50 seeds | `on_upgrade` ran on an instance that a reset had emptied. A guest that reads its state there would trap, and stay on the old version | An empty instance takes the new version with no callback |
+| `USAGE_MATCHES`, 1 in 1,500 | For up to a second after a module reset or a failover, usage counted the dropped instances | The request sweeps first |
+| `P4_ORDERED_OUTPUTS`, 1 in 1,500 | A deposed leader answered a long poll from its old stored cursor, and repeated outputs that the consumer had committed | A read from the stored cursor confirms leadership |
+| `NO_UNEXPECTED_ERROR`, 1 in 1,500 | A deposed leader did not know a source that was opened on its successor, and ended it with `SOURCE_EXPIRED` | That rejection confirms leadership |
+| `PROGRESS`, 1 in 3,000 | The catalog elected a leader; then one follower restarted and the other lost its disk. The first waited for the second, and the second for an invitation, which came only with no leader or from the controller, which starts after the first commit. Permanent | A replica invites the nodes that it waits for; `FormationTest` has the script |
+| `PROGRESS`, 1 in 20,000 | A new voter lost its disk after its move had been superseded. It joined with the newest target's version, so it ignored the polls of the membership that it belonged to. Permanent, once the others had restarted | It joins with the version at which the group last settled |
+| Reading the code | The catalog's thread could drop an old version's code between a loop's check and its call. The simulator cannot see this: its turns are atomic | The loop keeps what it found |
+
+None lost an acknowledged message. The two answers of a deposed leader appeared only after the simulator was strengthened for the planted bugs.
+
+## Planted bugs
+
+Each was applied alone, and seeds ran from 1.
+
+| Bug | First seed | Invariant |
+|---|---|---|
+| Acknowledge before fsync | 1 | `P5_DURABLE_BEFORE_RELEASE` |
+| Acknowledge on one replica | 1 | `P3_SINGLE_HISTORY`; `P5_DURABLE_BEFORE_RELEASE` in 20 of 20 seeds before that check existed |
+| Skip both the term and the generation check | 3 | `PROGRESS`; in an earlier run, diverged logs or a lost cursor in 5 of 92 seeds |
+| Skip deduplication | 1 | `P1_EXACTLY_ONCE` |
+| Count a recovering replica's vote | 7 | `P3_SINGLE_HISTORY` |
+| Release an output before commit | 1 | `P5_DURABLE_BEFORE_RELEASE` |
+| Draw new randomness in replay | 1 | `REPLAY_MATCHES` |
+| Read without confirming leadership | 209 | `NO_UNEXPECTED_ERROR`; in earlier runs, `LINEARIZABLE_READS` in 4 of 400 and 2 of 429 seeds |
+| Run messages on a held stream | 6 | `P2_STATE_EQUALS_REPLAY` |
+| Stamp time from an untrusted clock | 3 | `NO_UNEXPECTED_ERROR` |
+| Never expire an ephemeral source's messages | 44 | `PROGRESS` |
+| Count a recovering replica's append responses | not in 130 | |
+| Skip the term poll | not in 130 | |
+
+The term check and the unconfirmed read **both escaped 600 seeds** of the first version. The wrong guess was that pauses and partitions produce a
+stale leader. They rarely do: it steps down on the timeout that elects its successor, and after a pause it reads the clock first. What works is
+a suspension that stops the monotonic clock, connections that only the followers see close, links that heal one by one, and clients that forget
+their leader. The unconfirmed read is still the weakest catch, and the 60 seeds of the test suite miss it.
+
+The last two rows need several disks to roll back in a narrow window. They were not run for longer.
+
+## False alarms
+
+- An entry can reach the disk although its fsync never returned, and then counts after a restart. The monitor missed that, and later the case in
+  which it shows only when a copy of that disk is restored (1 in 20,000).
+- With a tight backlog quota, lazy consumers made the final drain take over 60 s. The timeout stayed; they now commit every page once faults end.
+- Three nodes were removed from the cluster and kept running. Each was then restored to an old disk, and together they revived a membership of long
+  ago (1 in 20,000). That is outside the fault bound, since none had recovered, but the injector trusted the cluster's status, which omits removed
+  nodes. It now asks the node too. For operators: stop a removed node for good.
