@@ -72,3 +72,9 @@ The last two rows need several disks to roll back in a narrow window. They were 
 - Three nodes were removed from the cluster and kept running. Each was then restored to an old disk, and together they revived a membership of long
   ago (1 in 20,000). That is outside the fault bound, since none had recovered, but the injector trusted the cluster's status, which omits removed
   nodes. It now asks the node too. For operators: stop a removed node for good.
+
+## Result
+
+Seeds 1 to 20,000 at commit `e0ef908`, with the correction of the durability monitor: no violation, 27.9 million acknowledged messages and
+1.37 million faults, in 4 min 42 s on 12 threads. Before that correction, the same seeds gave the one false alarm above. A variant with only long
+runs and many moves, where the rarest bug had appeared, passed 6,000 more seeds.
