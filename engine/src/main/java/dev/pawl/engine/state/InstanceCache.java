@@ -4,11 +4,13 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.WriteBatch;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class InstanceCache {
   private static final int WARM_CHUNK_BYTES = 128 << 10;
   private static final int MAX_BYTES_PER_LOAD = 1 << 20;
+  private static final int MAX_INSTANCES_PER_LOAD = 1024;
   private static final int EVICTION_SWEEP_SLOTS = 4096;
 
   private final Replica replica;
@@ -37,7 +40,10 @@ public final class InstanceCache {
   private final IntHashSet droppedModuleIds = new IntHashSet();
 
   /** The identities of instances that are requested or being read, as absent instances. */
-  private final Set<ByteBuffer> pendingLoads = new LinkedHashSet<>();
+  private final Set<byte[]> pendingLoads = new TreeSet<>(Arrays::compare);
+
+  /** The pending loads in order of request. */
+  private final Deque<byte[]> loadQueue = new ArrayDeque<>();
 
   private boolean isLoadInProgress;
   private boolean isFlushInProgress;
@@ -106,7 +112,10 @@ public final class InstanceCache {
     if (isComplete() || !isLiveModule.test(moduleId)) {
       return Instances.ABSENT;
     }
-    pendingLoads.add(ByteBuffer.wrap(Instances.createAbsent(moduleId, key)));
+    byte[] absent = Instances.createAbsent(moduleId, key);
+    if (pendingLoads.add(absent)) {
+      loadQueue.add(absent);
+    }
     return null;
   }
 
@@ -116,15 +125,15 @@ public final class InstanceCache {
       return;
     }
     isLoadInProgress = true;
-    List<ByteBuffer> batch = pendingLoads.stream().limit(1024).toList();
+    List<byte[]> batch = loadQueue.stream().limit(MAX_INSTANCES_PER_LOAD).toList();
     replica
         .getStore()
         .read(
-            store -> readUpToLimit(batch, absent -> InstanceRows.read(store, absent.array())),
+            store -> readUpToLimit(batch, absent -> InstanceRows.read(store, absent)),
             instances -> {
-              for (int index = 0; index < instances.size(); index++) {
-                pendingLoads.remove(batch.get(index));
-                admit(instances.get(index), InstanceTable.REFERENCED);
+              for (byte[] instance : instances) {
+                pendingLoads.remove(loadQueue.removeFirst());
+                admit(instance, InstanceTable.REFERENCED);
               }
               isLoadInProgress = false;
               onLoaded.run();

@@ -69,14 +69,17 @@ public final class Wakeups {
   void collectChanges(WriteBatch batch) {
     changes.forEach(
         (wakeup, isAdded) -> {
-          ByteBuffer rowKey =
-              Table.WAKEUPS.startKey(Integer.BYTES + Long.BYTES + wakeup.key().length);
-          rowKey.putInt(wakeup.moduleId()).putLong(wakeup.timeMillis()).put(wakeup.key());
+          byte[] rowKey =
+              Table.WAKEUPS
+                  .startKey(Integer.BYTES + Long.BYTES + wakeup.key().length)
+                  .putInt(wakeup.moduleId())
+                  .putLong(wakeup.timeMillis())
+                  .put(wakeup.key())
+                  .array();
           if (isAdded) {
-            batch.put(
-                rowKey.array(), new WireWriter().writeVarint(wakeup.streamId()).toByteArray());
+            batch.put(rowKey, new WireWriter().writeVarint(wakeup.streamId()).toByteArray());
           } else {
-            batch.delete(rowKey.array());
+            batch.delete(rowKey);
           }
         });
     changes.clear();

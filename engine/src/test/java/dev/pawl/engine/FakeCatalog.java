@@ -1,0 +1,109 @@
+package dev.pawl.engine;
+
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Streams 1 and 2, of tenants 1 and 2, each with a module {@code m}, in a single partition. */
+final class FakeCatalog implements Definitions {
+  private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
+  private long revision;
+  private int lastModuleId;
+  Quotas quotas = Quotas.DEFAULT;
+
+  FakeCatalog() {
+    resetModule(1);
+    resetModule(2);
+  }
+
+  void resetModule(int streamId) {
+    define(
+        streamId,
+        false,
+        List.of(
+            new ModuleDefinition(++lastModuleId, "m", List.of(createVersion(1, "emit upgraded")))));
+  }
+
+  void addModule(int streamId, String name) {
+    List<ModuleDefinition> modules = new ArrayList<>(findStream(streamId).modules());
+    modules.add(
+        new ModuleDefinition(++lastModuleId, name, List.of(createVersion(1, "emit upgraded"))));
+    define(streamId, false, modules);
+  }
+
+  void replaceModule(int streamId, String upgradeScript) {
+    ModuleDefinition module = findStream(streamId).modules().getFirst();
+    List<ModuleDefinition.Version> versions = new ArrayList<>(module.versions());
+    versions.add(createVersion(versions.size() + 1, upgradeScript));
+    define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
+  }
+
+  void setHeld(int streamId, boolean isHeld) {
+    define(streamId, isHeld, findStream(streamId).modules());
+  }
+
+  void removeStream(int streamId) {
+    streamsById.remove(streamId);
+    revision++;
+  }
+
+  void setQuotas(Quotas quotas) {
+    this.quotas = quotas;
+    revision++;
+  }
+
+  private void define(int id, boolean isHeld, List<ModuleDefinition> modules) {
+    streamsById.put(
+        id,
+        new StreamDefinition(
+            id,
+            id,
+            "t" + id,
+            "s",
+            isHeld,
+            modules,
+            List.of(new Subscription(id, Subscription.DEFAULT_NAME))));
+    revision++;
+  }
+
+  private static ModuleDefinition.Version createVersion(int number, String upgradeScript) {
+    return new ModuleDefinition.Version(number, upgradeScript, 0, 0);
+  }
+
+  @Override
+  public long getRevision() {
+    return revision;
+  }
+
+  @Override
+  public Partitioner getPartitioner() {
+    return new Partitioner(1, 2, 1);
+  }
+
+  @Override
+  public StreamDefinition findStream(int streamId) {
+    return streamsById.get(streamId);
+  }
+
+  @Override
+  public int getLastStreamId() {
+    return 2;
+  }
+
+  @Override
+  public Quotas getQuotas(int tenantId) {
+    return tenantId == 1 ? quotas : Quotas.DEFAULT;
+  }
+
+  @Override
+  public List<Subscription> getClusterSubscriptions() {
+    return List.of();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.pawl.engine;
+
+import dev.pawl.replication.GatedAction;
+import dev.pawl.replication.Replica;
+import dev.pawl.replication.StateMachine;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.StoreReader;
+import dev.pawl.storage.WriteBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A replica whose commits, store callbacks and flushes happen when the test says so. */
+final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor {
+  final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  final List<byte[]> log = new ArrayList<>();
+  private final Deque<GatedAction> gate = new ArrayDeque<>();
+  private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
+  long historyStartIndex = 1;
+  long writtenBytes;
+  boolean hasCapacity = true;
+  boolean isFlushRequested;
+
+  void commit() {
+    while (!gate.isEmpty()) {
+      gate.remove().onCommitted();
+    }
+  }
+
+  void failGate() {
+    while (!gate.isEmpty()) {
+      gate.remove().onOutcomeUnknown();
+    }
+  }
+
+  void runStoreCallbacks() {
+    while (!storeCallbacks.isEmpty()) {
+      storeCallbacks.remove().run();
+    }
+  }
+
+  WriteBatch collect(StateMachine stateMachine) {
+    isFlushRequested = false;
+    stateMachine.proposePending();
+    WriteBatch batch = new WriteBatch();
+    stateMachine.collectChanges(batch);
+    return batch;
+  }
+
+  void write(StateMachine stateMachine, WriteBatch batch) {
+    batch.accept(this);
+    writtenBytes += batch.getSizeBytes();
+    storeCallbacks.add(stateMachine::onChangesStored);
+    runStoreCallbacks();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return NO_NODE;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return hasCapacity;
+  }
+
+  @Override
+  public boolean isClockTrusted() {
+    return true;
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    log.add(payload);
+    return log.size();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return log.size();
+  }
+
+  @Override
+  public void afterCommit(GatedAction action) {
+    gate.add(action);
+  }
+
+  @Override
+  public void afterConfirmedCommit(GatedAction action) {
+    afterCommit(action);
+  }
+
+  @Override
+  public void requestFlush() {
+    isFlushRequested = true;
+  }
+
+  @Override
+  public StoreReader getStore() {
+    return this::read;
+  }
+
+  private <T> void read(Function<StoreReader.View, T> query, Consumer<T> callback) {
+    T result = query.apply(this);
+    storeCallbacks.add(() -> callback.accept(result));
+  }
+
+  @Override
+  public void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone) {
+    long index = fromIndex;
+    while (index >= historyStartIndex
+        && visitor.visit(new LogEntry(index, 1, LogEntry.COMMAND, log.get((int) index - 1)))) {
+      index--;
+    }
+    storeCallbacks.add(onDone);
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public List<KeyValue> scan(KeyRange range, int maxBytes) {
+    List<KeyValue> found = new ArrayList<>();
+    long sizeBytes = 0;
+    for (var row : rows.subMap(range.start(), range.end()).entrySet()) {
+      if (sizeBytes < maxBytes) {
+        found.add(new KeyValue(row.getKey(), row.getValue()));
+        sizeBytes += row.getKey().length + row.getValue().length;
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    rows.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    rows.remove(key);
+  }
+
+  @Override
+  public void deleteRange(KeyRange range) {
+    rows.subMap(range.start(), range.end()).clear();
+  }
+}

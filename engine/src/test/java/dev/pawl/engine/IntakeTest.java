@@ -1,0 +1,124 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.ReadLogs;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Sources;
+import org.junit.jupiter.api.Test;
+
+class IntakeTest {
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @Test
+  void acknowledgesOnlyAfterCommit() {
+    long request = fixture.submit(1, "k", "append a");
+    fixture.engine.endTurn();
+    assertThat(fixture.getOutcome(request)).isEqualTo("PENDING");
+    fixture.replica.commit();
+    assertThat(fixture.getOutcome(request)).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void appliesRetryOnceAfterFailedReplicationMovedTheMark() {
+    long first = fixture.submit(1, PartitionFixture.SOURCE_ID, getEpoch(), 0, "k", "append a");
+    fixture.engine.endTurn();
+    fixture.replica.failGate();
+    fixture.replica.log.removeLast();
+    fixture.restart();
+
+    assertThat(fixture.getOutcome(first)).startsWith("OUTCOME_UNKNOWN");
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 0, "append a")).isEqualTo("APPLIED");
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 0, "append a")).isEqualTo("DUPLICATE");
+    assertThat(fixture.getState("k")).isEqualTo("a");
+  }
+
+  @Test
+  void refusesGapsOtherContentAndFencedEpochs() {
+    long source = Sources.getNamedId("file");
+    assertThat(send(source, 5, 0, "append a")).startsWith("SOURCE_EXPIRED");
+    fixture.call(new OpenSource(1, source, 5));
+    assertThat(send(source, 5, 1, "append b")).startsWith("OUT_OF_ORDER");
+    assertThat(send(source, 5, 0, "append a")).isEqualTo("APPLIED");
+    assertThat(send(source, 5, 0, "append z")).startsWith("SOURCE_MISMATCH");
+    fixture.flush();
+    fixture.restart();
+
+    assertThat(fixture.call(new OpenSource(1, source, 6)))
+        .isEqualTo(new SourceMark(6, 0, "append a".hashCode()));
+    assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
+  }
+
+  @Test
+  void refusesRetryThatOutlivedItsEphemeralMark() {
+    long epoch = getEpoch();
+    send(PartitionFixture.SOURCE_ID, epoch, 0, "append a");
+    for (int second = 0; second < 750; second++) {
+      fixture.advanceMillis(1_000);
+    }
+    assertThat(send(PartitionFixture.SOURCE_ID, epoch, 0, "append a")).startsWith("SOURCE_EXPIRED");
+    assertThat(fixture.getState("k")).isEqualTo("a");
+  }
+
+  @Test
+  void waitsWithoutCapacityAndThenRefuses() {
+    fixture.replica.hasCapacity = false;
+    long request = fixture.submit(1, "k", "append a");
+    fixture.advanceMillis(1_000);
+    assertThat(fixture.getOutcome(request)).isEqualTo("PENDING");
+    fixture.advanceMillis(5_000);
+    assertThat(fixture.getOutcome(request)).startsWith("UNAVAILABLE");
+    assertThat(fixture.getError(new GetInstance(1, "m", "k"))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void trapDiscardsEffectsAndLeavesDeadLetterThatCanBeResubmitted() {
+    fixture.send(1, "k", "append a");
+    assertThat(fixture.send(1, "k", "emit x; log hello; write 1 b")).isEqualTo("APPLIED");
+    fixture.send(1, "k", "append c");
+    assertThat(fixture.getState("k")).isEqualTo("ac");
+    assertThat(fixture.readOutputs()).isEmpty();
+    assertThat(fixture.call(new ReadLogs(1)).lines())
+        .extracting(LogLine::text)
+        .containsExactly("hello");
+    fixture.flush();
+    fixture.restart();
+
+    DeadLetter deadLetter = fixture.listDeadLetters().getFirst();
+    assertThat(deadLetter.reason()).contains("state_write");
+    fixture.call(new ResubmitDeadLetter(1, deadLetter.sequence(), false));
+    assertThat(fixture.getState("k")).isEqualTo("ab");
+    assertThat(fixture.getError(new ResubmitDeadLetter(1, deadLetter.sequence(), false)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void trapInOneModuleDoesNotStopAnother() {
+    fixture.send(1, "k", "append a");
+    fixture.changeCatalog(catalog -> catalog.addModule(1, "new"));
+    fixture.send(1, "k", "write 0 b");
+    assertThat(fixture.getState("k")).isEqualTo("b");
+    assertThat(fixture.listDeadLetters()).extracting(DeadLetter::module).containsExactly("new");
+  }
+
+  @Test
+  void refusesOversizedKeyByName() {
+    assertThat(fixture.send(1, "k".repeat(1025), "append a"))
+        .isEqualTo("TOO_LARGE: the key has 1025 bytes, and the limit is 1024");
+  }
+
+  private long getEpoch() {
+    return Sources.createEpoch(fixture.epochMillis, 0);
+  }
+
+  private String send(long sourceId, long epoch, long sequence, String script) {
+    return fixture.getOutcome(
+        fixture.await(fixture.submit(1, sourceId, epoch, sequence, "k", script)));
+  }
+}

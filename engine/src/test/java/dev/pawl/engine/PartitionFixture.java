@@ -1,0 +1,227 @@
+package dev.pawl.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.replication.StateMachine;
+import dev.pawl.storage.WriteBatch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One partition's leader, with a client. Unless a test steps itself, everything commits at once.
+ */
+final class PartitionFixture implements Clock, ClientSession {
+  static final long SOURCE_ID = Sources.getEphemeralId(2);
+
+  final FakeCatalog catalog = new FakeCatalog();
+  final FakeReplica replica = new FakeReplica();
+  private final Map<Long, byte[]> repliesByRequestId = new HashMap<>();
+  private final Map<Integer, Long> lastSequencesByStreamId = new HashMap<>();
+  private final long memoryBudgetBytes;
+  Principal principal = Principal.OPERATOR;
+  long epochMillis = 1_800_000_000_000L;
+  Engine engine;
+  StateMachine partition;
+  private long monotonicNanos;
+  private long lastRequestId;
+  private int flushedEntryCount;
+
+  PartitionFixture(long memoryBudgetBytes) {
+    this.memoryBudgetBytes = memoryBudgetBytes;
+    restart();
+  }
+
+  /**
+   * Rebuilds the partition from its store and log, as a follower would, and makes it the leader.
+   */
+  void restart() {
+    ScriptedGuests guests = new ScriptedGuests();
+    engine =
+        new Engine(
+            new EngineConfig(memoryBudgetBytes),
+            this,
+            new SplittableRandom(lastRequestId),
+            guests,
+            guests);
+    engine.setDefinitions(catalog);
+    partition = engine.create(1, replica);
+    replica.runStoreCallbacks();
+    for (int index = flushedEntryCount; index < replica.log.size(); index++) {
+      while (!partition.apply(index + 1, replica.log.get(index))) {
+        replica.runStoreCallbacks();
+      }
+    }
+    partition.onLeadershipGained();
+    runTurns(1);
+  }
+
+  void changeCatalog(Consumer<FakeCatalog> change) {
+    change.accept(catalog);
+    engine.setDefinitions(catalog);
+  }
+
+  void flush() {
+    finishFlush(beginFlush());
+  }
+
+  WriteBatch beginFlush() {
+    WriteBatch batch = replica.collect(partition);
+    flushedEntryCount = replica.log.size();
+    return batch;
+  }
+
+  void finishFlush(WriteBatch batch) {
+    replica.write(partition, batch);
+  }
+
+  void runTurns(int count) {
+    for (int turn = 0; turn < count; turn++) {
+      engine.endTurn();
+      replica.commit();
+      replica.runStoreCallbacks();
+      if (replica.isFlushRequested) {
+        flush();
+      }
+    }
+  }
+
+  void advanceMillis(long millis) {
+    epochMillis += millis;
+    monotonicNanos += TimeUnit.MILLISECONDS.toNanos(millis);
+    runTurns(5);
+  }
+
+  /** Sends the next message of the fixture's source, and returns its outcome. */
+  String send(int streamId, String key, String script) {
+    String outcome = getOutcome(await(submit(streamId, key, script)));
+    if (!outcome.equals("APPLIED")) {
+      lastSequencesByStreamId.merge(streamId, -1L, Long::sum);
+    }
+    return outcome;
+  }
+
+  long submit(int streamId, String key, String script) {
+    long sequence = lastSequencesByStreamId.merge(streamId, 0L, (last, _) -> last + 1);
+    return submit(streamId, SOURCE_ID, Sources.createEpoch(epochMillis, 0), sequence, key, script);
+  }
+
+  long submit(int streamId, long sourceId, long epoch, long sequence, String key, String script) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
+    MessageCursor.writeHeader(
+        frame, streamId, sourceId, epoch, sequence - 1, sequence, script.hashCode());
+    engine.onClientFrame(this, frame.writeString(key).writeString(script).toByteArray());
+    return lastRequestId;
+  }
+
+  long await(long requestId) {
+    for (int turn = 0; turn < 10_000 && !repliesByRequestId.containsKey(requestId); turn++) {
+      runTurns(1);
+    }
+    return requestId;
+  }
+
+  /** Returns the outcome of a message, the code and text of its failure, or {@code PENDING}. */
+  String getOutcome(long requestId) {
+    byte[] frame = repliesByRequestId.get(requestId);
+    if (frame == null) {
+      return "PENDING";
+    }
+    if (Frames.getType(frame) == Frames.FAILURE) {
+      return describe(Frames.decodeFailure(frame));
+    }
+    StringBuilder text = new StringBuilder();
+    SendResults.read(
+        frame,
+        (_, _, outcome, rejection) ->
+            text.append(rejection == null ? outcome : describe(rejection)));
+    return text.toString();
+  }
+
+  private static String describe(Failure failure) {
+    return failure.code() + ": " + failure.message();
+  }
+
+  <R extends Record> R call(PartitionRequest<R> request) {
+    engine.onClientFrame(this, Frames.encodeCall(++lastRequestId, 1, request));
+    byte[] frame = repliesByRequestId.remove(await(lastRequestId));
+    if (Frames.getType(frame) == Frames.FAILURE) {
+      throw Frames.decodeFailure(frame).toException();
+    }
+    return Frames.decodeReply(frame, request);
+  }
+
+  ErrorCode getError(PartitionRequest<?> request) {
+    return assertThrows(PawlException.class, () -> call(request)).getCode();
+  }
+
+  Instance getInstance(String key) {
+    return call(new GetInstance(1, "m", key));
+  }
+
+  String getState(String key) {
+    return new String(getInstance(key).state(), UTF_8);
+  }
+
+  List<String> readOutputs() {
+    return call(new ReadOutputs(1, null, PartitionRequest.STORED_CURSOR, 0)).outputs().stream()
+        .map(output -> new String(output.payload(), UTF_8))
+        .toList();
+  }
+
+  List<DeadLetter> listDeadLetters() {
+    return call(new ListDeadLetters(1, 0)).deadLetters();
+  }
+
+  StreamUsage getUsage() {
+    return call(new GetUsage(1)).streams().getFirst();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return monotonicNanos;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return epochMillis;
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    repliesByRequestId.put(Frames.getRequestId(frame), frame);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return true;
+  }
+}

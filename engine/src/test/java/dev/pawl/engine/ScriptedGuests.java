@@ -1,0 +1,94 @@
+package dev.pawl.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.GuestHost;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.Trap;
+
+/**
+ * Guests that interpret their input as commands separated by semicolons, such as {@code size 8;
+ * write 0 abc; emit x}. A module's hash is the script of its {@code on_upgrade}, and a timer emits
+ * its id.
+ */
+final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvider {
+  private record Module(String upgradeScript) implements GuestModule {
+    @Override
+    public boolean hasCallback(Callback callback) {
+      return true;
+    }
+  }
+
+  private long fuelUsed;
+
+  @Override
+  public GuestModule load(byte[] wasm) {
+    return new Module(new String(wasm, UTF_8));
+  }
+
+  @Override
+  public GuestModule findModule(String sha256) {
+    return new Module(sha256);
+  }
+
+  @Override
+  public GuestExecutor createExecutor() {
+    return this;
+  }
+
+  @Override
+  public long getFuelUsed() {
+    return fuelUsed;
+  }
+
+  @Override
+  public Trap run(
+      GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
+    byte[] input = new byte[host.getInputSize()];
+    host.readInput(input, 0, 0, input.length);
+    String script =
+        switch (callback) {
+          case MESSAGE -> new String(input, UTF_8);
+          case TIMER -> argument < 0 ? "trap timer" : "emit timer" + argument;
+          case UPGRADE -> ((Module) module).upgradeScript().replace("$previous", "v" + argument);
+        };
+    fuelUsed = 100;
+    try {
+      script
+          .replace(';', '\n')
+          .lines()
+          .forEach(command -> execute(command.strip().split(" ", -1), host));
+      return null;
+    } catch (Trap trap) {
+      return trap;
+    }
+  }
+
+  private void execute(String[] words, GuestHost host) {
+    byte[] text = words[words.length - 1].getBytes(UTF_8);
+    switch (words[0]) {
+      case "size" -> host.resizeState(Integer.parseInt(words[1]));
+      case "write" -> host.writeState(Integer.parseInt(words[1]), text, 0, text.length);
+      case "append" -> append(host, text);
+      case "random" ->
+          append(host, (host.nextRandom() + "@" + host.getNowMillis()).getBytes(UTF_8));
+      case "emit" -> host.emit(text, 0, text.length);
+      case "log" -> host.log(text, 0, text.length);
+      case "timer" ->
+          host.setTimer(Integer.parseInt(words[1]), host.getNowMillis() + Long.parseLong(words[2]));
+      case "cancel" -> host.cancelTimer(Integer.parseInt(words[1]));
+      case "burn" -> fuelUsed = Long.parseLong(words[1]);
+      case "trap" -> throw new Trap(words[1]);
+      default -> throw new IllegalArgumentException("unknown command " + words[0]);
+    }
+  }
+
+  private static void append(GuestHost host, byte[] text) {
+    int size = host.getStateSize();
+    host.resizeState(size + text.length);
+    host.writeState(size, text, 0, text.length);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.AwaitRevision;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
+import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.ReadLogs;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.Quotas;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TenantIsolationTest {
+  private static final long UNLIMITED = 1L << 40;
+
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @Test
+  void tenantOverItsFuelWaitsWhileAnotherGoesOn() {
+    fixture.submit(1, "k", "burn 2000000");
+    long hostile = fixture.submit(1, "k", "burn 2000000");
+    long other = fixture.submit(2, "k", "append a");
+    fixture.runTurns(10);
+    assertThat(fixture.getOutcome(other)).isEqualTo("APPLIED");
+    assertThat(fixture.getOutcome(hostile)).isEqualTo("PENDING");
+    fixture.advanceMillis(1_000);
+    assertThat(fixture.getOutcome(hostile)).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void instanceQuotaRefusesOnlyNewKeys() {
+    setQuotas(1, UNLIMITED);
+    fixture.send(1, "old", "append a");
+    assertThat(fixture.send(1, "new", "append a"))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("instance-count");
+    assertThat(fixture.send(1, "old", "size 0")).isEqualTo("APPLIED");
+    assertThat(fixture.send(1, "new", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void backlogRefusesIntakeAndPausesTimersUntilCommitted() {
+    setQuotas(UNLIMITED, 1);
+    fixture.send(1, "k", "emit x; timer 1 10");
+    fixture.advanceMillis(100);
+    assertThat(fixture.send(1, "k", "append a")).contains("backlog-bytes");
+    assertThat(fixture.send(2, "k", "emit y")).isEqualTo("APPLIED");
+    assertThat(fixture.readOutputs()).containsExactly("x");
+
+    fixture.call(new CommitCursor(1, "default", 1));
+    fixture.advanceMillis(100);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+    assertThat(fixture.getError(new ReadOutputs(1, null, 0, 0)))
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void tokenReachesNothingOfAnotherTenant() {
+    fixture.send(1, "k", "append a; emit x");
+    fixture.principal = new Principal(2, Role.ADMIN);
+    assertThat(fixture.send(1, "k", "append b")).startsWith("NOT_FOUND");
+    List<PartitionRequest<?>> requests =
+        List.of(
+            new OpenSource(1, 1, 1),
+            new GetInstance(1, "m", "k"),
+            new ListInstances(1, "m", Bytes.EMPTY),
+            new ChangeInstance(1, "m", "k", Change.DELETE, null),
+            new ReplayInstance(1, "m", "k"),
+            new ReadOutputs(1, null, 0, 0),
+            new CommitCursor(1, "default", 1),
+            new ListDeadLetters(1, 0),
+            new ResubmitDeadLetter(1, 1, true),
+            new ReadLogs(1),
+            new GetUsage(1));
+    assertThat(requests).extracting(fixture::getError).containsOnly(ErrorCode.NOT_FOUND);
+    assertThat(
+            List.<PartitionRequest<?>>of(
+                new ReadOutputs(0, null, 0, 0), new GetUsage(0), new AwaitRevision(1)))
+        .extracting(fixture::getError)
+        .containsOnly(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void rolesLimitTokenWithinItsTenant() {
+    fixture.principal = new Principal(1, Role.READ);
+    assertThat(fixture.send(1, "k", "append a")).startsWith("PERMISSION_DENIED");
+    assertThat(fixture.getError(new ChangeInstance(1, "m", "k", Change.RESET, null)))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    fixture.principal = new Principal(1, Role.SEND);
+    assertThat(fixture.getError(new GetInstance(1, "m", "k")))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  private void setQuotas(long instanceCount, long backlogBytes) {
+    fixture.changeCatalog(
+        catalog ->
+            catalog.setQuotas(
+                new Quotas(
+                    UNLIMITED,
+                    UNLIMITED,
+                    instanceCount,
+                    UNLIMITED,
+                    UNLIMITED,
+                    backlogBytes,
+                    UNLIMITED,
+                    UNLIMITED)));
+  }
+}
