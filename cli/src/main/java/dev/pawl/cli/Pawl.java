@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.bench.BenchCommand;
 import dev.pawl.cli.cluster.ClusterCommand;
 import dev.pawl.cli.cluster.NodeCommand;
+import dev.pawl.cli.demo.DemoCommand;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.verify.VerifyCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     description = "A stream processor for sandboxed, durable, per-key modules.",
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       BenchCommand.class,

@@ -1,0 +1,5 @@
+/** The {@code pawl demo} command. */
+@NullMarked
+package dev.pawl.cli.demo;
+
+import org.jspecify.annotations.NullMarked;
