@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
       "Stream a simulated fleet through a temporary cluster, kill a leader, and verify the result.",
       "Exits with 1 if any instance or alert differs from a replay of the acknowledged messages."
     })
+@SuppressWarnings("NullAway.Init") // picocli sets the annotated field.
 public final class DemoCommand implements Callable<Integer> {
   private static final LocalClusterSpec CLUSTER_SPEC =
       LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(12);
