@@ -47,6 +47,19 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../sdk</directory>
+        <targetPath>dev/pawl/cli/sdk</targetPath>
+        <excludes>
+          <exclude>**/node_modules/**</exclude>
+          <exclude>**/target/**</exclude>
+        </excludes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>

@@ -14,8 +14,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "module",
-    description = "Deploys and manages modules.",
+    description = "Creates, tries, deploys and manages modules.",
     subcommands = {
+      ModuleNewCommand.class,
+      ModuleRunCommand.class,
       ModuleCommand.Deploy.class,
       ModuleCommand.ListAll.class,
       ModuleCommand.ListVersions.class,

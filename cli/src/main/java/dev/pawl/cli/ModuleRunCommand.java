@@ -1,0 +1,113 @@
+package dev.pawl.cli;
+
+import dev.pawl.cli.input.InputOptions;
+import dev.pawl.cli.input.InputRow;
+import dev.pawl.cli.input.RowReader;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.server.DurationConverter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "run",
+    description = {
+      "Runs a module on an input file, with no cluster.",
+      "Prints outputs, logs, traps, final states and fuel. Exits with 1 if a callback trapped."
+    })
+@SuppressWarnings("NullAway.Init")
+final class ModuleRunCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private InputOptions inputOptions;
+
+  @Parameters(paramLabel = "FILE", description = "A .wasm or .wat file.")
+  private Path moduleFile;
+
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "FILE",
+      description = "Messages as for 'pawl send', or - for standard input.")
+  private Path inputFile;
+
+  @Option(
+      names = "--start-time",
+      paramLabel = "TIME",
+      description =
+          "The simulated clock's first value, such as 2026-01-01T00:00:00Z (default: now).")
+  private Instant startTime = Instant.now();
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How far the clock advances after each message (default: 0.001s).")
+  private Duration interval = Duration.ofMillis(1);
+
+  @Option(
+      names = "--advance",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How much further it advances at the end, to fire timers (default: 0s).")
+  private Duration finalAdvance = Duration.ZERO;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seeds random_u64 (default: 0).")
+  private long seed;
+
+  @Option(names = "--json", description = "Prints JSON, one object per line.")
+  private boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException {
+    if (interval.isNegative() || finalAdvance.isNegative()) {
+      throw new ParameterException(
+          spec.commandLine(), "--interval and --advance must not be negative");
+    }
+    Printer printer = Printer.create(spec.commandLine().getOut(), printsJson);
+    ModuleRunReport report = new ModuleRunReport(printer);
+    WasmRuntime runtime = new WasmRuntime();
+    ModuleRunner runner =
+        new ModuleRunner(
+            loadModule(runtime), runtime.createExecutor(), startTime.toEpochMilli(), seed, report);
+    try (RowReader reader = inputOptions.open(inputFile)) {
+      for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
+        runner.deliverMessage(row);
+        runner.advanceClock(interval.toMillis());
+        printer.flush();
+      }
+    }
+    runner.advanceClock(finalAdvance.toMillis());
+    runner.getInstancesByKey().forEach(report::printInstance);
+    report.printSummary();
+    printer.flush();
+    if (report.getTrapCount() == 0) {
+      return ExitCode.OK;
+    }
+    spec.commandLine()
+        .getErr()
+        .println("error: " + report.getTrapCount() + " of the callbacks trapped");
+    return ExitCode.SOFTWARE;
+  }
+
+  private GuestModule loadModule(WasmRuntime runtime) throws IOException {
+    try {
+      return runtime.load(ModuleFiles.readBinary(moduleFile));
+    } catch (InvalidModuleException e) {
+      throw new PawlException(ErrorCode.INVALID_MODULE, moduleFile + ": " + e.getMessage());
+    }
+  }
+}

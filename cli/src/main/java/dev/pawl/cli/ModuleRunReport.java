@@ -1,0 +1,107 @@
+package dev.pawl.cli;
+
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.sandbox.GuestExecutor;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Prints the events of {@code pawl module run}, one per line, and counts them. */
+final class ModuleRunReport {
+  /**
+   * Why a callback ran.
+   *
+   * @param kind {@code line} or {@code timer}
+   * @param number the input's line number or the timer's id
+   */
+  record Cause(String key, long timeMillis, String kind, long number) {}
+
+  private final Printer printer;
+  private long callbackCount;
+  private long outputCount;
+  private long trapCount;
+  private long totalFuel;
+  private long maxFuel;
+
+  ModuleRunReport(Printer printer) {
+    this.printer = printer;
+  }
+
+  void addLog(Cause cause, Slice line) {
+    String text = line.decodeText();
+    printEvent("log", cause, text, "text", text);
+  }
+
+  void addResult(Cause cause, DetachedInstance.Result result) {
+    callbackCount++;
+    totalFuel += result.fuelUsed();
+    maxFuel = Math.max(maxFuel, result.fuelUsed());
+    for (byte[] payload : result.outputs()) {
+      outputCount++;
+      printEvent("output", cause, TerminalText.formatBytes(payload), "payload", payload);
+    }
+    if (result.trap() != null) {
+      trapCount++;
+      printEvent("trap", cause, result.trap(), "reason", result.trap());
+    }
+  }
+
+  void printInstance(String key, DetachedInstance instance) {
+    byte[] state = instance.getState();
+    List<Timer> timers = instance.getTimers();
+    String timersText =
+        timers.stream()
+            .map(
+                timer ->
+                    "; timer " + timer.id() + " at " + Instant.ofEpochMilli(timer.deadlineMillis()))
+            .collect(Collectors.joining());
+    String stateText = state.length == 0 ? "(empty)" : TerminalText.formatBytes(state);
+    printer.printOutcome(
+        "state  " + key + ": " + stateText + timersText,
+        new Row()
+            .add("type", "state")
+            .add("key", key)
+            .add("state", state)
+            .add("timers", timers.stream().map(ModuleRunReport::createRow).toList()));
+  }
+
+  void printSummary() {
+    printer.printOutcome(
+        "callbacks: %d, outputs: %d, traps: %d, fuel: %d (at most %d per callback, limit %d)"
+            .formatted(
+                callbackCount,
+                outputCount,
+                trapCount,
+                totalFuel,
+                maxFuel,
+                GuestExecutor.DEFAULT_FUEL_LIMIT),
+        new Row()
+            .add("type", "summary")
+            .add("callback_count", callbackCount)
+            .add("output_count", outputCount)
+            .add("trap_count", trapCount)
+            .add("total_fuel", totalFuel)
+            .add("max_fuel", maxFuel));
+  }
+
+  long getTrapCount() {
+    return trapCount;
+  }
+
+  private static Row createRow(Timer timer) {
+    return new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis());
+  }
+
+  private void printEvent(String type, Cause cause, String text, String field, Object value) {
+    printer.printOutcome(
+        "%-6s %s (%s %d): %s".formatted(type, cause.key(), cause.kind(), cause.number(), text),
+        new Row()
+            .add("type", type)
+            .add("key", cause.key())
+            .add(cause.kind(), cause.number())
+            .addTime("time", cause.timeMillis())
+            .add(field, value));
+  }
+}

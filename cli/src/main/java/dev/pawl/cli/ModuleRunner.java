@@ -1,0 +1,102 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.cli.input.InputRow;
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.GuestModule;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Runs one module's instances in memory, on a simulated clock and on the calling thread. */
+final class ModuleRunner {
+  private record Wakeup(long timeMillis, String key) {}
+
+  private final GuestModule module;
+  private final CallbackContext context;
+  private final SplittableRandom seeds;
+  private final ModuleRunReport report;
+  private final Map<String, DetachedInstance> instancesByKey = new TreeMap<>();
+  private final Map<String, Wakeup> wakeupsByKey = new HashMap<>();
+  private final TreeSet<Wakeup> wakeups =
+      new TreeSet<>(Comparator.comparingLong(Wakeup::timeMillis).thenComparing(Wakeup::key));
+  private long nowMillis;
+
+  ModuleRunner(
+      GuestModule module,
+      GuestExecutor executor,
+      long startMillis,
+      long seed,
+      ModuleRunReport report) {
+    this.module = module;
+    this.report = report;
+    context = new CallbackContext(executor);
+    seeds = new SplittableRandom(seed);
+    nowMillis = startMillis;
+  }
+
+  void deliverMessage(InputRow row) {
+    String key = new String(row.key(), UTF_8);
+    runCallback(
+        new Invocation().setMessage(Slice.of(row.key()), Slice.of(row.payload())),
+        new ModuleRunReport.Cause(key, nowMillis, "line", row.lineNumber()));
+  }
+
+  /** Moves the clock forward, and fires each timer that becomes due at its own deadline. */
+  void advanceClock(long durationMillis) {
+    long endMillis = Math.addExact(nowMillis, durationMillis);
+    while (!wakeups.isEmpty() && wakeups.first().timeMillis() <= endMillis) {
+      Wakeup wakeup = wakeups.first();
+      nowMillis = wakeup.timeMillis();
+      int timerId = getInstance(wakeup.key()).getTimers().getFirst().id();
+      runCallback(
+          new Invocation()
+              .setEvent(Callback.TIMER, timerId, Slice.of(wakeup.key().getBytes(UTF_8))),
+          new ModuleRunReport.Cause(wakeup.key(), nowMillis, "timer", timerId));
+    }
+    nowMillis = endMillis;
+  }
+
+  /** Returns the instances in key order. */
+  Map<String, DetachedInstance> getInstancesByKey() {
+    return instancesByKey;
+  }
+
+  private DetachedInstance getInstance(String key) {
+    return instancesByKey.computeIfAbsent(key, _ -> new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY));
+  }
+
+  private void runCallback(Invocation invocation, ModuleRunReport.Cause cause) {
+    DetachedInstance instance = getInstance(cause.key());
+    invocation.setRecordedValues(1, nowMillis, seeds.nextLong());
+    DetachedInstance.Result result =
+        instance.run(context, module, "", invocation, line -> report.addLog(cause, line));
+    report.addResult(cause, result);
+    scheduleWakeup(cause.key(), instance.getTimers());
+  }
+
+  private void scheduleWakeup(String key, List<Timer> timers) {
+    Wakeup previous = wakeupsByKey.remove(key);
+    if (previous != null) {
+      wakeups.remove(previous);
+    }
+    if (!timers.isEmpty()) {
+      // As on a cluster, an instance's overdue timers fire one per millisecond.
+      Wakeup wakeup = new Wakeup(Math.max(timers.getFirst().deadlineMillis(), nowMillis + 1), key);
+      wakeupsByKey.put(key, wakeup);
+      wakeups.add(wakeup);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ModuleRunTest {
+  /** Logs "hi", stores and emits the payload, and sets timer 7. It traps on an empty payload. */
+  private static final String ECHO_MODULE =
+      """
+      (module
+        (import "pawl" "input_size" (func $input_size (result i32)))
+        (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
+        (import "pawl" "state_resize" (func $state_resize (param i32)))
+        (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+        (import "pawl" "emit" (func $emit (param i32 i32)))
+        (import "pawl" "log" (func $log (param i32 i32)))
+        (import "pawl" "now_millis" (func $now (result i64)))
+        (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
+        (memory (export "memory") 1)
+        (data (i32.const 0) "hidue")
+        (func (export "on_message")
+          (call $log (i32.const 0) (i32.const 2))
+          (call $input_read (i32.const 8) (i32.const 0) (call $input_size))
+          (call $state_resize (call $input_size))
+          (call $state_write (i32.const 0) (i32.const 8) (call $input_size))
+          (call $emit (i32.const 8) (call $input_size))
+          (call $timer_set (i32.const 7) (i64.add (call $now) (i64.const 1500)))
+          (if (i32.eqz (call $input_size)) (then unreachable)))
+        (func (export "on_timer") (param i32) (call $emit (i32.const 2) (i32.const 3))))
+      """;
+
+  /** Emits a random value in each callback, and always sets its timer in the past. */
+  private static final String OVERDUE_TIMER_MODULE =
+      """
+      (module
+        (import "pawl" "emit" (func $emit (param i32 i32)))
+        (import "pawl" "random_u64" (func $random (result i64)))
+        (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
+        (memory (export "memory") 1)
+        (func $tick (export "on_message")
+          (i64.store (i32.const 0) (call $random))
+          (call $emit (i32.const 0) (i32.const 8))
+          (call $timer_set (i32.const 0) (i64.const 0)))
+        (func (export "on_timer") (param i32) (call $tick)))
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void firesDueTimersBetweenMessages() throws IOException {
+    CommandResult result =
+        runModule(ECHO_MODULE, createInput("a", "x", "b", "y", "a", "z"), "--interval", "1s");
+
+    assertThat(result.assertSuccess().out())
+        .startsWith(
+            """
+            log    a (line 1): hi
+            output a (line 1): x
+            log    b (line 2): hi
+            output b (line 2): y
+            output a (timer 7): due
+            log    a (line 3): hi
+            output a (line 3): z
+            output b (timer 7): due
+            state  a: z; timer 7 at 1970-01-01T00:00:03.500Z
+            state  b: y
+            callbacks: 5, outputs: 5, traps: 0, fuel:""");
+  }
+
+  @Test
+  void printsJsonAndAdvancesTheClockAtTheEnd() throws IOException {
+    List<JsonNode> rows =
+        runModule(ECHO_MODULE, createInput("a", "x"), "--advance", "2s", "--json").parseRows();
+
+    assertThat(rows.subList(0, 4))
+        .map(row -> row.toString().replace('"', '\''))
+        .containsExactly(
+            "{'type':'log','key':'a','line':1,'time_millis':0,'text':'hi'}",
+            "{'type':'output','key':'a','line':1,'time_millis':0,'payload_base64':'eA=='}",
+            "{'type':'output','key':'a','timer':7,'time_millis':1500,'payload_base64':'ZHVl'}",
+            "{'type':'state','key':'a','state_base64':'eA==','timers':[]}");
+    JsonNode summary = rows.get(4);
+    assertThat(summary.get("max_fuel").asLong())
+        .isPositive()
+        .isLessThan(summary.get("total_fuel").asLong());
+  }
+
+  @Test
+  void trapDiscardsEffectsAndFailsTheCommand() throws IOException {
+    CommandResult result = runModule(ECHO_MODULE, createInput("a", "x", "a", "", "b", "y"));
+
+    result.assertFailure("1 of the callbacks trapped");
+    assertThat(result.out())
+        .contains("log    a (line 2): hi", "trap   a (line 2): unreachable", "output b (line 3): y")
+        .contains("state  a: x; timer 7 at 1970-01-01T00:00:01.500Z")
+        .doesNotContain("output a (line 2)");
+  }
+
+  @Test
+  void overdueTimerFiresOncePerMillisecond() throws IOException {
+    CommandResult result =
+        runModule(OVERDUE_TIMER_MODULE, createInput("a", "x"), "--advance", "0.009s");
+
+    assertThat(result.assertSuccess().out()).contains("callbacks: 11,");
+  }
+
+  @Test
+  void seedDecidesRandomValues() throws IOException {
+    String input = createInput("a", "x");
+    String first = runModule(OVERDUE_TIMER_MODULE, input, "--seed", "1").out();
+
+    assertThat(runModule(OVERDUE_TIMER_MODULE, input, "--seed", "1").out()).isEqualTo(first);
+    assertThat(runModule(OVERDUE_TIMER_MODULE, input, "--seed", "2").out()).isNotEqualTo(first);
+  }
+
+  @Test
+  void namesTheCauseOfBadInput() throws IOException {
+    runModule("(module)", "").assertFailure("INVALID_MODULE", "on_message");
+    runModule(ECHO_MODULE, createInput("a", "x") + "{oops\n").assertFailure("line 2");
+    assertThat(runModule(ECHO_MODULE, "", "--interval=-1s").exitStatus()).isEqualTo(2);
+  }
+
+  private static String createInput(String... keysAndPayloads) {
+    StringBuilder input = new StringBuilder();
+    for (int index = 0; index < keysAndPayloads.length; index += 2) {
+      input.append(
+          "{\"key\": \"%s\", \"payload\": \"%s\"}\n"
+              .formatted(keysAndPayloads[index], keysAndPayloads[index + 1]));
+    }
+    return input.toString();
+  }
+
+  private CommandResult runModule(String wat, String input, String... options) throws IOException {
+    Stream<String> arguments =
+        Stream.of(
+            "module",
+            "run",
+            Files.writeString(directory.resolve("module.wat"), wat).toString(),
+            "--input=" + Files.writeString(directory.resolve("input"), input),
+            "--start-time=1970-01-01T00:00:00Z");
+    return CommandResult.execute(
+        Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+  }
+}

@@ -1,0 +1,137 @@
+//! The Pawl guest interface for Rust. Build a `cdylib` for `wasm32-unknown-unknown`.
+//!
+//! Only the [`state`] survives a callback: linear memory and statics start from the module's
+//! image every time. A panic or trap discards all effects of the callback and records a dead
+//! letter.
+
+/// The largest key, in bytes.
+pub const MAX_KEY_SIZE: usize = 1024;
+
+mod host {
+    #[link(wasm_import_module = "pawl")]
+    extern "C" {
+        pub fn input_size() -> usize;
+        pub fn input_read(destination: *mut u8, offset: usize, length: usize);
+        pub fn key_read(destination: *mut u8, capacity: usize) -> usize;
+        pub fn state_size() -> usize;
+        pub fn state_resize(size: usize);
+        pub fn state_read(destination: *mut u8, offset: usize, length: usize);
+        pub fn state_write(offset: usize, source: *const u8, length: usize);
+        pub fn emit(source: *const u8, length: usize);
+        pub fn now_millis() -> i64;
+        pub fn random_u64() -> u64;
+        pub fn timer_set(id: i32, deadline_millis: i64);
+        pub fn timer_cancel(id: i32);
+        pub fn log(source: *const u8, length: usize);
+        pub fn abort(source: *const u8, length: usize) -> !;
+    }
+}
+
+// SAFETY, for every host call below: the host accesses only the range that it is given, which is
+// always a whole slice, and only during the call. It traps on any other invalid argument.
+
+/// Exports functions as callbacks. `on_message` is required, and the other two are optional.
+///
+/// ```ignore
+/// pawl::export_callbacks! {
+///     on_message() = count_message;
+///     on_timer(id) = report_silence;
+///     on_upgrade(previous_version) = convert_state;
+/// }
+/// ```
+#[macro_export]
+macro_rules! export_callbacks {
+    ($($callback:ident($($argument:ident)?) = $handler:path;)+) => {
+        $(const _: () = {
+            #[export_name = stringify!($callback)]
+            extern "C" fn run_pawl_callback($($argument: i32)?) {
+                $crate::install_panic_hook();
+                $handler($($argument)?);
+            }
+        };)+
+    };
+}
+
+/// Makes a panic's message and location the reason of the dead letter.
+#[doc(hidden)]
+pub fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
+}
+
+/// Returns the message's payload, which is empty in `on_timer` and `on_upgrade`.
+pub fn read_input() -> Vec<u8> {
+    let mut payload = vec![0; unsafe { host::input_size() }];
+    unsafe { host::input_read(payload.as_mut_ptr(), 0, payload.len()) };
+    payload
+}
+
+/// Returns the instance's key.
+pub fn read_key() -> String {
+    let mut key = [0; MAX_KEY_SIZE];
+    let length = unsafe { host::key_read(key.as_mut_ptr(), key.len()) };
+    String::from_utf8_lossy(&key[..length]).into_owned()
+}
+
+/// The instance's durable bytes, which start empty. A read or write outside them traps.
+pub mod state {
+    use super::host;
+
+    /// The largest state, in bytes.
+    pub const MAX_SIZE: usize = 65_536;
+
+    /// Returns the size in bytes.
+    pub fn size() -> usize {
+        unsafe { host::state_size() }
+    }
+
+    /// Sets the size, from 0 to [`MAX_SIZE`]. Added bytes are zero.
+    pub fn resize(size: usize) {
+        unsafe { host::state_resize(size) }
+    }
+
+    /// Fills `destination` with the bytes at `offset`.
+    pub fn read(offset: usize, destination: &mut [u8]) {
+        unsafe { host::state_read(destination.as_mut_ptr(), offset, destination.len()) }
+    }
+
+    /// Overwrites the bytes at `offset` with `source`.
+    pub fn write(offset: usize, source: &[u8]) {
+        unsafe { host::state_write(offset, source.as_ptr(), source.len()) }
+    }
+}
+
+/// Adds an output, which consumers receive after the callback's checkpoint commits.
+pub fn emit(payload: impl AsRef<[u8]>) {
+    let payload = payload.as_ref();
+    unsafe { host::emit(payload.as_ptr(), payload.len()) }
+}
+
+/// Returns milliseconds since the Unix epoch. The value is constant within a callback.
+pub fn now_millis() -> i64 {
+    unsafe { host::now_millis() }
+}
+
+/// Returns a pseudorandom value that a replay sees again. It is not cryptographic.
+pub fn random_u64() -> u64 {
+    unsafe { host::random_u64() }
+}
+
+/// Sets a durable timer. Setting an `id` again replaces its timer.
+pub fn set_timer(id: i32, deadline_millis: i64) {
+    unsafe { host::timer_set(id, deadline_millis) }
+}
+
+/// Cancels the timer `id`, if it is set.
+pub fn cancel_timer(id: i32) {
+    unsafe { host::timer_cancel(id) }
+}
+
+/// Writes a line to the tenant's rate-limited log.
+pub fn log(line: &str) {
+    unsafe { host::log(line.as_ptr(), line.len()) }
+}
+
+/// Traps with `reason` as the message.
+pub fn abort(reason: &str) -> ! {
+    unsafe { host::abort(reason.as_ptr(), reason.len()) }
+}
