@@ -1,5 +1,6 @@
 package dev.pawl.verify;
 
+import dev.pawl.verify.faults.FaultsCommand;
 import dev.pawl.verify.simulation.SimulateCommand;
 import picocli.CommandLine.Command;
 
@@ -7,5 +8,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "verify",
     description = "Check the guarantees under faults.",
-    subcommands = SimulateCommand.class)
+    subcommands = {SimulateCommand.class, FaultsCommand.class})
 public final class VerifyCommand {}

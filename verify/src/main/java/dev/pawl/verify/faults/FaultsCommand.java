@@ -1,0 +1,133 @@
+package dev.pawl.verify.faults;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.server.DurationConverter;
+import dev.pawl.server.local.ClusterOptions;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code pawl verify faults}. */
+@Command(
+    name = "faults",
+    description = {
+      "Fail real nodes under load, and check what clients sent and received.",
+      "Given a cluster, it injects no faults: it only records and checks."
+    })
+public final class FaultsCommand implements Callable<Integer> {
+  private static final int MIN_NODE_COUNT = 3;
+  private static final int MAX_NODE_COUNT = 1_000;
+  private static final long MAX_MESSAGE_COUNT = 2_000_000_000;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes to start (default: 3).")
+  private int nodeCount = MIN_NODE_COUNT;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long to send (default: 60s).")
+  private Duration duration = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Decides the keys and the faults (default: random).")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Messages per second to offer (default: 100000).")
+  private int rate = 100_000;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean isJson;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, InvalidModuleException {
+    CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+    requireRange(commandLine, "--nodes", nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT);
+    requireRange(commandLine, "--rate", rate, 1, MAX_MESSAGE_COUNT);
+    requireRange(
+        commandLine, "--duration in seconds", duration.toSeconds(), 1, MAX_MESSAGE_COUNT / rate);
+    PrintWriter errors = commandLine.getErr();
+    FaultRun run = new FaultRun(seed, rate, duration, errors);
+    FaultRun.Result result =
+        clusterOptions.isSpecified()
+            ? run.checkCluster(clusterOptions.getClientOptions(), null)
+            : checkTemporaryCluster(run, errors);
+    result
+        .violations()
+        .forEach(entry -> errors.println("violates " + entry.guarantee() + ": " + entry.message()));
+    commandLine.getOut().println(isJson ? formatJson(result) : formatText(result));
+    return result.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private FaultRun.Result checkTemporaryCluster(FaultRun run, PrintWriter errors)
+      throws IOException, InterruptedException, InvalidModuleException {
+    // A short WAL bounds the disk copies, and makes lagging replicas need snapshots.
+    LocalClusterSpec clusterSpec =
+        LocalClusterSpec.ofNodes(nodeCount)
+            .withSetting("log-mib", "256")
+            .withSetting("history-mib", "512");
+    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec)) {
+      FaultRun.Result result = run.checkCluster(cluster.getClientOptions(), cluster);
+      if (result.violationCount() > 0) {
+        Path logDirectory = Files.createTempDirectory("pawl-verify-logs-");
+        for (int nodeId : cluster.getNodeIds()) {
+          Files.copy(cluster.getLogFile(nodeId), logDirectory.resolve("node-" + nodeId + ".log"));
+        }
+        errors.println("the nodes' logs are in " + logDirectory);
+      }
+      return result;
+    }
+  }
+
+  private static void requireRange(
+      CommandLine commandLine, String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ParameterException(
+          commandLine, "%s must be in %d..%d, but is %d".formatted(name, minimum, maximum, value));
+    }
+  }
+
+  private static String formatText(FaultRun.Result result) {
+    return "seed %d: %d messages acknowledged, %d reads, %d resets, %d faults, %d violations"
+        .formatted(
+            result.seed(),
+            result.acknowledgedCount(),
+            result.readCount(),
+            result.resetCount(),
+            result.faultCount(),
+            result.violationCount());
+  }
+
+  private static String formatJson(FaultRun.Result result) throws IOException {
+    return new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .writeValueAsString(result);
+  }
+}
