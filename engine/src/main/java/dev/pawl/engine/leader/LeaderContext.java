@@ -20,7 +20,7 @@ record LeaderContext(
   boolean canRunCallbacks() {
     return isCatalogCurrent()
         && replica.hasCapacity()
-        && replica.isClockTrusted()
+        && log.hasTrustedTime()
         && !loop.budget().isExhausted();
   }
 

@@ -27,6 +27,8 @@ final class LeaderLog {
   private final List<GatedAction> awaitingCommit = new ArrayList<>();
   private final List<GatedAction> awaitingConfirmation = new ArrayList<>();
 
+  private boolean isEntryTimeTrusted;
+
   LeaderLog(Replica replica, PartitionState state, RecordApplier applier, LoopServices loop) {
     this.replica = replica;
     this.state = state;
@@ -40,14 +42,25 @@ final class LeaderLog {
   EntryWriter openEntry() {
     if (!entry.isOpen()) {
       long revision = Math.max(state.getRevision(), loop.directory().getRevision());
-      applier.applyHeader(entry.open(readTimeMillis(), revision, loop.random().nextLong()));
+      isEntryTimeTrusted = replica.isClockTrusted();
+      applier.applyHeader(
+          entry.open(readTimeMillis(isEntryTimeTrusted), revision, loop.random().nextLong()));
     }
     return entry;
   }
 
   /** Returns the time that a new entry would have. */
   long readTimeMillis() {
-    return replica.isClockTrusted()
+    return readTimeMillis(replica.isClockTrusted());
+  }
+
+  /** Returns whether a callback would get a trusted time. An open entry has its time already. */
+  boolean hasTrustedTime() {
+    return entry.isOpen() ? isEntryTimeTrusted : replica.isClockTrusted();
+  }
+
+  private long readTimeMillis(boolean isClockTrusted) {
+    return isClockTrusted
         ? Math.max(state.getTimeMillis(), loop.clock().getEpochMillis())
         : state.getTimeMillis();
   }

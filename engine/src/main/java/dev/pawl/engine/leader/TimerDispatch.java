@@ -16,7 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class TimerDispatch {
   private static final int MAX_WAKEUPS_PER_TURN = 512;
 
-  /** Bounds the delay after the wall clock jumps forward. */
+  private static final long STALLED_RETRY_MILLIS = 10;
+
+  /** A later wake-up needs no deadline yet, because heartbeats cause earlier turns. */
   private static final long MAX_WAIT_MILLIS = 1_000;
 
   private final LeaderContext leader;
@@ -32,7 +34,7 @@ final class TimerDispatch {
   }
 
   void dispatchDueWakeups() {
-    if (wakeups.getEarliestMillis() == Instances.NO_WAKEUP || !leader.canRunCallbacks()) {
+    if (getWaitMillis() > 0 || !leader.canRunCallbacks()) {
       return;
     }
     long nowMillis = leader.log().readTimeMillis();
@@ -49,16 +51,21 @@ final class TimerDispatch {
   }
 
   long getNextDeadlineNanos() {
-    if (wakeups.getEarliestMillis() == Instances.NO_WAKEUP) {
-      return Long.MAX_VALUE;
+    long waitMillis = getWaitMillis();
+    if (waitMillis <= 0) {
+      waitMillis = leader.canRunCallbacks() ? 0 : STALLED_RETRY_MILLIS;
     }
-    long minWaitMillis = leader.canRunCallbacks() ? 0 : 10;
-    long waitMillis =
-        Math.clamp(
-            wakeups.getEarliestMillis() - leader.log().readTimeMillis(),
-            minWaitMillis,
-            MAX_WAIT_MILLIS);
-    return leader.loop().scheduler().getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    return waitMillis > MAX_WAIT_MILLIS
+        ? Long.MAX_VALUE
+        : leader.loop().scheduler().getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+  }
+
+  /**
+   * Returns the time until the earliest wake-up, without the cost of checking the clock's trust.
+   */
+  private long getWaitMillis() {
+    return wakeups.getEarliestMillis()
+        - Math.max(leader.state().getTimeMillis(), leader.loop().clock().getEpochMillis());
   }
 
   private final class DueWakeup implements Task {
