@@ -5,6 +5,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -48,6 +49,7 @@ final class Intake {
   private final SourceMarks marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
+  private final Prefetcher prefetcher;
   private final MessageCursor message = new MessageCursor();
   private final Slice key = new Slice();
   private final Slice payload = new Slice();
@@ -59,6 +61,7 @@ final class Intake {
     this.callbacks = callbacks;
     this.quotas = quotas;
     marks = leader.state().getMarks();
+    prefetcher = new Prefetcher(leader.state());
     directory = leader.loop().directory();
     scheduler = leader.loop().scheduler();
   }
@@ -69,9 +72,11 @@ final class Intake {
     principal.require(Role.SEND, principal.tenantId());
     Partitioner partitioner = directory.getDefinitions().getPartitioner();
     message.wrap(frame, Frames.HEADER_BYTES, frame.length);
-    while (message.advance()) {
+    while (advanceMessage()) {
       checkRouting(partitioner);
+      addToPrefetch();
     }
+    prefetcher.prefetch();
     SendBatch batch = new SendBatch(session, Frames.getRequestId(frame), leader);
     message.wrap(frame, Frames.HEADER_BYTES, frame.length);
     for (int ordinal = 0; advanceMessage(); ordinal++) {
@@ -90,6 +95,16 @@ final class Intake {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "a key of partition " + partition + " was sent to partition " + leader.partitionId());
+    }
+  }
+
+  private void addToPrefetch() {
+    ActiveStream stream = directory.find(message.getStreamId());
+    if (stream != null) {
+      prefetcher.addMark(stream.id(), message.getSourceId());
+      for (ActiveModule module : stream.modules()) {
+        prefetcher.addInstance(module.getId(), key);
+      }
     }
   }
 

@@ -26,6 +26,7 @@ final class InstanceTable {
   private static final int OCCUPIED = 8;
   private static final int HASH_MASK = -16;
   private static final int MIN_CAPACITY = 16;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** The array's header and alignment, and two slots. */
   private static final int OVERHEAD_BYTES = 40;
@@ -52,6 +53,26 @@ final class InstanceTable {
       }
     }
     return NO_SLOT;
+  }
+
+  /** Reads the slot at which a search for {@code hash} starts; see {@link Prefetcher}. */
+  int touchSlot(int hash) {
+    int slot = getHomeSlot(hash);
+    return tags[slot] + (instances[slot] == null ? 0 : 1);
+  }
+
+  /** Reads the first and last cache lines of the instance that probably has {@code hash}. */
+  int touchInstance(int hash) {
+    for (int slot = getHomeSlot(hash); tags[slot] != 0; slot = getNextSlot(slot)) {
+      if ((tags[slot] & HASH_MASK) == hash) {
+        byte[] instance = instances[slot];
+        int last = instance.length - 1;
+        return instance[Math.min(CACHE_LINE_BYTES, last)]
+            + instance[Math.min(2 * CACHE_LINE_BYTES, last)]
+            + instance[last];
+      }
+    }
+    return 0;
   }
 
   /** Adds an instance that is not in the table, and returns its slot. */
@@ -163,7 +184,7 @@ final class InstanceTable {
   }
 
   /** The seed is secret, so a tenant cannot choose keys that collide. */
-  private int computeHash(int moduleId, Slice key) {
+  int computeHash(int moduleId, Slice key) {
     byte[] array = key.getArray();
     int length = key.getLength();
     long hash = SplitMix.mix(hashSeed + ((long) moduleId << Integer.SIZE | length));

@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.protocol.Sources;
 import dev.pawl.replication.Replica;
 
@@ -12,12 +13,14 @@ public final class RecordApplier {
   private final Streams streams;
   private final SourceMarks marks;
   private final InstanceRecordApplier instanceApplier;
+  private final Prefetcher prefetcher;
   private final RecordCursor entryCursor = new RecordCursor();
 
   public RecordApplier(PartitionState state, Replica replica) {
     this.state = state;
     streams = state.getStreams();
     marks = state.getMarks();
+    prefetcher = new Prefetcher(state);
     instanceApplier = new InstanceRecordApplier(state, replica);
   }
 
@@ -26,11 +29,24 @@ public final class RecordApplier {
     if (!state.getInstances().isComplete() && !requestInstances(entry)) {
       return false;
     }
+    prefetch(entry);
     applyHeader(entryCursor.openEntry(entry, entry.length));
     while (entryCursor.advance()) {
       apply(entryCursor);
     }
     return true;
+  }
+
+  private void prefetch(byte[] entry) {
+    entryCursor.openEntry(entry, entry.length);
+    while (entryCursor.advance()) {
+      if (entryCursor.getType() == RecordType.MESSAGE) {
+        prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
+      } else if (entryCursor.isInstanceRecord()) {
+        prefetcher.addInstance(entryCursor.getModuleId(), entryCursor.getKey());
+      }
+    }
+    prefetcher.prefetch();
   }
 
   /** Starts to load the instances that an entry changes, and returns whether all are in memory. */

@@ -45,9 +45,14 @@ public final class SourceMarks {
     return getStreamId(slot) == 0 ? NO_SLOT : slot;
   }
 
+  int getHomeSlot(int streamId, long sourceId) {
+    return (int) SplitMix.mix(SplitMix.mix(hashSeed + streamId) ^ sourceId)
+        & (slots.length - SLOT_BYTES);
+  }
+
   private int probe(int streamId, long sourceId) {
     int mask = slots.length - SLOT_BYTES;
-    int slot = (int) SplitMix.mix(SplitMix.mix(hashSeed + streamId) ^ sourceId) & mask;
+    int slot = getHomeSlot(streamId, sourceId);
     while (getStreamId(slot) != 0
         && (getStreamId(slot) != streamId || getSourceId(slot) != sourceId)) {
       slot = (slot + SLOT_BYTES) & mask;

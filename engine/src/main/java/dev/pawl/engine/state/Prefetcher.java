@@ -1,0 +1,60 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.Slice;
+
+/**
+ * Brings a batch's source marks and instances into the CPU cache before the batch is processed.
+ *
+ * <p>Each lookup is a chain of cache misses, and one record at a time pays them in sequence. The
+ * loops here have no dependency between iterations, so the processor overlaps their misses. Java
+ * has no prefetch instruction, so they read a byte of each cache line instead.
+ */
+public final class Prefetcher {
+  /** More lookups than this would push the first ones out of the cache before they are used. */
+  private static final int CAPACITY = 256;
+
+  private final SourceMarks marks;
+  private final InstanceTable table;
+  private final int[] markSlots = new int[CAPACITY];
+  private final int[] instanceHashes = new int[CAPACITY];
+  private int markCount;
+  private int instanceCount;
+
+  /** Keeps the compiler from removing the reads. */
+  @SuppressWarnings("unused")
+  private int sink;
+
+  public Prefetcher(PartitionState state) {
+    marks = state.getMarks();
+    table = state.getInstances().getTable();
+  }
+
+  public void addMark(int streamId, long sourceId) {
+    if (markCount < CAPACITY) {
+      markSlots[markCount++] = marks.getHomeSlot(streamId, sourceId);
+    }
+  }
+
+  public void addInstance(int moduleId, Slice key) {
+    if (instanceCount < CAPACITY) {
+      instanceHashes[instanceCount++] = table.computeHash(moduleId, key);
+    }
+  }
+
+  /** Reads what was added since the last call. */
+  public void prefetch() {
+    int sum = 0;
+    for (int index = 0; index < markCount; index++) {
+      sum += marks.getStreamId(markSlots[index]);
+    }
+    for (int index = 0; index < instanceCount; index++) {
+      sum += table.touchSlot(instanceHashes[index]);
+    }
+    for (int index = 0; index < instanceCount; index++) {
+      sum += table.touchInstance(instanceHashes[index]);
+    }
+    sink = sum;
+    markCount = 0;
+    instanceCount = 0;
+  }
+}
