@@ -34,6 +34,7 @@ public record Resources(
   private static final int MAX_DEFAULT_PARTITION_LOOP_COUNT = 16;
   private static final int DEFAULT_HISTORY_HOURS = 24;
   private static final long SMALL_FOOTPRINT_BYTES = 1024 * MIB;
+  private static final long MAX_YOUNG_GENERATION_MIB = 1024;
   private static final long MAX_STORE_MEMORY_BYTES = 2048 * MIB;
 
   static Resources parse(Settings settings) {
@@ -110,6 +111,12 @@ public record Resources(
       // Regions are large enough that a full peer frame is not a humongous allocation.
       options.addAll(
           List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:G1HeapRegionSize=16m"));
+      // Fixed sizes keep the young generation on pages that are already mapped: a page fault
+      // inside a pause stalls every loop. What survives two collections is an instance.
+      long heapMib = getHeapBytes(memoryBytes) / MIB;
+      options.add("-Xms" + heapMib + "m");
+      options.add("-Xmn" + Math.min(heapMib / 6, MAX_YOUNG_GENERATION_MIB) + "m");
+      options.add("-XX:MaxTenuringThreshold=1");
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
       }
