@@ -24,7 +24,7 @@ public record ReplicationConfig(
     long maxClockSkewMillis) {
 
   public static final ReplicationConfig DEFAULT =
-      new ReplicationConfig(200, 1_000, 30_000, 64 << 20, 4 << 20, 32 << 20, 128 << 20, 5_000);
+      new ReplicationConfig(200, 1_000, 30_000, 256 << 20, 4 << 20, 32 << 20, 128 << 20, 5_000);
 
   public ReplicationConfig {
     if (heartbeatIntervalMillis <= 0 || electionTimeoutMillis < 3 * heartbeatIntervalMillis) {

@@ -2,6 +2,7 @@ package dev.pawl.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.ClusterDirectory.NewNode;
@@ -111,7 +112,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     PrintWriter err = commandLine.getErr();
     err.printf("Forming a cluster of %d nodes...%n", credentials.addresses().size());
     ClusterOperator operator = new ClusterOperator(credentials);
-    if (!operator.initialize(options.partitionCount)) {
+    if (!operator.initialize(options.getPartitionCount(InitCluster.DEFAULT_PARTITION_COUNT))) {
       err.println("The cluster exists already, and is unchanged; 'pawl node add' adds a node.");
     }
     StatusReport.print(

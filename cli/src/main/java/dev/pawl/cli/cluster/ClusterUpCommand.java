@@ -65,7 +65,9 @@ final class ClusterUpCommand implements Callable<Integer> {
         new LocalClusterSpec(
             nodeCount == null ? defaultCount : nodeCount,
             basePort,
-            options.partitionCount,
+            options.getPartitionCount(
+                LocalClusterSpec.getDefaultPartitionCount(
+                    nodeCount == null ? defaultCount : nodeCount)),
             useTls,
             options.settings);
     if (spec.nodeCount() == existingCount && !spec.settings().isEmpty()) {

@@ -1,8 +1,9 @@
 package dev.pawl.cli.cluster;
 
-import dev.pawl.protocol.NodeRequest.InitCluster;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster up} and {@code cluster init} share. */
@@ -10,8 +11,8 @@ final class NewClusterOptions {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "The partition count of a new cluster (default: ${DEFAULT-VALUE}).")
-  int partitionCount = InitCluster.DEFAULT_PARTITION_COUNT;
+      description = "The partition count of a new cluster (default: 240; up: 21 per node).")
+  private @Nullable Integer partitionCount;
 
   @Option(
       names = "--set",
@@ -21,4 +22,8 @@ final class NewClusterOptions {
 
   @Option(names = "--json", description = "Prints the cluster's status as JSON.")
   boolean isJson;
+
+  int getPartitionCount(int defaultCount) {
+    return Objects.requireNonNullElse(partitionCount, defaultCount);
+  }
 }

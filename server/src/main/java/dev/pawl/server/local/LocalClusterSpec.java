@@ -24,7 +24,12 @@ public record LocalClusterSpec(
 
   public static LocalClusterSpec ofNodes(int nodeCount) {
     return new LocalClusterSpec(
-        nodeCount, ANY_PORT, InitCluster.DEFAULT_PARTITION_COUNT, false, Map.of());
+        nodeCount, ANY_PORT, getDefaultPartitionCount(nodeCount), false, Map.of());
+  }
+
+  /** A cluster on one machine needs no room to grow, and fewer partitions make larger batches. */
+  public static int getDefaultPartitionCount(int nodeCount) {
+    return Math.clamp(21L * nodeCount, 1, InitCluster.DEFAULT_PARTITION_COUNT);
   }
 
   public LocalClusterSpec withPartitionCount(int partitionCount) {
