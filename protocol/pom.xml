@@ -11,4 +11,11 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+  <dependencies>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>
