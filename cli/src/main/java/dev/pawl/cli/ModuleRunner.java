@@ -69,7 +69,7 @@ final class ModuleRunner {
     nowMillis = endMillis;
   }
 
-  /** Returns the instances in key order. */
+  /** Returns the instances that have state or timers, in key order. */
   Map<String, DetachedInstance> getInstancesByKey() {
     return instancesByKey;
   }
@@ -84,7 +84,11 @@ final class ModuleRunner {
     DetachedInstance.Result result =
         instance.run(context, module, "", invocation, line -> report.addLog(cause, line));
     report.addResult(cause, result);
-    scheduleWakeup(cause.key(), instance.getTimers());
+    List<Timer> timers = instance.getTimers();
+    scheduleWakeup(cause.key(), timers);
+    if (timers.isEmpty() && instance.getState().length == 0) {
+      instancesByKey.remove(cause.key());
+    }
   }
 
   private void scheduleWakeup(String key, List<Timer> timers) {

@@ -105,6 +105,13 @@ class ModuleRunTest {
   }
 
   @Test
+  void instanceWithoutStateOrTimersDoesNotExist() throws IOException {
+    assertThat(runModule(ECHO_MODULE, createInput("a", "")).out())
+        .contains("trap   a (line 1)")
+        .doesNotContain("state  a");
+  }
+
+  @Test
   void overdueTimerFiresOncePerMillisecond() throws IOException {
     CommandResult result =
         runModule(OVERDUE_TIMER_MODULE, createInput("a", "x"), "--advance", "0.009s");
