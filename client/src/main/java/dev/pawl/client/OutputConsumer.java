@@ -24,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public final class OutputConsumer implements AutoCloseable {
 
   private static final int MAX_READ_INTERVAL_MILLIS = 60;
   private static final int MAX_OUTPUTS_PER_POLL = 10_000;
+
+  /** The approximate memory of an output, apart from its key and payload. */
+  private static final int OUTPUT_OVERHEAD_BYTES = 256;
+
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 
   /** A finished read. */
@@ -53,6 +58,7 @@ public final class OutputConsumer implements AutoCloseable {
   private final int scope;
   private final int readIntervalMillis;
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
+  private final AtomicLong bufferedBytes = new AtomicLong();
   private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
 
   // Indexed by partition - 1.
@@ -181,6 +187,7 @@ public final class OutputConsumer implements AutoCloseable {
       }
       return;
     }
+    bufferedBytes.addAndGet(-estimateBytes(page));
     outputs.addAll(page.outputs());
     positions[index] = page.nextCursor();
     if (options.stopsAtEnd() && endPositions[index] == UNKNOWN_END) {
@@ -217,10 +224,31 @@ public final class OutputConsumer implements AutoCloseable {
     page.whenComplete(
         (value, error) -> {
           activeReadsByIndex.remove(index);
-          if (!page.isCancelled()) {
+          if (value != null) {
+            OutputPage admitted = admitPage(request, value);
+            finishedReads.add(
+                new Read(index, startedAtMillis, CompletableFuture.completedFuture(admitted)));
+          } else if (!page.isCancelled()) {
             finishedReads.add(new Read(index, startedAtMillis, page));
           }
         });
+  }
+
+  /** Returns {@code page} or, if the buffer is full, an empty page that keeps the cursor. */
+  private OutputPage admitPage(ReadOutputs request, OutputPage page) {
+    if (!page.outputs().isEmpty() && bufferedBytes.get() > Math.max(options.bufferBytes(), 0)) {
+      return new OutputPage(List.of(), request.cursor(), page.lastSequence());
+    }
+    bufferedBytes.addAndGet(estimateBytes(page));
+    return page;
+  }
+
+  private static long estimateBytes(OutputPage page) {
+    long sizeBytes = 0;
+    for (Output output : page.outputs()) {
+      sizeBytes += OUTPUT_OVERHEAD_BYTES + output.key().length() + output.payload().length;
+    }
+    return sizeBytes;
   }
 
   private long[] getPositions(Cursor cursor) {

@@ -17,6 +17,7 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
+import dev.pawl.server.http.HttpServer;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.transport.FrameHandler;
 import dev.pawl.server.transport.Transport;
@@ -83,7 +84,7 @@ final class NodeServer implements AutoCloseable {
         new Node(createNodeSettings(config), secureRandom.nextLong(), new Environment(), resources);
   }
 
-  /** Opens the port and starts the loops. */
+  /** Opens the ports and starts the loops. */
   void start() throws IOException {
     transport.start(new NodeFrameHandler());
     for (int index = 0; index < loops.size(); index++) {
@@ -95,6 +96,10 @@ final class NodeServer implements AutoCloseable {
                 nodeLoop.endTurn();
                 return nodeLoop.getNextDeadlineNanos();
               });
+    }
+    Address httpAddress = config.httpAddress();
+    if (httpAddress != null) {
+      new HttpServer(config, node, loops, storage).listen(transport.getSockets(), httpAddress);
     }
     LOG.info(
         "Node {} listens on {} {} TLS, with {} loops, {} MiB of memory and its data in {}",

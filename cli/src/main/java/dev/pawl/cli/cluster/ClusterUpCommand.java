@@ -3,6 +3,7 @@ package dev.pawl.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.server.config.ClusterDirectory;
+import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
@@ -77,6 +78,11 @@ final class ClusterUpCommand implements Callable<Integer> {
     err.printf("Starting %d nodes in %s...%n", spec.nodeCount(), root);
     StatusReport.print(LocalCluster.up(root, spec).getStatus(), out, options.isJson);
     if (!options.isJson) {
+      for (NodeConfig config : files.readNodeConfigs()) {
+        config
+            .findHttpUrl()
+            .ifPresent(url -> out.printf("HTTP API of node %d: %s%n", config.nodeId(), url));
+      }
       out.print(
           """
 

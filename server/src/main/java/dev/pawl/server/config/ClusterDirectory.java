@@ -39,8 +39,14 @@ public record ClusterDirectory(Path root) {
    * A node to configure.
    *
    * @param dataDirectory a path of its own, or null for the one that the cluster's nodes share
+   * @param httpAddress an address of its own, or null for the one that the cluster's nodes share
    */
-  public record NewNode(Address address, String zone, @Nullable String dataDirectory) {}
+  public record NewNode(
+      Address address, String zone, @Nullable String dataDirectory, @Nullable Address httpAddress) {
+    public NewNode(Address address, String zone, @Nullable String dataDirectory) {
+      this(address, zone, dataDirectory, null);
+    }
+  }
 
   /** Returns whether a cluster has been configured here. */
   public boolean exists() {
@@ -151,7 +157,7 @@ public record ClusterDirectory(Path root) {
 
   private Map<String, String> readCommonValues() throws IOException {
     Map<String, String> values = Settings.read(getConfigFile(1)).getValues();
-    values.keySet().removeAll(Set.of("zone", "bind-address"));
+    values.keySet().removeAll(Set.of("zone", "bind-address", "http-address"));
     return values;
   }
 
@@ -161,6 +167,9 @@ public record ClusterDirectory(Path root) {
     values.put("address", node.address().toString());
     if (node.dataDirectory() != null) {
       values.put("data-directory", node.dataDirectory());
+    }
+    if (node.httpAddress() != null) {
+      values.put("http-address", node.httpAddress().toString());
     }
     if (!node.zone().isEmpty()) {
       values.put("zone", node.zone());

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * A node's configuration file. {@code docs/operations.md} describes each key.
  *
  * @param address where clients and peers reach the node
+ * @param httpAddress where the HTTP API listens, or null for no HTTP API
  * @param peers the addresses that the node uses until it has a catalog
  */
 public record NodeConfig(
     int nodeId,
     Address address,
     Address bindAddress,
+    @Nullable Address httpAddress,
     String zone,
     Path dataDirectory,
     Map<Integer, Address> peers,
@@ -46,6 +48,7 @@ public record NodeConfig(
             settings.require("node-id", createIntegerParser(1, MAX_NODE_ID)),
             address,
             settings.find("bind-address", Address::parse).orElse(address),
+            settings.find("http-address", Address::parse).orElse(null),
             settings.find("zone", text -> text).orElse(""),
             settings.require("data-directory", settings::resolvePath),
             settings.find("peers", NodeConfig::parsePeers).orElse(Map.of()),
@@ -62,6 +65,12 @@ public record NodeConfig(
 
   public NodeSpec toSpec() {
     return new NodeSpec(nodeId, address.toString(), zone);
+  }
+
+  /** Returns the base URL of the HTTP API, if the node has one. */
+  public Optional<String> findHttpUrl() {
+    return Optional.ofNullable(httpAddress)
+        .map(value -> (tls == null ? "http://" : "https://") + value);
   }
 
   /** Leaves out the secrets. */

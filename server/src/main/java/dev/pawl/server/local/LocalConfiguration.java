@@ -16,6 +16,7 @@ import java.util.Map;
 /** Writes the configuration of local nodes, and divides the machine among them. */
 final class LocalConfiguration {
   private static final long MAX_LOG_MIB = 8192;
+  private static final int HTTP_PORT_DISTANCE = 1000;
 
   private LocalConfiguration() {}
 
@@ -28,8 +29,10 @@ final class LocalConfiguration {
           "%s has %d nodes, which is more than %d; 'pawl node remove' removes a node"
               .formatted(directory.root(), existingCount, spec.nodeCount()));
     }
-    if (spec.settings().containsKey("data-directory")) {
-      throw new IllegalArgumentException("a local cluster's data-directory cannot be set");
+    for (String key : List.of("data-directory", "http-address")) {
+      if (spec.settings().containsKey(key)) {
+        throw new IllegalArgumentException("a local cluster's " + key + " cannot be set");
+      }
     }
     int newCount = spec.nodeCount() - existingCount;
     if (newCount == 0) {
@@ -39,13 +42,19 @@ final class LocalConfiguration {
         spec.basePort() == LocalClusterSpec.ANY_PORT
             ? Ports.findFreeRange(newCount)
             : spec.basePort() + existingCount;
+    int firstHttpPort = findHttpPorts(firstPort, newCount);
     List<NewNode> nodes = new ArrayList<>();
     for (int index = 0; index < newCount; index++) {
       Address address = new Address(Ports.LOOPBACK_HOST, firstPort + index);
       if (!Ports.isFree(address)) {
         throw new IOException("another process uses " + address + "; choose another base port");
       }
-      nodes.add(new NewNode(address, "", "../../node-" + (existingCount + index + 1)));
+      nodes.add(
+          new NewNode(
+              address,
+              "",
+              "../../node-" + (existingCount + index + 1),
+              new Address(Ports.LOOPBACK_HOST, firstHttpPort + index)));
     }
     Map<String, String> settings = new HashMap<>();
     if (existingCount == 0) {
@@ -53,6 +62,18 @@ final class LocalConfiguration {
     }
     settings.putAll(spec.settings());
     directory.addNodes(nodes, spec.useTls(), settings);
+  }
+
+  /**
+   * Returns the first of {@code count} free ports that are far from those of present and later
+   * nodes.
+   */
+  private static int findHttpPorts(int firstNodePort, int count) throws IOException {
+    int firstPort;
+    do {
+      firstPort = Ports.findFreeRange(count);
+    } while (Math.abs(firstPort - firstNodePort) < count + HTTP_PORT_DISTANCE);
+    return firstPort;
   }
 
   /** The nodes share the cores, half of the memory, and a quarter of the free disk for history. */

@@ -1,0 +1,222 @@
+package dev.pawl.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pawl.client.Admin;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.server.core.Node;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes requests. Those under {@code /v1} go to the cluster through a client with the caller's own
+ * token, so this package decides no permission but that for metrics. Thread-safe.
+ */
+final class Api {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final String TENANT = "/v1/tenants/{tenant}";
+  private static final String STREAM = TENANT + "/streams/{stream}";
+  private static final String MODULE = STREAM + "/modules/{module}";
+  private static final String INSTANCE = MODULE + "/instances/{key}";
+
+  /** A handler that calls the cluster. */
+  private interface ClientHandler {
+    void handle(Exchange exchange, TokenClient client) throws IOException;
+  }
+
+  /** A handler that calls the cluster's {@link Admin}, and has a complete response. */
+  private interface AdminHandler {
+    FullHttpResponse handle(Exchange exchange, Admin admin) throws IOException;
+  }
+
+  private final Node node;
+  private final ClientCache clients;
+  private final ReplicaSampler sampler;
+  private final Metrics metrics;
+  private final List<Route> routes;
+
+  Api(Node node, ClientCache clients, ReplicaSampler sampler, Metrics metrics) {
+    this.node = node;
+    this.clients = clients;
+    this.sampler = sampler;
+    this.metrics = metrics;
+    routes =
+        List.of(
+            Route.of("POST", STREAM + "/messages", bindClient(SendEndpoint::sendMessages)),
+            Route.of(
+                "GET",
+                STREAM + "/outputs",
+                bindClient(new OutputEndpoints()::streamOutputs),
+                "subscription",
+                "follow"),
+            Route.of(
+                "PUT",
+                STREAM + "/subscriptions/{subscription}/cursor",
+                bindClient(OutputEndpoints::commitCursor)),
+            Route.of(
+                "GET",
+                MODULE + "/instances",
+                bindAdmin(InstanceEndpoints::listInstances),
+                "page_token"),
+            Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance)),
+            Route.of(
+                "DELETE", INSTANCE, bindAdmin(InstanceEndpoints::deleteInstance), "if_generation"),
+            Route.of(
+                "POST",
+                INSTANCE + "/reset",
+                bindAdmin(InstanceEndpoints::resetInstance),
+                "if_generation"),
+            Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants)),
+            Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant)),
+            Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)),
+            Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant)),
+            Route.of("POST", TENANT + "/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
+            Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken)),
+            Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
+            Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
+            Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state"),
+            Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
+            Route.of("GET", "/healthz", this::checkHealth),
+            Route.of("GET", "/readyz", this::checkReadiness),
+            Route.of("GET", "/metrics", this::getMetrics),
+            Route.of("GET", "/openapi.yaml", Api::getSpecification));
+  }
+
+  void handle(Exchange exchange) throws IOException {
+    try {
+      dispatch(exchange);
+    } catch (PawlException e) {
+      reportFailure(exchange, e.toFailure());
+    } catch (RuntimeException e) {
+      LOG.error("An HTTP request failed unexpectedly", e);
+      reportFailure(exchange, Failure.of(ErrorCode.INTERNAL, "the node's log has the cause"));
+    }
+  }
+
+  private void dispatch(Exchange exchange) throws IOException {
+    List<String> path = exchange.parsePath();
+    List<String> allowedMethods = new ArrayList<>();
+    for (Route route : routes) {
+      Map<String, String> parameters = route.matchPath(path);
+      if (parameters == null) {
+        continue;
+      }
+      if (route.method().equals(exchange.getMethod())) {
+        for (String name : exchange.getQueryParameterNames()) {
+          if (!route.queryParameters().contains(name)) {
+            throw Problems.createInvalidArgument("unknown query parameter '" + name + "'");
+          }
+        }
+        exchange.setPathParameters(parameters);
+        route.handler().handle(exchange);
+        return;
+      }
+      allowedMethods.add(route.method());
+    }
+    if (allowedMethods.isEmpty()) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "unknown path; /openapi.yaml lists the paths");
+    }
+    String allowed = String.join(", ", allowedMethods);
+    FullHttpResponse response =
+        Problems.createResponse(
+            Problems.describeProblem(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                "METHOD_NOT_ALLOWED",
+                "the path supports " + allowed));
+    response.headers().set(HttpHeaderNames.ALLOW, allowed);
+    exchange.respond(response);
+  }
+
+  private static void reportFailure(Exchange exchange, Failure failure) throws IOException {
+    ObjectNode problem = Problems.describeFailure(failure);
+    if (exchange.isStreaming()) {
+      exchange.writeEvents("event: problem\ndata: " + problem + "\n\n");
+    } else {
+      exchange.respond(Problems.createResponse(problem));
+    }
+  }
+
+  private Route.Handler bindClient(ClientHandler handler) {
+    return exchange -> {
+      String token = getBearerToken(exchange);
+      // An unknown token must not take an entry of the cache.
+      PawlClient.await(node.authenticate(token));
+      TokenClient client = clients.acquire(token);
+      try {
+        handler.handle(exchange, client);
+      } finally {
+        clients.release(token);
+      }
+    };
+  }
+
+  private Route.Handler bindAdmin(AdminHandler handler) {
+    return bindClient(
+        (exchange, client) ->
+            exchange.respond(handler.handle(exchange, client.getClient().getAdmin())));
+  }
+
+  private static String getBearerToken(Exchange exchange) {
+    String header = exchange.findHeader("Authorization");
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw new PawlException(
+          ErrorCode.UNAUTHENTICATED, "the request needs the header 'Authorization: Bearer TOKEN'");
+    }
+    return header.substring(BEARER_PREFIX.length()).strip();
+  }
+
+  private void checkHealth(Exchange exchange) throws IOException {
+    sampler.getStatuses();
+    exchange.respond(Responses.createJson(Responses.createObject().put("status", "alive")));
+  }
+
+  private void checkReadiness(Exchange exchange) throws IOException {
+    if (node.findDefinitions() == null) {
+      throw new PawlException(ErrorCode.NOT_INITIALIZED, "the node has no catalog yet");
+    }
+    long unreadyCount =
+        sampler.getStatuses().stream()
+            .filter(status -> status.isRecovering() || status.leaderId() == 0)
+            .count();
+    if (unreadyCount > 0) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, unreadyCount + " replicas are recovering or have no leader");
+    }
+    exchange.respond(Responses.createJson(Responses.createObject().put("status", "ready")));
+  }
+
+  private void getMetrics(Exchange exchange) throws IOException {
+    PawlClient.await(node.authenticate(getBearerToken(exchange)))
+        .principal()
+        .require(Principal.Role.READ, Principal.ALL_TENANTS);
+    exchange.respond(
+        Responses.createText(
+            HttpResponseStatus.OK,
+            "text/plain; version=0.0.4; charset=utf-8",
+            metrics.formatSample()));
+  }
+
+  private static void getSpecification(Exchange exchange) throws IOException {
+    try (InputStream input = requireNonNull(Api.class.getResourceAsStream("openapi.yaml"))) {
+      exchange.respond(
+          Responses.createText(
+              HttpResponseStatus.OK, "application/yaml", new String(input.readAllBytes(), UTF_8)));
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.pawl.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response, on the connection's virtual thread. The body is read only when a
+ * handler asks for it, so an unauthenticated request takes no memory for one.
+ */
+final class Exchange implements AutoCloseable {
+  static final int MAX_BODY_BYTES = 8 << 20;
+
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final HttpConnection connection;
+  private final Semaphore bodyBytePermits;
+  private final HttpRequest request;
+  private final QueryStringDecoder uri;
+  private Map<String, String> pathParameters = Map.of();
+  private int heldPermitCount;
+  private boolean isAwaitingContinue;
+  private boolean isBodyRead;
+  private boolean isReusable;
+  private boolean isStreaming;
+
+  /** Waits for the connection's next request. */
+  Exchange(HttpConnection connection, Semaphore bodyBytePermits) throws IOException {
+    this.connection = connection;
+    this.bodyBytePermits = bodyBytePermits;
+    request = connection.readHead(System.nanoTime() + READ_TIMEOUT_NANOS);
+    uri = new QueryStringDecoder(request.uri());
+    isAwaitingContinue = HttpUtil.is100ContinueExpected(request);
+    isReusable = HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
+  }
+
+  String getMethod() {
+    return request.method().name();
+  }
+
+  /** Returns the decoded segments of the path, or throws if the request is malformed. */
+  List<String> parsePath() {
+    if (request.decoderResult().isFailure()) {
+      throw Problems.createInvalidArgument(
+          "malformed request: " + request.decoderResult().cause().getMessage());
+    }
+    if (request.uri().chars().anyMatch(character -> character > '~')) {
+      throw Problems.createInvalidArgument("the URL must percent-encode characters outside ASCII");
+    }
+    try {
+      // Decodes the query too, so that its errors are reported here.
+      var _ = uri.parameters();
+      return Stream.of(uri.rawPath().split("/", -1))
+          .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw Problems.createInvalidArgument("malformed URL: " + e.getMessage());
+    }
+  }
+
+  void setPathParameters(Map<String, String> pathParameters) {
+    this.pathParameters = pathParameters;
+  }
+
+  String getPathParameter(String name) {
+    return requireNonNull(pathParameters.get(name));
+  }
+
+  Set<String> getQueryParameterNames() {
+    return uri.parameters().keySet();
+  }
+
+  @Nullable String findQueryParameter(String name) {
+    List<String> values = uri.parameters().get(name);
+    return values == null ? null : values.getLast();
+  }
+
+  boolean getBooleanParameter(String name, boolean defaultValue) {
+    return switch (findQueryParameter(name)) {
+      case null -> defaultValue;
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw Problems.createInvalidArgument(name + " must be true or false");
+    };
+  }
+
+  @Nullable String findHeader(String name) {
+    return request.headers().get(name);
+  }
+
+  /** Reads the whole body, and reserves memory for it until {@link #close}. */
+  byte[] readBody() throws IOException {
+    requireBodySize(HttpUtil.getContentLength(request, 0L));
+    if (isAwaitingContinue) {
+      isAwaitingContinue = false;
+      connection.write(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT_NANOS;
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    while (!isBodyRead) {
+      byte[] bytes = readChunk(deadlineNanos);
+      requireBodySize(body.size() + (long) bytes.length);
+      if (!bodyBytePermits.tryAcquire(bytes.length)) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE, "the node's memory for request bodies is full");
+      }
+      heldPermitCount += bytes.length;
+      body.writeBytes(bytes);
+    }
+    return body.toByteArray();
+  }
+
+  void respond(FullHttpResponse response) throws IOException {
+    if (!response.status().equals(HttpResponseStatus.NO_CONTENT)) {
+      HttpUtil.setContentLength(response, response.content().readableBytes());
+    }
+    writeHead(response);
+  }
+
+  /** Sends the next part of an event stream, and before the first part the response's head. */
+  void writeEvents(String text) throws IOException {
+    if (!isStreaming) {
+      isStreaming = true;
+      HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+      head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+      HttpUtil.setTransferEncodingChunked(head, true);
+      writeHead(head);
+    }
+    connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8))));
+  }
+
+  boolean isStreaming() {
+    return isStreaming;
+  }
+
+  boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  /**
+   * Ends the response, and discards an unread body: closing a socket with unread bytes would reset
+   * it before the client has read the response.
+   *
+   * @return whether the connection can carry another request
+   */
+  boolean finishRequest() throws IOException {
+    close();
+    if (isStreaming) {
+      connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT_NANOS;
+    while (!isBodyRead && !isAwaitingContinue && System.nanoTime() - deadlineNanos < 0) {
+      readChunk(deadlineNanos);
+    }
+    return isReusable && isBodyRead;
+  }
+
+  @Override
+  public void close() {
+    bodyBytePermits.release(heldPermitCount);
+    heldPermitCount = 0;
+  }
+
+  private byte[] readChunk(long deadlineNanos) throws IOException {
+    HttpConnection.Chunk chunk = connection.readChunk(deadlineNanos);
+    isBodyRead = chunk.isLast();
+    return chunk.bytes();
+  }
+
+  private void writeHead(HttpResponse response) throws IOException {
+    isReusable &= !isAwaitingContinue;
+    HttpUtil.setKeepAlive(response, isReusable);
+    response
+        .headers()
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff");
+    connection.write(response);
+  }
+
+  private static void requireBodySize(long sizeBytes) {
+    if (sizeBytes > MAX_BODY_BYTES) {
+      throw new PawlException(
+          ErrorCode.TOO_LARGE, "the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.pawl.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Blocking reads and writes on a channel, for the connection's virtual thread. The channel is read
+ * only on demand, so a client cannot send faster than its requests are handled.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final long WRITE_TIMEOUT_SECONDS = 30;
+
+  sealed interface Event {}
+
+  private record Head(HttpRequest request) implements Event {}
+
+  /** A part of a request's body. */
+  record Chunk(byte[] bytes, boolean isLast) implements Event {}
+
+  private record EndOfInput() implements Event {}
+
+  private final Channel channel;
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  HttpConnection(Channel channel) {
+    this.channel = channel;
+  }
+
+  HttpRequest readHead(long deadlineNanos) throws IOException {
+    if (takeEvent(deadlineNanos) instanceof Head(HttpRequest request)) {
+      return request;
+    }
+    throw new IOException("the connection has no further request");
+  }
+
+  Chunk readChunk(long deadlineNanos) throws IOException {
+    if (takeEvent(deadlineNanos) instanceof Chunk chunk) {
+      return chunk;
+    }
+    throw new IOException("the request's body is incomplete");
+  }
+
+  /** Returns once the kernel has accepted the message. */
+  void write(HttpObject message) throws IOException {
+    ChannelFuture written = channel.writeAndFlush(message);
+    if (!written.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        || !written.isSuccess()) {
+      throw new IOException("the response could not be written", written.cause());
+    }
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof HttpRequest request) {
+      events.add(new Head(request));
+    }
+    if (message.decoderResult().isFailure()) {
+      events.add(new EndOfInput());
+    } else if (message instanceof HttpContent content) {
+      events.add(
+          new Chunk(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    events.add(new EndOfInput());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close();
+  }
+
+  private Event takeEvent(long deadlineNanos) throws IOException {
+    if (events.isEmpty()) {
+      channel.read();
+    }
+    try {
+      Event event = events.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (event == null) {
+        throw new IOException("the read timed out");
+      }
+      return event;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the read was interrupted", e);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.pawl.server.http;
+
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.core.Node;
+import dev.pawl.server.transport.Sockets;
+import dev.pawl.storage.NodeStorage;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A node's HTTP port. Each connection is served by a virtual thread, so handlers may block and the
+ * network threads never do. A port without connections has no thread.
+ */
+public final class HttpServer {
+  static final int MAX_CONNECTIONS = 2048;
+
+  /** Holds a cursor of the largest cluster. */
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /** Request bodies may fill one part in this many of the heap. */
+  private static final int BODY_HEAP_DIVISOR = 32;
+
+  private final Api api;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+  private final Semaphore bodyBytePermits =
+      new Semaphore(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / BODY_HEAP_DIVISOR,
+              2 * Exchange.MAX_BODY_BYTES,
+              Integer.MAX_VALUE));
+
+  /** {@code loops} are the executors of the node's loops, by index. */
+  public HttpServer(
+      NodeConfig config, Node node, List<? extends Executor> loops, NodeStorage storage) {
+    ReplicaSampler sampler = new ReplicaSampler(node, loops);
+    api =
+        new Api(
+            node,
+            new ClientCache(config),
+            sampler,
+            new Metrics(node, loops.size(), sampler, storage));
+  }
+
+  /** Serves {@code address} until {@code sockets} is closed. */
+  public void listen(Sockets sockets, Address address) throws IOException {
+    sockets.listen(address, this::accept);
+  }
+
+  private void accept(Channel channel) {
+    if (!connectionPermits.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    HttpConnection connection = new HttpConnection(channel);
+    channel.config().setAutoRead(false);
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxInitialLineLength(MAX_HEADER_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);
+    Thread.ofVirtual().name("pawl-http").start(() -> serve(connection));
+  }
+
+  private void serve(HttpConnection connection) {
+    try {
+      boolean isReusable = true;
+      while (isReusable) {
+        try (Exchange exchange = new Exchange(connection, bodyBytePermits)) {
+          api.handle(exchange);
+          isReusable = exchange.finishRequest();
+        }
+      }
+    } catch (IOException _) {
+      // The client has disconnected or timed out, so there is nobody to report to.
+    } finally {
+      connection.close();
+      connectionPermits.release();
+    }
+  }
+}

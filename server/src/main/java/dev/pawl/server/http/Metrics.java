@@ -1,0 +1,187 @@
+package dev.pawl.server.http;
+
+import dev.pawl.engine.metrics.Counter;
+import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.engine.metrics.TenantMetrics;
+import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.server.core.Node;
+import dev.pawl.storage.NodeStorage;
+import dev.pawl.storage.StorageMetrics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Formats a node's metrics in Prometheus's text format. Thread-safe. */
+final class Metrics {
+  /** The number of tenants with a series of their own, in each per-tenant metric. */
+  private static final int MAX_TENANT_SERIES = 20;
+
+  private static final double MICROS_PER_SECOND = 1e6;
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final List<EngineMetrics> engines;
+  private final ReplicaSampler sampler;
+  private final NodeStorage storage;
+
+  Metrics(Node node, int loopCount, ReplicaSampler sampler, NodeStorage storage) {
+    engines =
+        IntStream.range(0, loopCount)
+            .boxed()
+            .flatMap(index -> Stream.ofNullable(node.getLoop(index).findEngineMetrics()))
+            .toList();
+    this.sampler = sampler;
+    this.storage = storage;
+  }
+
+  String formatSample() {
+    StringBuilder text = new StringBuilder();
+    writeTenantCounter(
+        text, "messages_applied", "Messages applied as a leader", TenantMetrics::applied);
+    writeTenantCounter(
+        text, "messages_duplicate", "Retries of applied messages", TenantMetrics::duplicates);
+    writeTenantCounter(text, "messages_refused", "Messages refused", TenantMetrics::refusals);
+    writeTenantCounter(text, "traps", "Callbacks that trapped", TenantMetrics::traps);
+    writeTenantCounter(text, "fuel", "Fuel that callbacks used", TenantMetrics::fuel);
+    writeAckLatency(text);
+    writeMetric(
+        text,
+        "instance_memory_bytes",
+        "Memory of cached instances",
+        sumEngines(EngineMetrics::getInstanceMemoryBytes));
+    writeMetric(
+        text,
+        "queued_bytes",
+        "Messages that wait for execution",
+        sumEngines(EngineMetrics::getQueuedBytes));
+    writeReplicas(text, sampler.getStatuses());
+    writeStorage(text, storage.getMetrics());
+    return text.toString();
+  }
+
+  private void writeTenantCounter(
+      StringBuilder text, String name, String help, Function<TenantMetrics, Counter> selector) {
+    Map<Integer, Long> valuesByTenantId = new TreeMap<>();
+    for (EngineMetrics engine : engines) {
+      engine
+          .getMetricsByTenantId()
+          .forEach(
+              (tenantId, tenant) ->
+                  valuesByTenantId.merge(tenantId, selector.apply(tenant).get(), Long::sum));
+    }
+    writeMetric(
+        text,
+        name + "_total",
+        help,
+        valuesByTenantId.values().stream().mapToLong(Long::longValue).sum());
+    String tenantName = "tenant_" + name + "_total";
+    writeHeader(
+        text,
+        tenantName,
+        "counter",
+        help + ", for the " + MAX_TENANT_SERIES + " tenants with the most");
+    valuesByTenantId.entrySet().stream()
+        .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+        .limit(MAX_TENANT_SERIES)
+        .forEach(
+            entry ->
+                writeValue(
+                    text, tenantName + "{tenant_id=\"" + entry.getKey() + "\"}", entry.getValue()));
+  }
+
+  private void writeAckLatency(StringBuilder text) {
+    String name = "ack_latency_seconds";
+    writeHeader(
+        text,
+        name,
+        "histogram",
+        "Time from a message's arrival on its loop to its acknowledgement");
+    List<Long> boundsMicros = EngineMetrics.ACK_LATENCY_BOUNDS_MICROS;
+    long cumulativeCount = 0;
+    for (int index = 0; index <= boundsMicros.size(); index++) {
+      int bucketIndex = index;
+      cumulativeCount += sumEngines(engine -> engine.getAckLatencyCounts().get(bucketIndex));
+      String bound =
+          index == boundsMicros.size()
+              ? "+Inf"
+              : Double.toString(boundsMicros.get(index) / MICROS_PER_SECOND);
+      writeValue(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
+    }
+    writeValue(
+        text, name + "_sum", sumEngines(EngineMetrics::getAckLatencySumMicros) / MICROS_PER_SECOND);
+    writeValue(text, name + "_count", cumulativeCount);
+  }
+
+  private static void writeReplicas(StringBuilder text, List<ReplicaStatus> replicas) {
+    List<ReplicaStatus.Follower> followers =
+        replicas.stream().flatMap(replica -> replica.followers().stream()).toList();
+    writeMetric(text, "replicas", "Replicas on this node, with the catalog's", replicas.size());
+    writeMetric(
+        text,
+        "replicas_recovering",
+        "Replicas that have not caught up",
+        replicas.stream().filter(ReplicaStatus::isRecovering).count());
+    writeMetric(
+        text,
+        "replicas_leaderless",
+        "Replicas that know no leader",
+        replicas.stream().filter(replica -> replica.leaderId() == 0).count());
+    writeMetric(
+        text,
+        "followers_unresponsive",
+        "Silent followers of this node's leaders",
+        followers.stream().filter(follower -> !follower.isResponsive()).count());
+    writeMetric(
+        text,
+        "follower_max_lag_entries",
+        "The largest lag behind one of this node's leaders",
+        followers.stream().mapToLong(ReplicaStatus.Follower::lagEntryCount).max().orElse(0));
+  }
+
+  private static void writeStorage(StringBuilder text, StorageMetrics sample) {
+    writeMetric(text, "fsyncs_total", "Commits of the write-ahead log", sample.fsyncCount());
+    writeMetric(
+        text,
+        "fsync_seconds_total",
+        "Duration of those commits",
+        sample.fsyncNanos() / NANOS_PER_SECOND);
+    writeMetric(
+        text,
+        "fsync_pending_seconds",
+        "Duration of the commit in progress",
+        sample.pendingFsyncNanos() / NANOS_PER_SECOND);
+    writeMetric(
+        text,
+        "wal_written_bytes_total",
+        "Bytes written to the write-ahead log",
+        sample.walWrittenBytes());
+    writeMetric(text, "wal_size_bytes", "Size of the write-ahead log", sample.walSizeBytes());
+    writeMetric(
+        text,
+        "store_written_bytes_total",
+        "Bytes written by flushes and compactions",
+        sample.storeWrittenBytes());
+    writeMetric(text, "store_size_bytes", "Size of the store", sample.storeSizeBytes());
+    writeMetric(text, "disk_free_bytes", "Free space of the data directory", sample.freeBytes());
+  }
+
+  private long sumEngines(Function<EngineMetrics, Counter> selector) {
+    return engines.stream().map(selector).mapToLong(Counter::get).sum();
+  }
+
+  /** By Prometheus's convention, the names of counters, and no others, end in {@code _total}. */
+  private static void writeMetric(StringBuilder text, String name, String help, Number value) {
+    writeHeader(text, name, name.endsWith("_total") ? "counter" : "gauge", help);
+    writeValue(text, name, value);
+  }
+
+  private static void writeHeader(StringBuilder text, String name, String type, String help) {
+    text.append("# HELP pawl_%s %s.\n# TYPE pawl_%s %s\n".formatted(name, help, name, type));
+  }
+
+  private static void writeValue(StringBuilder text, String series, Number value) {
+    text.append("pawl_").append(series).append(' ').append(value).append('\n');
+  }
+}

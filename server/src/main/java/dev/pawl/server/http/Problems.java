@@ -1,0 +1,64 @@
+package dev.pawl.server.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** Presents failures as problem details (RFC 9457), with the {@link ErrorCode} as {@code code}. */
+final class Problems {
+  private static final int RETRY_AFTER_SECONDS = 1;
+
+  private Problems() {}
+
+  static PawlException createInvalidArgument(String message) {
+    return new PawlException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  static ObjectNode describeFailure(Failure failure) {
+    return describeProblem(getStatus(failure.code()), failure.code().name(), failure.message());
+  }
+
+  static ObjectNode describeProblem(HttpResponseStatus status, String code, String detail) {
+    return Responses.createObject()
+        .put("title", status.reasonPhrase())
+        .put("status", status.code())
+        .put("code", code)
+        .put("detail", detail);
+  }
+
+  static FullHttpResponse createResponse(ObjectNode problem) {
+    HttpResponseStatus status = HttpResponseStatus.valueOf(problem.path("status").intValue());
+    FullHttpResponse response =
+        Responses.createText(status, "application/problem+json", problem + "\n");
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+    } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+
+  private static HttpResponseStatus getStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, INVALID_MODULE -> HttpResponseStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+      case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case ALREADY_EXISTS, GENERATION_MISMATCH, OUT_OF_ORDER, SOURCE_FENCED, SOURCE_EXPIRED ->
+          HttpResponseStatus.CONFLICT;
+      case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+      case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case SOURCE_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+      case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+      case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      // Not 503, which proxies and HTTP libraries take as permission to repeat the request.
+      case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+    };
+  }
+}

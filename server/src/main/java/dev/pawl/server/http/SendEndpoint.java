@@ -1,0 +1,68 @@
+package dev.pawl.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.Message;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.SendResult;
+import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Sends a request's messages, and answers when each has a result. */
+final class SendEndpoint {
+  private SendEndpoint() {}
+
+  static void sendMessages(Exchange exchange, TokenClient client) throws IOException {
+    String idempotencyKey = exchange.findHeader("Idempotency-Key");
+    if (idempotencyKey != null && idempotencyKey.isEmpty()) {
+      throw Problems.createInvalidArgument("the header Idempotency-Key is empty");
+    }
+    int streamId = client.findStreamId(exchange);
+    List<Message> messages = MessageParser.parseMessages(exchange.readBody());
+    List<SendResult> results;
+    if (idempotencyKey == null) {
+      EphemeralSource source = client.getSource(streamId);
+      List<CompletableFuture<SendResult>> futures = messages.stream().map(source::send).toList();
+      results = futures.stream().map(PawlClient::await).toList();
+    } else {
+      results =
+          PawlClient.await(client.getProducer().sendIdempotent(streamId, idempotencyKey, messages));
+    }
+    exchange.respond(createResponse(results));
+  }
+
+  private static FullHttpResponse createResponse(List<SendResult> results) {
+    ObjectNode counts =
+        Responses.createObject()
+            .put("applied", findIndexes(results, SendStatus.APPLIED).size())
+            .put("duplicates", findIndexes(results, SendStatus.DUPLICATE).size());
+    List<Integer> rejectedIndexes = findIndexes(results, SendStatus.REJECTED);
+    List<Integer> unknownIndexes = findIndexes(results, SendStatus.UNKNOWN);
+    if (rejectedIndexes.isEmpty() && unknownIndexes.isEmpty()) {
+      return Responses.createJson(counts);
+    }
+    int firstIndex = (unknownIndexes.isEmpty() ? rejectedIndexes : unknownIndexes).getFirst();
+    Failure cause = requireNonNull(results.get(firstIndex).failure());
+    ErrorCode code = unknownIndexes.isEmpty() ? cause.code() : ErrorCode.OUTCOME_UNKNOWN;
+    ObjectNode problem = Problems.describeFailure(Failure.of(code, cause.message()));
+    problem.setAll(counts);
+    rejectedIndexes.forEach(problem.putArray("rejected_indexes")::add);
+    unknownIndexes.forEach(problem.putArray("unknown_indexes")::add);
+    return Problems.createResponse(problem);
+  }
+
+  private static List<Integer> findIndexes(List<SendResult> results, SendStatus status) {
+    return IntStream.range(0, results.size())
+        .filter(index -> results.get(index).status() == status)
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.pawl.server.http;
+
+import dev.pawl.client.ClientOptions;
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The client and the producer of one token, each created on first use. Thread-safe. */
+final class TokenClient implements AutoCloseable {
+  private static final long PRODUCER_BUFFER_BYTES = 4L * Exchange.MAX_BODY_BYTES;
+
+  private final ClientOptions options;
+  private final Map<Integer, EphemeralSource> sourcesByStreamId = new HashMap<>();
+  private @Nullable PawlClient client;
+  private @Nullable Producer producer;
+
+  TokenClient(ClientOptions options) {
+    this.options = options;
+  }
+
+  synchronized PawlClient getClient() {
+    if (client == null) {
+      client = PawlClient.connect(options);
+    }
+    return client;
+  }
+
+  synchronized Producer getProducer() {
+    if (producer == null) {
+      producer =
+          getClient()
+              .createProducer(
+                  ProducerOptions.DEFAULT
+                      .withDeliveryTimeout(options.timeout())
+                      .withBufferBytes(PRODUCER_BUFFER_BYTES));
+    }
+    return producer;
+  }
+
+  /** Requests share a stream's source, because each source counts against a quota. */
+  synchronized EphemeralSource getSource(int streamId) {
+    return sourcesByStreamId.computeIfAbsent(streamId, getProducer()::createSource);
+  }
+
+  /** Looks up the stream that the request's path names. */
+  int findStreamId(Exchange exchange) {
+    return getClient()
+        .findStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"))
+        .id();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (producer != null) {
+      producer.abort();
+    }
+    if (client != null) {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,327 @@
+openapi: 3.1.0
+info:
+  title: Pawl
+  version: 0.1.0
+  description: Every node serves this API, and forwards requests as needed.
+security:
+  - bearerToken: []
+paths:
+  /v1/tenants/{tenant}/streams/{stream}/messages:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: sendMessages
+      summary: Sends messages, and answers when each is durable or has failed.
+      parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key applies once within 10 minutes." }
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { oneOf: [{ $ref: "#/components/schemas/Message" }, { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Message" } }] } }
+          application/x-ndjson: { schema: { $ref: "#/components/schemas/Message" } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SendCounts" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/outputs:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: streamOutputs
+      summary: Streams outputs. An event has a cursor as its id and an Output as its data; a failure ends the stream with an event named problem.
+      parameters:
+        - { name: Last-Event-ID, in: header, schema: { type: string }, description: "Resumes after this event." }
+        - { name: subscription, in: query, schema: { type: string }, description: "Starts at this subscription's cursor, instead of at the oldest retained output." }
+        - { name: follow, in: query, schema: { type: boolean, default: true }, description: "If false, the stream ends after the existing outputs." }
+      responses:
+        "200": { description: Success, content: { text/event-stream: { schema: { type: string, x-event-data: { $ref: "#/components/schemas/Output" } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}/cursor:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: subscription, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: commitCursor
+      summary: Declares that all outputs up to the event id in the body are processed.
+      requestBody:
+        required: true
+        content:
+          text/plain: { schema: { type: string } }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listInstances
+      summary: Lists a page of instances.
+      parameters:
+        - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/InstancePage" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getInstance
+      summary: Reads an instance linearizably.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Instance" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteInstance
+      summary: Deletes an instance.
+      parameters:
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/reset:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: resetInstance
+      summary: Replaces an instance with an empty one.
+      parameters:
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      summary: Lists the tenants that the token can reach.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/TenantList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getTenant
+      summary: Describes a tenant.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Tenant" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: createTenant
+      summary: Creates a tenant, unless it exists.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Tenant" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeTenant
+      summary: Removes a tenant with its streams, instances, outputs and tokens.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/tokens:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: createToken
+      summary: Creates a token, whose secret is shown only here.
+      parameters:
+        - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, admin] }, description: "What the token may do." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tokens/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: revokeToken
+      summary: Revokes a token.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listStreams
+      summary: Lists a tenant's streams and their modules.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/StreamList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getModule
+      summary: Describes the current version of a module.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Module" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: deployModule
+      summary: Deploys a new version of a module, and creates its stream if needed.
+      parameters:
+        - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
+      requestBody:
+        required: true
+        content:
+          application/wasm: { schema: {} }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Module" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeModule
+      summary: Removes a module and its instances.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Succeeds if every event loop answers within 5 seconds.
+      security: []
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Succeeds if the node has a catalog, and each of its replicas has caught up and knows a leader.
+      security: []
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics, for a cluster-wide token with the role read or admin.
+      responses:
+        "200": { description: Success, content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /openapi.yaml:
+    get:
+      operationId: getSpecification
+      summary: This file.
+      security: []
+      responses:
+        "200": { description: Success, content: { application/yaml: { schema: {} } } }
+        default: { $ref: "#/components/responses/Problem" }
+components:
+  securitySchemes:
+    bearerToken: { type: http, scheme: bearer }
+  responses:
+    Problem:
+      description: A failure
+      headers:
+        Retry-After: { description: "Seconds, with status 429 and 503.", schema: { type: integer } }
+      content:
+        application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+  schemas:
+    Message:
+      type: object
+      required: [key]
+      properties:
+        key: { type: string }
+        payload: { description: "A string is sent as UTF-8, and any other value as its JSON text. Required, unless there is payload_base64." }
+        payload_base64: { type: string, contentEncoding: base64 }
+    SendCounts:
+      type: object
+      required: [applied, duplicates]
+      properties:
+        applied: { type: integer, format: int64 }
+        duplicates: { type: integer, format: int64 }
+    Output:
+      type: object
+      required: [id, time_millis, module, key, generation, payload_base64]
+      properties:
+        id: { type: string }
+        time_millis: { type: integer, format: int64 }
+        module: { type: string }
+        key: { type: string }
+        generation: { type: integer, format: int64 }
+        payload_base64: { type: string, contentEncoding: base64 }
+    Instance:
+      type: object
+      required: [key, generation, module_version, timers, state_base64]
+      properties:
+        key: { type: string }
+        generation: { type: integer, format: int64 }
+        module_version: { type: integer, format: int64 }
+        timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
+        state_base64: { type: string, contentEncoding: base64 }
+    Timer:
+      type: object
+      required: [id, deadline_millis]
+      properties:
+        id: { type: integer, format: int64 }
+        deadline_millis: { type: integer, format: int64 }
+    InstancePage:
+      type: object
+      required: [instances, next_page_token]
+      properties:
+        instances: { type: array, items: { $ref: "#/components/schemas/Instance" } }
+        next_page_token: { type: [string, "null"] }
+    Tenant:
+      type: object
+      required: [id, name]
+      properties:
+        id: { type: integer, format: int64 }
+        name: { type: string }
+    TenantList:
+      type: object
+      required: [tenants]
+      properties:
+        tenants: { type: array, items: { $ref: "#/components/schemas/Tenant" } }
+    Token:
+      type: object
+      required: [id, secret]
+      properties:
+        id: { type: string }
+        secret: { type: string }
+    Module:
+      type: object
+      required: [name, version, sha256, size_bytes, deployed_at_millis]
+      properties:
+        name: { type: string }
+        version: { type: integer, format: int64 }
+        sha256: { type: string }
+        size_bytes: { type: integer, format: int64 }
+        deployed_at_millis: { type: integer, format: int64 }
+    Stream:
+      type: object
+      required: [name, modules]
+      properties:
+        name: { type: string }
+        modules: { type: array, items: { $ref: "#/components/schemas/Module" } }
+    StreamList:
+      type: object
+      required: [streams]
+      properties:
+        streams: { type: array, items: { $ref: "#/components/schemas/Stream" } }
+    Status:
+      type: object
+      required: [status]
+      properties:
+        status: { type: string }
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: { type: string }
+        status: { type: integer, format: int64 }
+        code: { type: string, description: "Stable, such as NOT_FOUND or QUOTA_EXCEEDED." }
+        detail: { type: string }
+        applied: { type: integer, format: int64 }
+        duplicates: { type: integer, format: int64 }
+        rejected_indexes: { type: array, items: { type: integer, format: int64 } }
+        unknown_indexes: { type: array, items: { type: integer, format: int64 } }
