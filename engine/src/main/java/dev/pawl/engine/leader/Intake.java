@@ -227,7 +227,7 @@ final class Intake {
   /** Passes all outcomes so far to the commit gate. */
   void releaseOutcomes() {
     for (SendBatch batch : batchesWithOutcomes) {
-      if (batch.hasUnknownSource()) {
+      if (batch.needsConfirmation()) {
         leader.log().releaseAfterConfirmation(batch.takeReply());
       } else {
         leader.log().releaseAfterCommit(batch.takeReply());

@@ -19,7 +19,7 @@ final class SendBatch {
   private final long arrivalNanos;
   private final WireWriter results = new WireWriter();
   private int acknowledgedCount;
-  private boolean hasUnknownSource;
+  private boolean needsConfirmation;
   private int runStart;
   private int runLength;
   private Outcome runOutcome = Outcome.APPLIED;
@@ -41,9 +41,9 @@ final class SendBatch {
     return runLength > 0;
   }
 
-  /** Returns whether one of them ends its source, which a deposed leader may simply not know. */
-  boolean hasUnknownSource() {
-    return hasUnknownSource;
+  /** Returns whether one of them is a final refusal that a deposed leader could get wrong. */
+  boolean needsConfirmation() {
+    return needsConfirmation;
   }
 
   void addOutcome(int ordinal, Outcome outcome, @Nullable Failure rejection) {
@@ -59,7 +59,10 @@ final class SendBatch {
       runRejection = rejection;
     }
     acknowledgedCount += rejection == null ? 1 : 0;
-    hasUnknownSource |= rejection != null && rejection.code() == ErrorCode.SOURCE_EXPIRED;
+    needsConfirmation |=
+        rejection != null
+            && (rejection.code() == ErrorCode.SOURCE_EXPIRED
+                || rejection.code() == ErrorCode.QUOTA_EXCEEDED);
   }
 
   private void writeRun() {
@@ -85,7 +88,7 @@ final class SendBatch {
         };
     results.truncate(0);
     acknowledgedCount = 0;
-    hasUnknownSource = false;
+    needsConfirmation = false;
     return reply;
   }
 }
