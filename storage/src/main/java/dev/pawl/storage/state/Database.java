@@ -3,6 +3,7 @@ package dev.pawl.storage.state;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.DirectIo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,9 @@ final class Database implements AutoCloseable {
         throw new DamagedDataException(path.resolve("CURRENT") + " is missing");
       }
       Options options = createOptions(memoryBytes).setCreateIfMissing(create);
+      // Buffered compactions fill the page cache, and their writeback delays the WAL's fsyncs.
+      options.setUseDirectIoForFlushAndCompaction(
+          !create && DirectIo.isSupported(path.resolve("CURRENT")));
       rocks = register(call(() -> RocksDB.open(options, path.toString())));
     } catch (IOException error) {
       nativeObjects.forEach(RocksObject::close);

@@ -4,6 +4,7 @@ import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pawl.storage.disk.DirectIo;
 import dev.pawl.storage.disk.FileSyncer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,16 +12,11 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Objects;
 
 /** A file accessed in whole blocks, bypassing the page cache where the file system allows it. */
 final class BlockFile implements Closeable {
   private static final int CHUNK_BYTES = 1 << 20;
-  private static final OpenOption DIRECT = findDirectOption();
 
   private final FileChannel channel;
 
@@ -29,21 +25,7 @@ final class BlockFile implements Closeable {
   }
 
   static BlockFile open(Path path, boolean direct) throws IOException {
-    return new BlockFile(
-        direct ? FileChannel.open(path, READ, WRITE, DIRECT) : FileChannel.open(path, READ, WRITE));
-  }
-
-  /** Returns whether the file system of the existing file {@code path} accepts O_DIRECT. */
-  static boolean supportsDirectIo(Path path) throws IOException {
-    if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
-      return false;
-    }
-    try {
-      open(path, true).close();
-      return true;
-    } catch (FileSystemException | UnsupportedOperationException unsupported) {
-      return false;
-    }
+    return new BlockFile(direct ? DirectIo.open(path) : FileChannel.open(path, READ, WRITE));
   }
 
   static ByteBuffer allocateBuffer(int sizeBytes) {
@@ -104,15 +86,5 @@ final class BlockFile implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
-  }
-
-  /** A reference to this exported JDK class causes a javac warning that cannot be suppressed. */
-  private static OpenOption findDirectOption() {
-    try {
-      Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
-      return (OpenOption) Objects.requireNonNull(options.getField("DIRECT").get(null));
-    } catch (ReflectiveOperationException error) {
-      throw new LinkageError("the JDK lacks the module jdk.unsupported", error);
-    }
   }
 }

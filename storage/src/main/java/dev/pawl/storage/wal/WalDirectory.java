@@ -1,6 +1,7 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.DirectIo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ record WalDirectory(Path path, boolean direct) {
       Files.delete(path.resolve(name));
     }
     return new WalDirectory(
-        path, BlockFile.supportsDirectIo(directory.getSegmentPath(numbers.getLast())));
+        path, DirectIo.isSupported(directory.getSegmentPath(numbers.getLast())));
   }
 
   Path getSegmentPath(long number) {
