@@ -1,0 +1,49 @@
+# The fault checker
+
+## Problem
+
+The simulator replaces threads, sockets, files and the client library. `pawl verify faults` has to check those, from outside, at 100,000
+messages/s for half an hour. That is 180 million messages, too many to keep as a history and search afterwards.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Store every event, and search for a linearization at the end | Not built: gigabytes, and no result until the run ends |
+| Compare only final states | Not built: a reset erases the evidence, and reads and outputs go unchecked |
+| One named source whose sequence is the payload; every callback emits its time, random value and state | Chosen. The model repeats each callback as its output arrives, and a message costs two bits |
+
+No clock is needed. A read or reset takes effect after the messages known to be applied when it began, and before those first sent after it ended.
+
+An ephemeral source was rejected because its `UNKNOWN` message may legally apply after later ones, which would weaken the order check. A named
+source can also be aborted and resent. The price is that opening it needs every partition, so consecutive outages can hold back all load: about
+one fault in five arrives before intake has resumed from the previous one.
+
+## Planted bugs
+
+Each was applied alone, and run with `--duration 40s --rate 5000 --seed 1`.
+
+| Bug | Violations | Guarantee |
+|---|---|---|
+| Commit on the leader's own fsync | 3,603 | P5 |
+| Skip deduplication | 31 | P1 |
+
+## Runs
+
+On one 32-core machine that other work kept at a load average of 30 to 140. The offered rate is open loop, so the sender catches up after an outage.
+
+| Arguments | Acknowledged | Reads | Resets | Faults | Violations |
+|---|---|---|---|---|---|
+| `--duration 45s --seed 1` | 4,499,524 | 9,511 | 917 | 6 | 0 |
+| `--nodes 5 --rate 20000 --duration 4m --seed 3` | 4,476,806 | 41,182 | 4,070 | 39 | 0 |
+
+## Review of the simulator's corrections
+
+The four corrections under "False alarms" in [simulation.md](simulation.md), read against the code.
+
+| Correction | As strict as before? |
+|---|---|
+| Credit an entry found on disk after a restart | Yes, in what P5 means: the entry is durable, and its index and term must match. Without a crash, only a returned fsync counts |
+| Keep that credit pending until an old copy is restored | Yes. It also dropped the credit for entries below the log's base, which is stricter |
+| Consumers commit every page once faults end | For safety, yes. `PROGRESS` is slightly weaker: frequent commits could hide a missed wake-up after one. With this correction undone, seeds 1 to 800 pass too |
+| Ask a removed node whether it has recovered | No invariant changed, but fewer faults are injected: while that node stays recovering, no other loses data. The hazard is real, and is documented rather than prevented |
