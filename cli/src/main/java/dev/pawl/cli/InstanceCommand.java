@@ -6,6 +6,7 @@ import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,18 +32,18 @@ import picocli.CommandLine.Parameters;
 final class InstanceCommand {
   private InstanceCommand() {}
 
+  static List<Row> createTimerRows(List<Timer> timers) {
+    return timers.stream()
+        .map(timer -> new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
+        .toList();
+  }
+
   private static Row createRow(Instance instance) {
-    List<Row> timers =
-        instance.timers().stream()
-            .map(
-                timer ->
-                    new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
-            .toList();
     return new Row()
         .add("key", instance.key())
         .add("generation", instance.generation())
         .add("module_version", instance.moduleVersion())
-        .add("timers", timers)
+        .add("timers", createTimerRows(instance.timers()))
         .add("state", instance.state());
   }
 

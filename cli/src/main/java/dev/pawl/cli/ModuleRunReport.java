@@ -64,7 +64,7 @@ final class ModuleRunReport {
             .add("type", "state")
             .add("key", key)
             .add("state", state)
-            .add("timers", timers.stream().map(ModuleRunReport::createRow).toList()));
+            .add("timers", InstanceCommand.createTimerRows(timers)));
   }
 
   void printSummary() {
@@ -88,10 +88,6 @@ final class ModuleRunReport {
 
   long getTrapCount() {
     return trapCount;
-  }
-
-  private static Row createRow(Timer timer) {
-    return new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis());
   }
 
   private void printEvent(String type, Cause cause, String text, String field, Object value) {
