@@ -7,6 +7,7 @@ import dev.pawl.bench.BenchCommand;
 import dev.pawl.cli.cluster.ClusterCommand;
 import dev.pawl.cli.cluster.NodeCommand;
 import dev.pawl.cli.demo.DemoCommand;
+import dev.pawl.connectors.ConnectorCommand;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.verify.VerifyCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InstanceCommand.class,
       DeadLetterCommand.class,
       LogsCommand.class,
+      ConnectorCommand.class,
       GenerateCompletion.class,
       HelpCommand.class,
     })

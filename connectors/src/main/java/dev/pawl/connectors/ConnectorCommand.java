@@ -1,0 +1,18 @@
+package dev.pawl.connectors;
+
+import picocli.CommandLine.Command;
+
+/** {@code pawl connector}. */
+@Command(
+    name = "connector",
+    description = "Connects Pawl to Kafka.",
+    subcommands = ConnectorCommand.RunCommand.class)
+public final class ConnectorCommand {
+  private ConnectorCommand() {}
+
+  @Command(
+      name = "run",
+      description = "Runs a connector in the foreground.",
+      subcommands = {SourceCommand.class, SinkCommand.class})
+  static final class RunCommand {}
+}

@@ -1,0 +1,99 @@
+package dev.pawl.connectors;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.local.ClusterOptions;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and life cycle that the source and sink commands share. */
+abstract class ConnectorRunner implements Callable<Integer> {
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Identifies the connector's progress. Keep it the same across restarts.")
+  String name = "";
+
+  @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "A Kafka topic.")
+  String topic = "";
+
+  @Option(
+      names = "--bootstrap-servers",
+      required = true,
+      paramLabel = "HOST:PORT[,...]",
+      description = "One or more Kafka brokers.")
+  private String bootstrapServers = "";
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "A properties file for the Kafka clients.")
+  private @Nullable Path kafkaConfigFile;
+
+  private volatile boolean isStopping;
+
+  /** Runs until {@link #isStopping} returns true. */
+  abstract void runConnector(PawlClient client, KafkaCluster kafka);
+
+  final boolean isStopping() {
+    return isStopping;
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    // At level INFO, each Kafka client logs its whole configuration.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+    KafkaCluster kafka = new KafkaCluster(readKafkaProperties());
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> requestStop(stopped)));
+    try (PawlClient client = cluster.connect()) {
+      runConnector(client, kafka);
+      return 0;
+    } catch (KafkaException e) {
+      if (e.getCause() instanceof PawlException listenerFailure) {
+        throw listenerFailure;
+      }
+      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
+      throw new PawlException(ErrorCode.UNAVAILABLE, "Kafka: " + e.getMessage() + cause);
+    } finally {
+      stopped.complete(true);
+    }
+  }
+
+  private void requestStop(CompletableFuture<Boolean> stopped) {
+    isStopping = true;
+    stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private Map<String, Object> readKafkaProperties() throws IOException {
+    Properties properties = new Properties();
+    if (kafkaConfigFile != null) {
+      try (Reader reader = Files.newBufferedReader(kafkaConfigFile)) {
+        properties.load(reader);
+      }
+    }
+    Map<String, Object> config = new HashMap<>();
+    properties.forEach((key, value) -> config.put(key.toString(), value));
+    config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    return config;
+  }
+}

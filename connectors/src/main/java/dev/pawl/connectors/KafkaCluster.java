@@ -1,0 +1,85 @@
+package dev.pawl.connectors;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Creates Kafka clients from the user's {@code properties}, and overrides those on which the
+ * delivery guarantees depend.
+ */
+record KafkaCluster(Map<String, Object> properties) {
+  private static final int DEFAULT_MAX_POLL_RECORDS = 5000;
+  private static final int DEFAULT_MAX_REQUEST_BYTES = 16 << 20;
+
+  Admin createAdmin() {
+    return Admin.create(properties);
+  }
+
+  /** The consumer never commits or resets an offset by itself. */
+  Consumer<byte[], byte[]> createConsumer(
+      IsolationLevel isolationLevel, Map<String, Object> overrides) {
+    Map<String, Object> config = mergeProperties(overrides);
+    config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, DEFAULT_MAX_POLL_RECORDS);
+    config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolationLevel.toString());
+    config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
+    config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** The producer's retries neither repeat nor reorder records. */
+  Producer<byte[], byte[]> createProducer(Map<String, Object> overrides) {
+    Map<String, Object> config = mergeProperties(overrides);
+    config.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, DEFAULT_MAX_REQUEST_BYTES);
+    config.put(ProducerConfig.ACKS_CONFIG, "all");
+    config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+    config.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
+    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** Fails with {@link ErrorCode#NOT_FOUND} if {@code topic} does not exist. */
+  static Uuid fetchTopicId(Admin admin, String topic) {
+    try {
+      return await(admin.describeTopics(List.of(topic)).allTopicNames())
+          .values()
+          .iterator()
+          .next()
+          .topicId();
+    } catch (UnknownTopicOrPartitionException _) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "Kafka topic '" + topic + "' does not exist");
+    }
+  }
+
+  static <T> T await(KafkaFuture<T> future) {
+    try {
+      return future.toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof KafkaException cause ? cause : e;
+    }
+  }
+
+  private Map<String, Object> mergeProperties(Map<String, Object> overrides) {
+    Map<String, Object> config = new HashMap<>(properties);
+    config.putAll(overrides);
+    return config;
+  }
+}

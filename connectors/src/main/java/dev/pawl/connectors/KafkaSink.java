@@ -1,0 +1,111 @@
+package dev.pawl.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.Cursor;
+import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.Output;
+import dev.pawl.protocol.Request.Done;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a subscription's outputs to a Kafka topic exactly once, on the calling thread. Each
+ * transaction holds outputs and the cursor after them. The subscription only releases retained
+ * outputs, so it may lag that cursor, but never passes it.
+ */
+final class KafkaSink {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+
+  record Options(String name, String topic, int streamId, String subscription) {}
+
+  private final Options options;
+  private final CursorTopic cursorTopic;
+  private final Producer<byte[], byte[]> producer;
+
+  private KafkaSink(Options options, CursorTopic cursorTopic, Producer<byte[], byte[]> producer) {
+    this.options = options;
+    this.cursorTopic = cursorTopic;
+    this.producer = producer;
+  }
+
+  /** Runs until {@code isStopping} returns true. */
+  static void run(
+      PawlClient client, KafkaCluster kafka, Options options, BooleanSupplier isStopping) {
+    CursorTopic cursorTopic = new CursorTopic(kafka, options.name());
+    try (Admin admin = kafka.createAdmin()) {
+      KafkaCluster.fetchTopicId(admin, options.topic());
+      cursorTopic.createIfMissing(admin);
+    }
+    try (Producer<byte[], byte[]> producer =
+        kafka.createProducer(
+            Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pawl-sink-" + options.name()))) {
+      // This fences an earlier sink of the same name, and ends its open transaction.
+      producer.initTransactions();
+      new KafkaSink(options, cursorTopic, producer).copyUntil(client, isStopping);
+    }
+  }
+
+  private void copyUntil(PawlClient client, BooleanSupplier isStopping) {
+    Cursor storedCursor = cursorTopic.readCursor();
+    ConsumerOptions consumerOptions =
+        ConsumerOptions.of(options.streamId())
+            .withSubscription(options.subscription())
+            .withCursor(storedCursor);
+    try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
+      LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
+      CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
+      while (!isStopping.getAsBoolean()) {
+        List<Output> outputs = consumer.poll(POLL_TIMEOUT);
+        if (!outputs.isEmpty()) {
+          storedCursor = consumer.getCursor();
+          writeTransaction(outputs, storedCursor);
+        }
+        if (storedCursor != null && subscriptionCommit.isDone()) {
+          subscriptionCommit =
+              consumer.commitAsync(storedCursor).whenComplete((_, error) -> logCommitError(error));
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
+  private void writeTransaction(List<Output> outputs, Cursor cursor) {
+    producer.beginTransaction();
+    for (Output output : outputs) {
+      producer.send(createRecord(output));
+    }
+    producer.send(cursorTopic.createRecord(cursor));
+    producer.commitTransaction();
+  }
+
+  private ProducerRecord<byte[], byte[]> createRecord(Output output) {
+    ProducerRecord<byte[], byte[]> record =
+        new ProducerRecord<>(options.topic(), output.key().getBytes(UTF_8), output.payload());
+    record
+        .headers()
+        .add("pawl-id", output.getId().getBytes(UTF_8))
+        .add("pawl-stream", new Route(output.tenant(), output.stream()).toString().getBytes(UTF_8))
+        .add("pawl-module", output.module().getBytes(UTF_8));
+    return record;
+  }
+
+  private void logCommitError(@Nullable Throwable error) {
+    if (error != null) {
+      LOG.warn("Sink {} will commit its subscription later: {}", options.name(), error.toString());
+    }
+  }
+}

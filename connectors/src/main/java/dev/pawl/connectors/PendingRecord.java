@@ -1,0 +1,39 @@
+package dev.pawl.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pawl.client.Message;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Failure;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/** A Kafka record from its poll to its acknowledgement, which the producer's thread sets. */
+final class PendingRecord {
+  /** An estimate of the heap that the objects of a record take, besides its bytes. */
+  private static final int OVERHEAD_BYTES = 320;
+
+  final ConsumerRecord<byte[], byte[]> record;
+  final byte[] key;
+  final Message message;
+  final long sizeBytes;
+  volatile boolean isAcknowledged;
+
+  /** Throws {@link IllegalArgumentException} if Pawl would refuse the message for its size. */
+  PendingRecord(ConsumerRecord<byte[], byte[]> record, String key) {
+    this.record = record;
+    this.key = key.getBytes(UTF_8);
+    byte[] payload = requireNonNullElse(record.value(), Bytes.EMPTY);
+    message = Message.of(this.key, payload);
+    Failure tooLarge = message.checkLimits();
+    if (tooLarge != null) {
+      throw new IllegalArgumentException(tooLarge.message());
+    }
+    long headerBytes = 0;
+    for (Header header : record.headers()) {
+      headerBytes += header.key().length() + requireNonNullElse(header.value(), Bytes.EMPTY).length;
+    }
+    sizeBytes = OVERHEAD_BYTES + 2L * this.key.length + payload.length + headerBytes;
+  }
+}

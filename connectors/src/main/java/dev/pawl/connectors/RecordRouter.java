@@ -1,0 +1,61 @@
+package dev.pawl.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/** Chooses the stream and key of a Kafka record, from the record alone. */
+sealed interface RecordRouter {
+  record Destination(Route route, String key) {}
+
+  /** Throws {@link IllegalArgumentException}, with the reason, if the record has no destination. */
+  Destination findDestination(ConsumerRecord<byte[], byte[]> record);
+
+  /** Sends every record to one stream. */
+  record Fixed(Route route) implements RecordRouter {
+    @Override
+    public Destination findDestination(ConsumerRecord<byte[], byte[]> record) {
+      return new Destination(route, decodeKey(record));
+    }
+  }
+
+  /** Reads {@code TENANT/STREAM} from the last header with the name {@code headerName}. */
+  record ByHeader(String headerName) implements RecordRouter {
+    @Override
+    public Destination findDestination(ConsumerRecord<byte[], byte[]> record) {
+      Header header = record.headers().lastHeader(headerName);
+      if (header == null || header.value() == null) {
+        throw new IllegalArgumentException("header '" + headerName + "' is missing");
+      }
+      return new Destination(Route.parse(new String(header.value(), UTF_8)), decodeKey(record));
+    }
+  }
+
+  /** Splits a key of the form {@code TENANT/STREAM/KEY}. */
+  record ByKeyPrefix() implements RecordRouter {
+    @Override
+    public Destination findDestination(ConsumerRecord<byte[], byte[]> record) {
+      String key = decodeKey(record);
+      int prefixLength = key.indexOf('/', key.indexOf('/') + 1);
+      if (prefixLength < 0) {
+        throw new IllegalArgumentException("the key is not of the form TENANT/STREAM/KEY");
+      }
+      return new Destination(
+          Route.parse(key.substring(0, prefixLength)), key.substring(prefixLength + 1));
+    }
+  }
+
+  private static String decodeKey(ConsumerRecord<byte[], byte[]> record) {
+    if (record.key() == null) {
+      throw new IllegalArgumentException("the key is null");
+    }
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(record.key())).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("the key is not UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.pawl.connectors;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import picocli.CommandLine;
+
+/** A broker or connector in a process of its own, which exits when the test's JVM does. */
+record ChildJvm(Process process) implements AutoCloseable {
+  private static final String BROKER = "broker";
+
+  static ChildJvm startBroker(Path logFile, Path configFile) throws IOException {
+    return start(logFile, List.of(BROKER, configFile.toString()));
+  }
+
+  /** {@code arguments} are those after {@code pawl connector}. */
+  static ChildJvm start(Path logFile, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.add(ChildJvm.class.getName());
+    command.addAll(arguments);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return new ChildJvm(builder.start());
+  }
+
+  public static void main(String[] arguments) {
+    ProcessHandle parent = ProcessHandle.current().parent().orElseThrow();
+    var _ = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1));
+    if (arguments[0].equals(BROKER)) {
+      kafka.Kafka.main(Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else {
+      System.exit(new CommandLine(ConnectorCommand.class).execute(arguments));
+    }
+  }
+
+  /** Sends SIGKILL, and waits for the exit. */
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}

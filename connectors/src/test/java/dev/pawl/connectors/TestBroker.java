@@ -1,0 +1,111 @@
+package dev.pawl.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.server.local.Polling;
+import dev.pawl.server.local.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** One real Kafka process on loopback, as both broker and KRaft controller. */
+record TestBroker(ChildJvm jvm, String address, KafkaCluster kafka, Admin admin)
+    implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  static TestBroker start(Path directory) throws IOException {
+    int port = Ports.findFreeRange(2);
+    String address = "127.0.0.1:" + port;
+    String controllerAddress = "127.0.0.1:" + (port + 1);
+    Path configFile =
+        Files.writeString(
+            directory.resolve("broker.properties"),
+            """
+      process.roles=broker,controller
+      node.id=1
+      listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+      controller.quorum.voters=1@%2$s
+      controller.listener.names=CONTROLLER
+      log.dirs=%3$s
+      auto.create.topics.enable=false
+      message.max.bytes=4194304
+      log.cleaner.dedupe.buffer.size=4194304
+      offsets.topic.num.partitions=1
+      offsets.topic.replication.factor=1
+      transaction.state.log.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
+      group.initial.rebalance.delay.ms=0
+      broker.session.timeout.ms=120000
+      """
+                .formatted(address, controllerAddress, directory.resolve("broker")));
+    String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configFile};
+    assertThat(StorageTool.execute(format, System.out)).isZero();
+    ChildJvm jvm = ChildJvm.startBroker(directory.resolve("broker.log"), configFile);
+    KafkaCluster kafka =
+        new KafkaCluster(
+            Map.of(
+                "bootstrap.servers", address, "default.api.timeout.ms", (int) TIMEOUT.toMillis()));
+    return new TestBroker(jvm, address, kafka, kafka.createAdmin());
+  }
+
+  /** Returns once the broker serves the topic. */
+  void createTopic(String topic, int partitionCount) throws IOException {
+    NewTopic definition = new NewTopic(topic, partitionCount, (short) 1);
+    KafkaCluster.await(admin.createTopics(List.of(definition)).all());
+    assertThat(Polling.waitUntil(TIMEOUT, () -> isServing(new TopicPartition(topic, 0)))).isTrue();
+  }
+
+  Consumer<byte[], byte[]> createConsumer(String topic, int partitionCount) {
+    Consumer<byte[], byte[]> consumer =
+        kafka.createConsumer(IsolationLevel.READ_COMMITTED, Map.of());
+    consumer.assign(
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList());
+    consumer.seekToBeginning(consumer.assignment());
+    return consumer;
+  }
+
+  /** Returns -1 if the group has no offset for {@code partition}. */
+  long fetchCommittedOffset(String group, TopicPartition partition) {
+    OffsetAndMetadata committed =
+        KafkaCluster.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+            .get(partition);
+    return committed == null ? -1 : committed.offset();
+  }
+
+  long fetchEndOffset(TopicPartition partition) {
+    return KafkaCluster.await(
+            admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition))
+        .offset();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+    jvm.close();
+  }
+
+  private boolean isServing(TopicPartition partition) {
+    try {
+      return fetchEndOffset(partition) == 0;
+    } catch (RetriableException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,16 @@
+;; Counts a key's messages, and emits the count (u32, little-endian) followed by the payload.
+(module
+  (import "pawl" "input_size" (func $input_size (result i32)))
+  (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
+  (import "pawl" "state_resize" (func $state_resize (param i32)))
+  (import "pawl" "state_read" (func $state_read (param i32 i32 i32)))
+  (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+  (import "pawl" "emit" (func $emit (param i32 i32)))
+  (memory (export "memory") 1)
+  (func (export "on_message")
+    (call $state_resize (i32.const 4))
+    (call $state_read (i32.const 0) (i32.const 0) (i32.const 4))
+    (i32.store (i32.const 0) (i32.add (i32.load (i32.const 0)) (i32.const 1)))
+    (call $state_write (i32.const 0) (i32.const 0) (i32.const 4))
+    (call $input_read (i32.const 4) (i32.const 0) (call $input_size))
+    (call $emit (i32.const 0) (i32.add (i32.const 4) (call $input_size)))))
