@@ -85,6 +85,8 @@ class KafkaConnectorTest {
   @Test
   void deliversExactlyOnceInKeyOrderWhileConnectorsAndNodeAreKilled() throws Exception {
     Route route = createStream("fleet");
+    int streamId = client.findStream(route.tenant(), route.stream()).id();
+    client.getAdmin().createSubscription(streamId, "initial", false);
     broker.createTopic("inputs", PARTITION_COUNT);
     broker.createTopic("outputs", PARTITION_COUNT);
     String byHeader = "--route-by-header=" + InputFeeder.ROUTE_HEADER;
@@ -92,7 +94,7 @@ class KafkaConnectorTest {
     try (Consumer<byte[], byte[]> outputs = broker.createConsumer("outputs", PARTITION_COUNT);
         InputFeeder feeder = new InputFeeder(broker.kafka(), "inputs", route)) {
       ChildJvm source = startSource("inputs", byHeader);
-      ChildJvm sink = startSink(route);
+      ChildJvm sink = startSink(route, "initial");
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);
 
       startSource("inputs", byHeader);
@@ -102,12 +104,14 @@ class KafkaConnectorTest {
       cluster.kill(1);
       source.close();
       sink.close();
-      sink = startSink(route);
+      // This subscription has committed nothing, so only the cursor in Kafka prevents duplicates.
+      sink = startSink(route, "default");
       waitUntil("one source is left", () -> countAssignedMembers("inputs") == 1);
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);
 
       cluster.start(1);
-      startSink(route);
+      client.getAdmin().deleteSubscription(streamId, "initial");
+      startSink(route, "default");
       assertThat(waitForExit(sink)).as("exit status of the fenced sink").isEqualTo(1);
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);
 
@@ -235,8 +239,8 @@ class KafkaConnectorTest {
     return startConnector("source", topic, routing, "--dead-letter-topic=dead-letters");
   }
 
-  private ChildJvm startSink(Route route) throws IOException {
-    return startConnector("sink", "outputs", "--stream=" + route);
+  private ChildJvm startSink(Route route, String subscription) throws IOException {
+    return startConnector("sink", "outputs", "--stream=" + route, "--subscription=" + subscription);
   }
 
   /** The connector's name, and so a source's consumer group, is that of its topic. */
