@@ -148,7 +148,10 @@ final class Exchange implements AutoCloseable {
       isStreaming = true;
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
-      HttpUtil.setTransferEncodingChunked(head, true);
+      // Proxies often speak HTTP/1.0, which has no chunks: closing the connection ends the stream.
+      boolean isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+      isReusable &= isChunked;
+      HttpUtil.setTransferEncodingChunked(head, isChunked);
       writeHead(head);
     }
     connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(UTF_8))));
@@ -194,7 +197,7 @@ final class Exchange implements AutoCloseable {
 
   private void writeHead(HttpResponse response) throws IOException {
     isReusable &= !isAwaitingContinue;
-    HttpUtil.setKeepAlive(response, isReusable);
+    response.headers().set(HttpHeaderNames.CONNECTION, isReusable ? "keep-alive" : "close");
     response
         .headers()
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")

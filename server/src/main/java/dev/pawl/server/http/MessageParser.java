@@ -15,10 +15,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Parses the body of a send: one message object, an array of them, or one per line. */
 final class MessageParser {
   private static final int MAX_MESSAGES = 10_000;
+
+  /** The ends of Jackson's messages that name its settings. */
+  private static final Pattern PARSER_DETAILS =
+      Pattern.compile("(?s)(: enable `| \\((start marker|for \\w+ starting)).*");
+
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
@@ -39,7 +45,8 @@ final class MessageParser {
     try (JsonParser parser = FACTORY.createParser(body)) {
       return new MessageParser(body, parser).readMessages();
     } catch (JsonProcessingException e) {
-      throw Problems.createInvalidArgument("the body is not JSON: " + e.getOriginalMessage());
+      String cause = PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceFirst("");
+      throw Problems.createInvalidArgument("the body is not UTF-8 JSON: " + cause);
     }
   }
 

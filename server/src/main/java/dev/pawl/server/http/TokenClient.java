@@ -53,13 +53,17 @@ final class TokenClient implements AutoCloseable {
         .id();
   }
 
+  /** Also drops the buffers, because the cache's expiry task may still refer to this object. */
   @Override
   public synchronized void close() {
     if (producer != null) {
       producer.abort();
+      producer = null;
     }
     if (client != null) {
       client.close();
+      client = null;
     }
+    sourcesByStreamId.clear();
   }
 }

@@ -1,0 +1,60 @@
+# Sample alert rules. Scrape /metrics of every node in a job named "pawl", with a cluster-wide token.
+groups:
+  - name: pawl
+    rules:
+      - alert: PawlNodeDown
+        expr: up{job="pawl"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          description: "{{ $labels.instance }} does not answer. Run `pawl cluster status`, and restart the node."
+      - alert: PawlPartitionsWithoutLeader
+        expr: pawl_replicas_leaderless > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          description: "{{ $labels.instance }} has replicas with no leader. `pawl cluster status` names the nodes that they need."
+      - alert: PawlDiskStalled
+        expr: pawl_fsync_pending_seconds > 5
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          description: "{{ $labels.instance }} has an fsync that does not complete. Check its disk."
+      - alert: PawlDiskNearlyFull
+        expr: pawl_disk_free_bytes < 5 * 2^30
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          description: "{{ $labels.instance }} has less than 5 GiB of free disk. Add space or nodes."
+      - alert: PawlFsyncSlow
+        expr: rate(pawl_fsync_seconds_total[5m]) / rate(pawl_fsyncs_total[5m]) > 0.05
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          description: "{{ $labels.instance }} takes more than 50 ms per fsync. Check its disk."
+      - alert: PawlAckLatencyHigh
+        expr: histogram_quantile(0.99, rate(pawl_ack_latency_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          description: "{{ $labels.instance }} has a p99 acknowledgement latency above 250 ms. Check its CPU, its fsync time and pawl_tenant_fuel_total."
+      - alert: PawlFollowerLagging
+        expr: pawl_follower_max_lag_entries > 10000
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          description: "{{ $labels.instance }} leads a partition whose follower is far behind. Run `pawl cluster status`."
+      - alert: PawlMessagesRefused
+        expr: rate(pawl_messages_refused_total[5m]) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          description: "{{ $labels.instance }} keeps refusing messages. pawl_tenant_messages_refused_total identifies the tenants; check their quotas."
