@@ -26,3 +26,10 @@ The cursor could be the metadata of a group offset, through `sendOffsetsToTransa
 with an idle group, so it goes to a compacted topic instead. Each sink has its own, since another sink's open transaction would hold back a
 `read_committed` reader of a shared one. At startup the sink reads up to the high watermark, not the last stable offset, which can still be
 before a committed transaction whose marker has not been written.
+
+## What testing found
+
+- A sink whose output Kafka refused did not exit, and logged nothing: it was still in `KafkaProducer.close()` 15 s later. It now closes with a
+  zero timeout.
+- The first end-to-end test still passed when the sink ignored its stored cursor, because a kill rarely falls between the two commits. The
+  restarted sink now reads a subscription that has committed nothing, and that mutation fails, as does a new source name for each open.

@@ -50,12 +50,17 @@ final class KafkaSink {
       KafkaCluster.fetchTopicId(admin, options.topic());
       cursorTopic.createIfMissing(admin);
     }
-    try (Producer<byte[], byte[]> producer =
+    Producer<byte[], byte[]> producer =
         kafka.createProducer(
-            Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pawl-sink-" + options.name()))) {
+            Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pawl-sink-" + options.name()));
+    try {
       // This fences an earlier sink of the same name, and ends its open transaction.
       producer.initTransactions();
       new KafkaSink(options, cursorTopic, producer).copyUntil(client, isStopping);
+    } finally {
+      // After a failed send, close() without a timeout blocks. The next run, or the broker's
+      // transaction timeout, aborts the open transaction.
+      producer.close(Duration.ZERO);
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -227,6 +228,22 @@ class KafkaConnectorTest {
           });
     }
     assertThat(keys).containsOnlyOnceElementsOf(expectedKeys);
+  }
+
+  @Test
+  void sinkExitsAndCommitsNothingWhenKafkaRefusesAnOutput() throws Exception {
+    Route route = createStream("oversized");
+    broker.createTopic(
+        new NewTopic("small", 1, (short) 1).configs(Map.of("max.message.bytes", "200")));
+    try (var producer = client.createProducer()) {
+      int streamId = client.findStream(route.tenant(), route.stream()).id();
+      assertThat(producer.createSource(streamId).send("key", new byte[500]))
+          .succeedsWithin(TIMEOUT);
+    }
+
+    assertThat(waitForExit(startConnector("sink", "small", "--stream=" + route))).isEqualTo(1);
+    assertThat(getLogFile()).content().contains("larger than the max message size");
+    assertThat(readUncommittedOutputs(route)).hasSize(1);
   }
 
   private static Route createStream(String tenant) {

@@ -65,9 +65,13 @@ record TestBroker(ChildJvm jvm, String address, KafkaCluster kafka, Admin admin)
 
   /** Returns once the broker serves the topic. */
   void createTopic(String topic, int partitionCount) throws IOException {
-    NewTopic definition = new NewTopic(topic, partitionCount, (short) 1);
+    createTopic(new NewTopic(topic, partitionCount, (short) 1));
+  }
+
+  void createTopic(NewTopic definition) throws IOException {
+    TopicPartition partition = new TopicPartition(definition.name(), 0);
     KafkaCluster.await(admin.createTopics(List.of(definition)).all());
-    assertThat(Polling.waitUntil(TIMEOUT, () -> isServing(new TopicPartition(topic, 0)))).isTrue();
+    assertThat(Polling.waitUntil(TIMEOUT, () -> isServing(partition))).isTrue();
   }
 
   Consumer<byte[], byte[]> createConsumer(String topic, int partitionCount) {
