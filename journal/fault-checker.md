@@ -36,6 +36,10 @@ On one 32-core machine that other work kept at a load average of 30 to 140. The 
 |---|---|---|---|---|---|
 | `--duration 45s --seed 1` | 4,499,524 | 9,511 | 917 | 6 | 0 |
 | `--nodes 5 --rate 20000 --duration 4m --seed 3` | 4,476,806 | 41,182 | 4,070 | 39 | 0 |
+| `--duration 15m --seed 2` | 89,999,574 | 151,254 | 15,181 | 129 | 0 |
+| `--nodes 4 --rate 20000 --duration 6m --seed 4` | 7,199,971 | 93,840 | 9,426 | 62 | 0 |
+
+It found no bug in the system. No run has lasted 30 minutes yet.
 
 ## Review of the simulator's corrections
 
