@@ -38,6 +38,7 @@ On one 32-core machine that other work kept at a load average of 30 to 140. The 
 | `--nodes 5 --rate 20000 --duration 4m --seed 3` | 4,476,806 | 41,182 | 4,070 | 39 | 0 |
 | `--duration 15m --seed 2` | 89,999,574 | 151,254 | 15,181 | 129 | 0 |
 | `--nodes 4 --rate 20000 --duration 6m --seed 4` | 7,199,971 | 93,840 | 9,426 | 62 | 0 |
+| `--duration 2m --seed 5` | 11,999,843 | 35,198 | 3,587 | 21 | 0 |
 
 It found no bug in the system. No run has lasted 30 minutes yet.
 
