@@ -66,6 +66,16 @@ The host's figure averages about 30 s and includes the tunnel. Run B also set `h
 A 30 s run at 400,000 messages/s with no fault, on the cluster that the fault run had used, verified too, with p99 360 ms, 32.9 µs per message and
 96% host CPU.
 
+## Two million keys, with every machine off
+
+Commit 519aeb4, `pawl bench --data-dir fleet --rate 200000 --duration 70s --seed 6`. All six servers lost power at second 12 and were started 2 s later.
+At second 55 one lost power again, and was started with an empty data directory.
+
+All 14,000,001 timed messages were acknowledged, and all 2,000,000 states and 150,254 outputs matched. The windows' p99 were 0.16, 28.0, 20.8, 11.5, 4.1,
+0.57 and 0.34 s. The longest stall was **33.3 s**, against a target of 30 s for a full restart; it includes the wait behind the backlog, since the load
+did not pause. The nodes were listening 3 s after their start. When checked 67 s after the wipe, the cluster was healthy, with all 120 replicas on that node.
+An earlier attempt on 68228aa was stopped before its first fault, to test the newer commit.
+
 ## Misses, and what is known about their causes
 
 - **No rate that was tried meets the latency limit with 2,000,000 keys.** A quarter of the rate only halved p99, while 200,000 keys at 50,000 messages/s
@@ -78,4 +88,5 @@ A 30 s run at 400,000 messages/s with no fault, on the cluster that the fault ru
   Run D has a fixed heap size and direct I/O for the state store, and less than half of run A's p99.
 - **CPU per message is far above the 8 µs target for one large machine**, and much of the cost is fixed: the servers used 7.6 cores at 100,000 messages/s
   and 12.2 at 400,000. With 240 partitions, batches are small at these rates.
+- Verifying 2,000,000 instances takes 39 to 64 s.
 - Not tested: runs of 10 minutes, rebuilding a lost node's replicas elsewhere under load, more than six nodes, packet loss, a 1,500-byte MTU and clock skew.
