@@ -43,11 +43,11 @@ final class CompareCommand implements Callable<Integer> {
   private String pawlRate = "max";
 
   @Option(
-      names = "--peer-warm-up",
+      names = "--warm-up",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "Untimed load on Kafka Streams before the timed part (default: 10s).")
-  private Duration peerWarmUp = Duration.ofSeconds(10);
+      description = "Untimed load before the timed part of each run (default: 10s).")
+  private Duration warmUp = Duration.ofSeconds(10);
 
   @Option(names = "--keys", paramLabel = "N", description = "Keys (default: 1000000).")
   private int keyCount = WorkloadKind.ZIPF.getDefaultKeyCount();
@@ -82,9 +82,9 @@ final class CompareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (roundCount < 1 || keyCount < 2 || duration.toSeconds() < 1 || peerWarmUp.isNegative()) {
+    if (roundCount < 1 || keyCount < 2 || duration.toSeconds() < 1 || warmUp.isNegative()) {
       throw new IllegalArgumentException(
-          "the minimum values are --rounds 1, --keys 2, --duration 1s and --peer-warm-up 0s");
+          "the minimum values are --rounds 1, --keys 2, --duration 1s and --warm-up 0s");
     }
     Settings fastest = Settings.load(false, overrides);
     Settings fsync = Settings.load(true, overrides);
@@ -112,7 +112,7 @@ final class CompareCommand implements Callable<Integer> {
   private RunResult runKafkaStreams(Settings settings, long seed)
       throws IOException, InterruptedException {
     return KafkaStreamsBenchmark.run(
-        settings, WorkloadKind.ZIPF.createWorkload(seed, keyCount, 1), peerWarmUp, duration);
+        settings, WorkloadKind.ZIPF.createWorkload(seed, keyCount, 1), warmUp, duration);
   }
 
   private RunResult runPawl(long seed) throws IOException, InterruptedException {
@@ -126,6 +126,7 @@ final class CompareCommand implements Callable<Integer> {
             "--seed=" + seed,
             "--keys=" + keyCount,
             "--rate=" + pawlRate,
+            "--warm-up=" + warmUp.toSeconds() + "s",
             "--duration=" + duration.toSeconds() + "s");
     return RunResult.ofPawl(ResultFormat.JSON.readValue(json, BenchmarkResult.class));
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,9 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = Byte.MAX_VALUE;
 
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int SAMPLE_INTERVAL_COUNT = 4;
+  private static final Duration MAX_HALF_LOAD_DURATION = Duration.ofSeconds(10);
+  private static final Duration MIN_PERIOD = Duration.ofSeconds(5);
+  private static final int MAX_PERIOD_COUNT = 10;
   private static final Executor THREAD_PER_TASK = task -> Thread.ofPlatform().daemon().start(task);
 
   private final KafkaDeployment deployment;
@@ -80,13 +83,15 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
   private RunResult measureAndVerify(int maxLag, Duration warmUp, Duration duration)
       throws IOException, InterruptedException {
     waitForCommits(startGenerators(InputGenerator::preload));
-    Phase saturated = measure(new Schedule.BoundedLag(partitions, maxLag), warmUp, duration);
+    Phase saturated = measure(new Schedule.MaxRate(partitions, maxLag), warmUp, duration);
     if (saturated.getMessageCount() == 0) {
       throw new IOException(
           "no message was both sent and committed in %d s".formatted(duration.toSeconds()));
     }
-    var halfRate = new Schedule.FixedRate(partitions, saturated.getMessagesPerSecond() / 2);
-    Phase halfLoaded = measure(halfRate, warmUp.dividedBy(10), duration.dividedBy(4));
+    var halfRate = new Schedule.FixedRate(partitions, maxLag, saturated.getMessagesPerSecond() / 2);
+    Duration halfLoadDuration =
+        Collections.min(List.of(duration.dividedBy(4), MAX_HALF_LOAD_DURATION));
+    Phase halfLoaded = measure(halfRate, warmUp.dividedBy(10), halfLoadDuration);
     return saturated.createResult(halfLoaded.latencies(), verify());
   }
 
@@ -109,8 +114,9 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
       CompletableFuture<?> sending =
           startGenerators(generator -> generator.run(schedule, endNanos));
       List<UsageSample> samples = new ArrayList<>();
-      for (int index = 0; index <= SAMPLE_INTERVAL_COUNT; index++) {
-        long offsetNanos = duration.toNanos() * index / SAMPLE_INTERVAL_COUNT;
+      int periodCount = Math.clamp(duration.dividedBy(MIN_PERIOD), 1, MAX_PERIOD_COUNT);
+      for (int index = 0; index <= periodCount; index++) {
+        long offsetNanos = duration.toNanos() * index / periodCount;
         samples.add(followCommitsUntil(schedule, startNanos + offsetNanos));
       }
       waitForCommits(sending);
@@ -139,9 +145,7 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
       if (System.nanoTime() >= timeNanos) {
         return UsageSample.take(deployment, partitions, committedCounts);
       }
-      if (schedule instanceof Schedule.BoundedLag boundedLag) {
-        boundedLag.onCommit(committedCounts);
-      }
+      schedule.onCommit(committedCounts);
       Thread.sleep(COMMIT_POLL_INTERVAL);
     }
   }

@@ -22,7 +22,7 @@ record Phase(List<UsageSample> samples, Latencies latencies) {
   RunResult createResult(Latencies halfLoadLatencies, Verification verification) {
     String details =
         ("application %.2f us, output p50 %,.0f ms; at saturation: output p99 %,.0f ms,"
-                + " lag %,d to %,d, commits by quarter %s thousand/s,"
+                + " lag %,d to %,d, commits by period %s thousand/s,"
                 + " busiest generator thread %.0f%%")
             .formatted(
                 getIncreasePerMessage(UsageSample::applicationCpuNanos) / 1e3,

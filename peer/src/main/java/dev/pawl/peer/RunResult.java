@@ -30,12 +30,15 @@ record RunResult(
         !result.meetsLimits(),
         result.verifiedInstanceCount(),
         result.verifiedOutputCount(),
-        "%,d/s offered, acknowledgement p50 %.1f ms and p99 %.1f ms, limits %s"
+        ("%,d/s offered, acknowledgement p50 %.1f ms and p99 %.1f ms, limits %s"
+                + " (%d of %d windows slow)")
             .formatted(
                 result.offeredPerSecond(),
                 result.ackP50Millis(),
                 result.ackP99Millis(),
-                result.meetsLimits() ? "met" : "NOT MET"));
+                result.meetsLimits() ? "met" : "NOT MET",
+                result.slowWindowCount(),
+                result.checkedWindowCount()));
   }
 
   String formatText() {

@@ -8,16 +8,26 @@ import java.util.List;
  * <p>A position counts the phase's messages over all partitions: at position N, each partition has
  * received its traffic share of N. So a slow partition delays all of them, as it would in a real
  * stream, and the key distribution stays the workload's.
+ *
+ * <p>No message is due more than {@code maxLag} positions past the slowest partition's commits, so
+ * retention never deletes unprocessed input, however long the application stalls.
  */
 abstract sealed class Schedule {
+  private final List<InputPartition> partitions;
   private final long[] initialCounts;
+  private final long maxLag;
+  private volatile double committedPosition;
 
-  private Schedule(List<InputPartition> partitions) {
+  private Schedule(List<InputPartition> partitions, long maxLag) {
+    this.partitions = partitions;
+    this.maxLag = maxLag;
     initialCounts = partitions.stream().mapToLong(InputPartition::getSentCount).toArray();
   }
 
   /** Returns the position up to which messages may be sent. */
-  abstract double getDuePosition(long nowNanos);
+  double getDuePosition(long nowNanos) {
+    return committedPosition + maxLag;
+  }
 
   /** Returns the time from which the latency of the message at {@code position} counts. */
   abstract long getSendTimeNanos(double position, long nowNanos);
@@ -27,19 +37,27 @@ abstract sealed class Schedule {
     return (count - initialCounts[partition.getIndex()] + 1) / partition.getTrafficShare();
   }
 
-  /** Open loop: each message has an intended send time. */
+  final void onCommit(long[] committedCounts) {
+    committedPosition =
+        partitions.stream()
+            .mapToDouble(input -> getPosition(input, committedCounts[input.getIndex()]))
+            .min()
+            .orElseThrow();
+  }
+
+  /** Open loop: each message has an intended send time, which a delay by maxLag does not change. */
   static final class FixedRate extends Schedule {
     private final long startNanos = System.nanoTime();
     private final double intervalNanos;
 
-    FixedRate(List<InputPartition> partitions, double messagesPerSecond) {
-      super(partitions);
+    FixedRate(List<InputPartition> partitions, long maxLag, double messagesPerSecond) {
+      super(partitions, maxLag);
       intervalNanos = 1e9 / messagesPerSecond;
     }
 
     @Override
     double getDuePosition(long nowNanos) {
-      return (nowNanos - startNanos) / intervalNanos;
+      return Math.min(super.getDuePosition(nowNanos), (nowNanos - startNanos) / intervalNanos);
     }
 
     @Override
@@ -48,29 +66,10 @@ abstract sealed class Schedule {
     }
   }
 
-  /** Closed loop: at most {@code maxLag} messages past the slowest partition's commits. */
-  static final class BoundedLag extends Schedule {
-    private final List<InputPartition> partitions;
-    private final long maxLag;
-    private volatile double committedPosition;
-
-    BoundedLag(List<InputPartition> partitions, long maxLag) {
-      super(partitions);
-      this.partitions = partitions;
-      this.maxLag = maxLag;
-    }
-
-    void onCommit(long[] committedCounts) {
-      committedPosition =
-          partitions.stream()
-              .mapToDouble(input -> getPosition(input, committedCounts[input.getIndex()]))
-              .min()
-              .orElseThrow();
-    }
-
-    @Override
-    double getDuePosition(long nowNanos) {
-      return committedPosition + maxLag;
+  /** Closed loop: maxLag is the only limit. */
+  static final class MaxRate extends Schedule {
+    MaxRate(List<InputPartition> partitions, long maxLag) {
+      super(partitions, maxLag);
     }
 
     @Override
