@@ -12,9 +12,13 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Sources;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntakeTest {
+  private static final int EVICTED_INSTANCE_COUNT = 100;
+
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 
   @Test
@@ -190,9 +194,54 @@ class IntakeTest {
   }
 
   @Test
+  void reloadsTheEvictedInstancesOfWaitingMessagesTogether() {
+    PartitionFixture overBudget = createEvictedInstances("append a");
+    overBudget.replica.hasCapacity = false;
+    List<Long> requestIds =
+        IntStream.range(0, EVICTED_INSTANCE_COUNT)
+            .mapToObj(index -> overBudget.submit(1, "k" + index, "append b"))
+            .toList();
+
+    resumeAfterEviction(overBudget);
+
+    assertThat(requestIds).map(overBudget::getOutcome).containsOnly("APPLIED");
+  }
+
+  @Test
+  void reloadsTheEvictedInstancesOfDueTimersTogether() {
+    PartitionFixture overBudget = createEvictedInstances("timer 1 1000");
+    overBudget.epochMillis += 2000;
+    overBudget.engine.endTurn();
+    overBudget.replica.hasCapacity = false;
+
+    resumeAfterEviction(overBudget);
+
+    assertThat(overBudget.readOutputs()).hasSize(EVICTED_INSTANCE_COUNT);
+  }
+
+  @Test
   void refusesOversizedKeyByName() {
     assertThat(fixture.send(1, "k".repeat(1025), "append a"))
         .isEqualTo("TOO_LARGE: the key has 1025 bytes, and the limit is 1024");
+  }
+
+  private static PartitionFixture createEvictedInstances(String script) {
+    PartitionFixture overBudget = new PartitionFixture(1);
+    for (int index = 0; index < EVICTED_INSTANCE_COUNT; index++) {
+      overBudget.send(1, "k" + index, script);
+    }
+    overBudget.flush();
+    overBudget.runTurns(5);
+    return overBudget;
+  }
+
+  /** Lets sweeps evict what was loaded for the waiting tasks, and then runs five turns of them. */
+  private static void resumeAfterEviction(PartitionFixture overBudget) {
+    for (int sweep = 0; sweep < 10; sweep++) {
+      overBudget.advanceMillis(50);
+    }
+    overBudget.replica.hasCapacity = true;
+    overBudget.advanceMillis(20);
   }
 
   private long getEpoch() {

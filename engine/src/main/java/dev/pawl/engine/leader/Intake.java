@@ -256,6 +256,18 @@ final class Intake {
     }
 
     @Override
+    public void prefetchInstances() {
+      if (leader.state().getInstances().canExtendLoad()) {
+        message.wrap(encoded, 0, encoded.length);
+        advanceMessage();
+        ActiveStream stream = directory.find(message.getStreamId());
+        if (stream != null) {
+          callbacks.requestInstances(stream, key);
+        }
+      }
+    }
+
+    @Override
     public void fail(Failure failure) {
       reject(tenant, batch, ordinal, failure);
     }

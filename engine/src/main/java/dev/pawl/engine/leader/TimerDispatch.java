@@ -5,6 +5,7 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Wakeup;
 import dev.pawl.engine.state.Wakeups;
@@ -120,6 +121,14 @@ final class TimerDispatch {
       }
       leader.log().openEntry();
       return leader.state().getTimeMillis() >= wakeup.timeMillis();
+    }
+
+    @Override
+    public void prefetchInstances() {
+      InstanceCache instances = leader.state().getInstances();
+      if (instances.canExtendLoad()) {
+        instances.find(wakeup.moduleId(), Slice.of(wakeup.key()));
+      }
     }
 
     @Override

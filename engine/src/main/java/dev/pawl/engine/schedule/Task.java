@@ -16,6 +16,9 @@ public interface Task {
   /** Takes one step, which runs at most one callback of each module. */
   Progress run();
 
+  /** Requests the instances that {@link #run} will need, while an earlier task is blocked. */
+  default void prefetchInstances() {}
+
   /** Ends a task that will not run. */
   void fail(Failure failure);
 

@@ -3,11 +3,14 @@ package dev.pawl.engine.schedule;
 import dev.pawl.protocol.Failure;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.function.Consumer;
 
 /** Tasks of one tenant and partition that run in order. A blocked task blocks only this queue. */
 public final class WorkQueue {
   private record Entry(Task task, long enqueuedNanos) {}
+
+  private static final int PREFETCH_TASK_COUNT = 256;
 
   private final Scheduler scheduler;
   private final Tenant tenant;
@@ -54,6 +57,7 @@ public final class WorkQueue {
     Entry first = entries.peek();
     Task.Progress progress = first == null ? Task.Progress.DONE : first.task().run();
     if (progress == Task.Progress.BLOCKED) {
+      prefetchInstances();
       onBlocked.accept(this);
       return false;
     }
@@ -62,6 +66,17 @@ public final class WorkQueue {
     }
     isListed = !entries.isEmpty();
     return isListed;
+  }
+
+  /**
+   * An instance that was loaded when its task arrived may have been evicted since. Loading those
+   * one at a time can be slower than tasks arrive, so that a long queue would never drain.
+   */
+  private void prefetchInstances() {
+    Iterator<Entry> iterator = entries.iterator();
+    for (int count = 0; count < PREFETCH_TASK_COUNT && iterator.hasNext(); count++) {
+      iterator.next().task().prefetchInstances();
+    }
   }
 
   /** Fails the tasks that have waited for longer than {@code timeoutNanos}. */

@@ -47,6 +47,9 @@ public final class InstanceCache {
   /** The pending loads in order of request. */
   private final Deque<byte[]> loadQueue = new ArrayDeque<>();
 
+  /** The mean size of the instances of the last load. */
+  private int meanLoadedBytes;
+
   private boolean isLoadInProgress;
   private boolean isFlushInProgress;
 
@@ -129,6 +132,13 @@ public final class InstanceCache {
     return loadQueue.size() < MAX_LOAD_COUNT_FOR_PREFETCH && !budget.isExhausted();
   }
 
+  /** Returns whether a further instance may be missing, and would fit in one load with the rest. */
+  public boolean canExtendLoad() {
+    return !isComplete()
+        && (long) loadQueue.size() * meanLoadedBytes < MAX_BYTES_PER_LOAD
+        && !budget.isExhausted();
+  }
+
   /** Reads requested instances from the store, in one batch at a time. */
   public void startLoads() {
     if (isLoadInProgress || loadQueue.isEmpty()) {
@@ -141,13 +151,16 @@ public final class InstanceCache {
         .read(
             store -> readUpToLimit(batch, absent -> InstanceRows.read(store, absent)),
             instances -> {
+              int loadedBytes = 0;
               for (byte[] instance : instances) {
+                loadedBytes += instance.length;
                 loadQueue.removeFirst();
                 pendingLoads.remove(
                     pendingLoads.find(
                         Instances.getModuleId(instance), Instances.viewKey(instance, keyView)));
                 admit(instance, InstanceTable.REFERENCED);
               }
+              meanLoadedBytes = loadedBytes / instances.size();
               isLoadInProgress = false;
               onLoaded.run();
               startLoads();
