@@ -67,11 +67,8 @@ public final class Engine implements StateMachine.Factory {
     loop.scheduler().readClock();
     int partitionId = Frames.getGroupId(frame);
     Partition partition = partitionsById.get(partitionId);
-    // During a handover messages wait, but a call such as CommitCursor would append a record.
-    Leader leader =
-        partition == null || (partition.isHandingOver() && Frames.getType(frame) != Frames.SEND)
-            ? null
-            : partition.getLeader();
+    // A client resends a refused frame as it is, but queued messages would fail one by one.
+    Leader leader = partition == null || partition.isHandingOver() ? null : partition.getLeader();
     if (leader == null) {
       int leaderId = partition == null ? Replica.NO_NODE : partition.getLeaderId();
       refuse(

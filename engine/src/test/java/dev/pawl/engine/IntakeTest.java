@@ -31,6 +31,14 @@ class IntakeTest {
   }
 
   @Test
+  void refusesMessagesDuringHandoverInsteadOfQueuingThem() {
+    fixture.replica.isHandingOver = true;
+    fixture.replica.hasCapacity = false;
+
+    assertThat(fixture.getOutcome(fixture.submit(1, "k", "append a"))).startsWith("NOT_LEADER");
+  }
+
+  @Test
   void appendsNothingDuringHandover() {
     fixture.send(1, "k", "append a");
     int entryCount = fixture.replica.log.size();

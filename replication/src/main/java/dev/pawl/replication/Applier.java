@@ -103,7 +103,7 @@ final class Applier implements Replica {
 
   @Override
   public int getLeaderId() {
-    return group.getLeaderId();
+    return group.getLeaderHint();
   }
 
   @Override

@@ -18,6 +18,10 @@ final class Election {
   private final Group group;
   private final HostContext host;
   private int votedForId;
+
+  /** The recipient of this replica's vote, until that campaign ends or times out. */
+  private int expectedWinnerId;
+
   private @Nullable Ballot preVoteBallot;
   private @Nullable Ballot ballot;
 
@@ -44,6 +48,10 @@ final class Election {
 
   boolean isCandidate() {
     return ballot != null;
+  }
+
+  int getExpectedWinnerId() {
+    return expectedWinnerId;
   }
 
   void onTermChanged() {
@@ -108,6 +116,7 @@ final class Election {
     } else if (isEligible && (votedForId == Replica.NO_NODE || votedForId == envelope.senderId())) {
       votedForId = envelope.senderId();
       supportIncumbent(votedForId);
+      expectedWinnerId = votedForId;
       pendingGrant = () -> respond(envelope, request, true);
     } else {
       respond(envelope, request, false);
@@ -148,6 +157,7 @@ final class Election {
     }
     if (host.getNowNanos() >= getCampaignTimeNanos()) {
       group.clearLeaderId();
+      expectedWinnerId = Replica.NO_NODE;
       scheduleRetry();
       if (mayCampaign()) {
         startPreVote();
@@ -222,6 +232,7 @@ final class Election {
     boolean isOverride = host.hasLostQuorum(group.log.getMembership());
     group.adoptTerm(group.getTerm() + (isOverride ? Recovery.OVERRIDE_TERM_INCREMENT : 1));
     votedForId = host.nodeId;
+    expectedWinnerId = host.nodeId;
     incumbentUntilNanos = 0;
     ballot = new Ballot(host, group.log.getMembership());
     requestVotes(VotePhase.VOTE);
@@ -263,6 +274,7 @@ final class Election {
   private void cancelCampaign() {
     preVoteBallot = null;
     ballot = null;
+    expectedWinnerId = Replica.NO_NODE;
   }
 
   private boolean hasIncumbent() {

@@ -21,8 +21,12 @@ import java.util.List;
 
 /** Decodes what {@link FrameWriter} wrote, all of it before any message is handled. */
 final class FrameReader {
-  /** A decoded frame, with the sender's wall clock and WAL sync delay at the time of sending. */
-  record Frame(long epochMillis, int syncDelayMillis, List<Envelope> envelopes) {}
+  /**
+   * A decoded frame, with the sender's wall clock, WAL sync delay and stalls at the time of
+   * sending.
+   */
+  record Frame(
+      long epochMillis, int syncDelayMillis, StallStatus stallStatus, List<Envelope> envelopes) {}
 
   private final WireReader fields;
   private final WireReader payloads;
@@ -42,6 +46,7 @@ final class FrameReader {
     int payloadOffset = reader.readInt();
     long epochMillis = reader.readLong();
     int syncDelayMillis = reader.readInt();
+    StallStatus stallStatus = new StallStatus(reader.readInt(), reader.readBoolean());
     int fieldOffset = reader.skip(payloadOffset - reader.getPosition());
     WireReader fields = new WireReader(frame, fieldOffset, payloadOffset);
     List<Envelope> envelopes = new FrameReader(fields, reader).readEnvelopes(senderId);
@@ -49,7 +54,7 @@ final class FrameReader {
       throw new MalformedDataException(
           "replication frame has " + reader.getRemaining() + " trailing bytes");
     }
-    return new Frame(epochMillis, syncDelayMillis, envelopes);
+    return new Frame(epochMillis, syncDelayMillis, stallStatus, envelopes);
   }
 
   private List<Envelope> readEnvelopes(int senderId) {

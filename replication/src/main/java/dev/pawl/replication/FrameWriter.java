@@ -21,7 +21,8 @@ import java.util.List;
  * Collects the messages for one peer into a frame.
  *
  * <pre>
- * version:u8  payloadOffset:i32  epochMillis:i64  syncDelayMillis:i32  message...  payload...
+ * version:u8  payloadOffset:i32  epochMillis:i64  syncDelayMillis:i32  stalls  message...  payload...
+ * stalls = recentMillis:i32  isRepeated:u8
  * message = groupId  term  senderBootId^previous  receiverBootId^previous  type:u8  fields
  * </pre>
  *
@@ -30,7 +31,7 @@ import java.util.List;
  * the exact size.
  */
 final class FrameWriter {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int POLL_REQUEST = 0;
   static final int POLL_RESPONSE = 1;
   static final int VOTE_REQUEST = 2;
@@ -42,7 +43,7 @@ final class FrameWriter {
   static final int SNAPSHOT_CHUNK = 8;
   static final int SNAPSHOT_RESPONSE = 9;
 
-  private static final int HEADER_BYTES = 17;
+  private static final int HEADER_BYTES = 22;
 
   private final WireWriter fields = new WireWriter();
   private final List<byte[]> payloads = new ArrayList<>();
@@ -65,10 +66,11 @@ final class FrameWriter {
   }
 
   /** Returns the frame, and starts the next one. */
-  byte[] finish(long epochMillis, int syncDelayMillis) {
+  byte[] finish(long epochMillis, int syncDelayMillis, StallStatus stallStatus) {
     WireWriter header = new WireWriter(HEADER_BYTES);
     header.writeByte(FORMAT_VERSION).writeInt(HEADER_BYTES + fields.getSize());
     header.writeLong(epochMillis).writeInt(syncDelayMillis);
+    header.writeInt(stallStatus.recentMillis()).writeBoolean(stallStatus.isRepeated());
     WireWriter frame = new WireWriter(HEADER_BYTES + getSizeBytes());
     frame.writeRaw(header.getArray(), 0, HEADER_BYTES);
     frame.writeRaw(fields.getArray(), 0, fields.getSize());

@@ -77,6 +77,14 @@ final class Group {
     return leaderId;
   }
 
+  /** Returns the node at which a client should retry a request that this replica refuses. */
+  int getLeaderHint() {
+    if (leader != null) {
+      return leader.getHandover().getLeaderHint();
+    }
+    return leaderId == Replica.NO_NODE ? election.getExpectedWinnerId() : leaderId;
+  }
+
   @Nullable Leader getLeader() {
     return leader;
   }
@@ -146,6 +154,13 @@ final class Group {
       leader.onPeerDisconnected(nodeId);
     }
     activate();
+  }
+
+  void onStall(long stallNanos) {
+    if (leader != null) {
+      leader.getHandover().onStall(stallNanos);
+      activate();
+    }
   }
 
   void onHeartbeatInterval() {

@@ -5,8 +5,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers leadership: on request, and when this node's disk or clock is unfit. Intake pauses
- * until everything is committed and the target holds it, so nothing at the commit gate fails.
+ * Transfers leadership: on request, and when this node's loop, disk or clock is unfit. Intake
+ * pauses until everything is committed and the target holds it, so nothing at the commit gate
+ * fails.
  */
 final class Handover {
   /** A disk is slow if its syncs take this many times as long as another's. */
@@ -21,6 +22,11 @@ final class Handover {
   private long retryNanos;
   private long lastFitNanos;
 
+  /** The confirmation rounds that began after this loop's last stall, and after the one before. */
+  private long lastStallRound = Long.MAX_VALUE;
+
+  private long previousStallRound = Long.MAX_VALUE;
+
   Handover(Group group, Leader leader) {
     this.group = group;
     this.leader = leader;
@@ -30,6 +36,11 @@ final class Handover {
 
   boolean isInProgress() {
     return target != null;
+  }
+
+  /** Returns the target once it has been told to campaign, and otherwise this node. */
+  int getLeaderHint() {
+    return target != null && hasSentTimeout ? target.nodeId : host.nodeId;
   }
 
   /** Returns whether a transfer to {@code nodeId} is now in progress. */
@@ -69,7 +80,17 @@ final class Handover {
     }
   }
 
+  /** A loop's own stall is no reason to abandon a transfer. */
+  void onStall(long stallNanos) {
+    deadlineNanos += stallNanos;
+    previousStallRound = lastStallRound;
+    lastStallRound = leader.requestConfirmation();
+  }
+
   void process() {
+    if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
+      startToPreferred(this::stallsLess);
+    }
     if (target == null) {
       return;
     }
@@ -109,8 +130,22 @@ final class Handover {
         && leader.isCaughtUp(nodeId)
         && leader.hasAppliedRecentEntries(nodeId)
         && host.peers.isClockTrusted(nodeId, membership)
-        && (!membership.voters().contains(host.nodeId)
-            || !isSlower(host.peers.get(nodeId).syncDelayNanos, host.walSyncer.getDelayNanos()));
+        && (!membership.voters().contains(host.nodeId) || !isLessFit(host.peers.get(nodeId)));
+  }
+
+  private boolean isLessFit(Peer peer) {
+    return isSlower(peer.syncDelayNanos, host.walSyncer.getDelayNanos())
+        || peer.stallStatus.isWorseThan(host.scheduler.getStallStatus());
+  }
+
+  /**
+   * A voter may have stalled together with this node, so its status counts only if it was sent
+   * after the previous stall. Waiting for one from after the last would cost a round trip.
+   */
+  private boolean stallsLess(int voterId) {
+    return voterId != host.nodeId
+        && leader.hasConfirmed(voterId, previousStallRound)
+        && host.scheduler.getStallStatus().isWorseThan(host.peers.get(voterId).stallStatus);
   }
 
   private boolean isSlower(long delayNanos, long otherDelayNanos) {

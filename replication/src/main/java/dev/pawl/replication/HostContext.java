@@ -51,7 +51,7 @@ final class HostContext {
     chunkBytes = Math.clamp(config.windowBytes() / 4, 1, PeerTransport.MAX_FRAME_BYTES / 4);
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);
     walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
-    peers = new Peers(nodeId, clock, transport, walSyncer, config.maxClockSkewMillis());
+    peers = new Peers(nodeId, clock, transport, scheduler, walSyncer, config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
   }

@@ -119,6 +119,10 @@ final class Leader {
     return matches(nodeId, it -> it.getUnappliedCount() <= MAX_UNAPPLIED_COUNT);
   }
 
+  boolean hasConfirmed(int nodeId, long round) {
+    return matches(nodeId, it -> it.getConfirmedRound() >= round);
+  }
+
   boolean isNormal(int nodeId) {
     return matches(nodeId, Replicator::isNormal);
   }

@@ -13,6 +13,9 @@ final class Peer {
   /** The node's {@link WalSyncer#getDelayNanos} as of its last frame. */
   long syncDelayNanos;
 
+  /** The node's stalls as of its last frame. */
+  StallStatus stallStatus = StallStatus.NONE;
+
   /** The node's wall clock minus the local monotonic clock; null before its first frame. */
   @Nullable Long clockOffsetMillis;
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A host's peers: batches the messages to each into frames, and tracks their clocks and disks. */
+/** A host's peers: batches the messages to each into frames, and tracks their health. */
 final class Peers {
   /** Leaves room in a frame for one more message of the largest chunk size. */
   private static final int FULL_FRAME_BYTES = PeerTransport.MAX_FRAME_BYTES / 2;
@@ -16,6 +16,7 @@ final class Peers {
   private final int localNodeId;
   private final Clock clock;
   private final PeerTransport transport;
+  private final Scheduler scheduler;
   private final WalSyncer walSyncer;
   private final long maxClockSkewMillis;
   private final Map<Integer, Peer> peersById = new HashMap<>();
@@ -25,11 +26,13 @@ final class Peers {
       int localNodeId,
       Clock clock,
       PeerTransport transport,
+      Scheduler scheduler,
       WalSyncer walSyncer,
       long maxClockSkewMillis) {
     this.localNodeId = localNodeId;
     this.clock = clock;
     this.transport = transport;
+    this.scheduler = scheduler;
     this.walSyncer = walSyncer;
     this.maxClockSkewMillis = maxClockSkewMillis;
   }
@@ -57,6 +60,7 @@ final class Peers {
     Peer peer = get(senderId);
     peer.clockOffsetMillis = frame.epochMillis() - getMonotonicMillis();
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
+    peer.stallStatus = frame.stallStatus();
     peer.excludedUntilNanos = 0;
   }
 
@@ -88,6 +92,8 @@ final class Peers {
   private void sendFrame(Peer peer) {
     long delayMillis = TimeUnit.NANOSECONDS.toMillis(walSyncer.getDelayNanos());
     int clampedDelayMillis = Math.clamp(delayMillis, 0, Integer.MAX_VALUE);
-    transport.send(peer.nodeId, peer.outbox.finish(clock.getEpochMillis(), clampedDelayMillis));
+    transport.send(
+        peer.nodeId,
+        peer.outbox.finish(clock.getEpochMillis(), clampedDelayMillis, scheduler.getStallStatus()));
   }
 }

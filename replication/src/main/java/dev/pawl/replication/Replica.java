@@ -8,7 +8,7 @@ public interface Replica {
   /** The node id that stands for an unknown leader. Node ids start at 1. */
   int NO_NODE = 0;
 
-  /** Returns the node that is believed to lead, or {@link #NO_NODE}. */
+  /** Returns the node that is believed to lead or to be about to, or {@link #NO_NODE}. */
   int getLeaderId();
 
   /**

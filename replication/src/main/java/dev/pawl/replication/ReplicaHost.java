@@ -214,12 +214,17 @@ public final class ReplicaHost {
   public void endTurn() {
     Scheduler scheduler = context.scheduler;
     scheduler.readClock();
+    long stallNanos = scheduler.getStallMonitor().pollStallNanos();
+    if (stallNanos > 0) {
+      groupsById.values().forEach(group -> group.onStall(stallNanos));
+    }
     if (scheduler.pollHeartbeat()) {
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
     }
     // No acknowledgement waits for a follower to apply, so the sync and the frames go first.
     processActiveGroups(0);
     processActiveGroups(APPLY_BUDGET_BYTES);
+    scheduler.endTurn();
   }
 
   private void processActiveGroups(int applyBudgetBytes) {

@@ -16,10 +16,14 @@ final class Scheduler {
   private final long heartbeatIntervalNanos;
   private final ArrayDeque<Group> activeGroups = new ArrayDeque<>();
   private final Set<Group> sleepingGroups = new LinkedHashSet<>();
+  private final StallMonitor stallMonitor = new StallMonitor();
   private long monotonicNanos;
   private long nowNanos;
   private long nextHeartbeatNanos;
   private long nextWakeNanos = Long.MAX_VALUE;
+
+  /** The time by which the clock is next read, unless the loop stalls. */
+  private long dueNanos;
 
   Scheduler(Clock clock, long heartbeatIntervalNanos) {
     this.clock = clock;
@@ -31,6 +35,16 @@ final class Scheduler {
     long previousNanos = monotonicNanos;
     monotonicNanos = clock.getMonotonicNanos();
     nowNanos += Math.min(monotonicNanos - previousNanos, heartbeatIntervalNanos * 3 / 2);
+    stallMonitor.onRun(dueNanos, nowNanos);
+    dueNanos = Math.max(dueNanos, nowNanos);
+  }
+
+  StallMonitor getStallMonitor() {
+    return stallMonitor;
+  }
+
+  StallStatus getStallStatus() {
+    return stallMonitor.getStatus(nowNanos);
   }
 
   long getNowNanos() {
@@ -79,10 +93,19 @@ final class Scheduler {
     return activeGroups.remove();
   }
 
+  void endTurn() {
+    dueNanos = getNextTurnNanos();
+  }
+
   /** Returns the time of the next turn, as a value of {@link Clock#getMonotonicNanos}. */
   long getNextDeadlineNanos() {
+    return monotonicNanos + (getNextTurnNanos() - nowNanos);
+  }
+
+  private long getNextTurnNanos() {
+    long timeoutNanos = Math.min(nextHeartbeatNanos, nextWakeNanos);
     return activeGroups.isEmpty()
-        ? monotonicNanos + (Math.min(nextHeartbeatNanos, nextWakeNanos) - nowNanos)
-        : monotonicNanos;
+        ? Math.min(timeoutNanos, stallMonitor.getNextProbeNanos(nowNanos))
+        : nowNanos;
   }
 }

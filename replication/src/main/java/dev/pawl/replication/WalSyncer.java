@@ -49,6 +49,7 @@ final class WalSyncer {
     }
     writtenGroups.clear();
     pendingStartNanos.add(scheduler.getNowNanos());
+    scheduler.getStallMonitor().onLogWrite(scheduler.getNowNanos());
     long coveredBytes = writtenBytes;
     storage.sync(
         () -> {

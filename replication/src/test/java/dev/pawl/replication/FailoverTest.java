@@ -107,6 +107,35 @@ class FailoverTest {
   }
 
   @Test
+  void leaderAndTargetPointClientsToTheTargetThroughoutItsCampaign() {
+    Replica oldReplica = leader.getMachine(GROUP).getReplica();
+    Replica newReplica = other.getMachine(GROUP).getReplica();
+    leader.getHost().transferLeadership(GROUP, other.id);
+    assertThat(oldReplica.getLeaderId()).isEqualTo(leader.id);
+    cluster.waitUntil("the target campaigns", () -> other.getStatus(GROUP).term() > term);
+
+    cluster.waitUntil(
+        "the target leads",
+        () -> {
+          assertThat(oldReplica.getLeaderId()).isEqualTo(other.id);
+          assertThat(newReplica.getLeaderId()).isEqualTo(other.id);
+          return other.isLeading(GROUP);
+        });
+  }
+
+  @Test
+  void candidateThatCannotWinStopsPointingClientsToItself() {
+    leader.getHost().transferLeadership(GROUP, other.id);
+    cluster.network.cutLink(other, leader);
+    cluster.network.cutLink(other, preferred);
+    cluster.waitUntil("the target campaigns", () -> other.getStatus(GROUP).term() > term);
+
+    cluster.runFor(cluster.config.heartbeatIntervalMillis());
+
+    assertThat(other.getMachine(GROUP).getReplica().getLeaderId()).isEqualTo(Replica.NO_NODE);
+  }
+
+  @Test
   void transferIsRefusedUntilTheTargetHasAppliedItsLog() {
     other.getMachine(GROUP).setApplyBlocked(true);
     cluster.startLoad(1);

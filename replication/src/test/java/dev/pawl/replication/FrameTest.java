@@ -59,7 +59,7 @@ class FrameTest {
   void everyMessageSurvivesEncoding() {
     assertThat(FrameReader.decode(SENDER_ID, encodeFrame()))
         .usingRecursiveComparison()
-        .isEqualTo(new FrameReader.Frame(1234, 56, ENVELOPES));
+        .isEqualTo(new FrameReader.Frame(1234, 56, new StallStatus(78, true), ENVELOPES));
   }
 
   @Test
@@ -91,6 +91,6 @@ class FrameTest {
   private static byte[] encodeFrame() {
     FrameWriter writer = new FrameWriter();
     ENVELOPES.forEach(writer::add);
-    return writer.finish(1234, 56);
+    return writer.finish(1234, 56, new StallStatus(78, true));
   }
 }

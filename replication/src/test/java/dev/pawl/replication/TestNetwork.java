@@ -136,7 +136,7 @@ final class TestNetwork {
   private byte[] encode(Envelope envelope) {
     FrameWriter writer = new FrameWriter();
     writer.add(envelope);
-    return writer.finish(cluster.events.getNowMillis(), 0);
+    return writer.finish(cluster.events.getNowMillis(), 0, StallStatus.NONE);
   }
 
   private long getOrderedDelayNanos(Link link) {

@@ -1,0 +1,86 @@
+package dev.pawl.replication;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures a loop's stalls: the times at which it was due to run and did not, because its process
+ * was stopped, collected garbage or had no CPU, or because a turn was long. All times are those of
+ * the {@link Scheduler}. See journal/slow-replica.md.
+ */
+final class StallMonitor {
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A stall adds at most this much to a burst, so one stall never reaches the threshold. */
+  private static final long MAX_BURST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long BURST_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** A burst shrinks by this fraction of the running time, so it needs 20% of stalled time. */
+  private static final int BURST_DRAIN_DIVISOR = 4;
+
+  /** How long stalls count as repeated after a burst was last at the threshold. */
+  private static final long REPEATED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final double DECAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A parked loop cannot notice a stall, so it parks only this long while its log is written. */
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long PROBE_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private long probeUntilNanos;
+  private long lastStallEndNanos;
+  private long burstNanos;
+  private long repeatedUntilNanos;
+  private long unreportedNanos;
+
+  /** The decaying total as of {@link #lastStallEndNanos}. */
+  private double totalNanos;
+
+  /** Records that the loop was due at {@code dueNanos}, and runs at {@code nowNanos}. */
+  void onRun(long dueNanos, long nowNanos) {
+    long stallNanos = nowNanos - dueNanos;
+    if (stallNanos < MIN_STALL_NANOS) {
+      return;
+    }
+    long drainedNanos = (dueNanos - lastStallEndNanos) / BURST_DRAIN_DIVISOR;
+    burstNanos =
+        Math.clamp(burstNanos - drainedNanos, 0, BURST_THRESHOLD_NANOS)
+            + Math.min(stallNanos, MAX_BURST_STEP_NANOS);
+    if (burstNanos >= BURST_THRESHOLD_NANOS) {
+      repeatedUntilNanos = nowNanos + REPEATED_NANOS;
+    }
+    totalNanos = computeTotalNanos(nowNanos) + stallNanos;
+    lastStallEndNanos = nowNanos;
+    unreportedNanos += stallNanos;
+  }
+
+  void onLogWrite(long nowNanos) {
+    probeUntilNanos = nowNanos + PROBE_DURATION_NANOS;
+  }
+
+  /** Returns the time by which the loop must run to notice a stall, or {@link Long#MAX_VALUE}. */
+  long getNextProbeNanos(long nowNanos) {
+    return nowNanos < probeUntilNanos ? nowNanos + PROBE_INTERVAL_NANOS : Long.MAX_VALUE;
+  }
+
+  /** Returns the total length of the stalls since the last call. */
+  long pollStallNanos() {
+    long stallNanos = unreportedNanos;
+    unreportedNanos = 0;
+    return stallNanos;
+  }
+
+  boolean isRepeated(long nowNanos) {
+    return nowNanos < repeatedUntilNanos;
+  }
+
+  StallStatus getStatus(long nowNanos) {
+    long totalMillis = TimeUnit.NANOSECONDS.toMillis((long) computeTotalNanos(nowNanos));
+    return new StallStatus((int) totalMillis, isRepeated(nowNanos));
+  }
+
+  private double computeTotalNanos(long nowNanos) {
+    return totalNanos * StrictMath.exp((lastStallEndNanos - nowNanos) / DECAY_NANOS);
+  }
+}
