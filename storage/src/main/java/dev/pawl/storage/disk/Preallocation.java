@@ -6,9 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +14,10 @@ import java.nio.file.Path;
 public final class Preallocation {
   private static final int O_WRONLY = 1;
   private static final int ENOSPC = 28;
-  private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
-  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+  private static final MethodHandle OPEN = Libc.linkFunction("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = Libc.linkFunction("close", JAVA_INT);
   private static final MethodHandle FALLOCATE =
-      linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
+      Libc.linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
 
   private Preallocation() {}
 
@@ -64,11 +61,5 @@ public final class Preallocation {
     } catch (Throwable error) {
       throw new IOException("cannot allocate " + path + ": " + error.getMessage(), error);
     }
-  }
-
-  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 }

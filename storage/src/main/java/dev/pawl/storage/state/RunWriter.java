@@ -4,9 +4,9 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.disk.DirectIo;
+import dev.pawl.storage.disk.WriteBuffers;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,7 @@ final class RunWriter implements Closeable {
 
   private static final int BLOCK_BYTES = 8 << 10;
   private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFERS =
-      ThreadLocal.withInitial(
-          () -> Arena.ofAuto().allocate(WRITE_BYTES, DirectIo.ALIGNMENT_BYTES).asByteBuffer());
+      ThreadLocal.withInitial(() -> WriteBuffers.allocate(WRITE_BYTES));
 
   private final RunFiles files;
   private final long expectedBytes;

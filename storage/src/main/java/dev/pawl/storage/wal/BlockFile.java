@@ -10,7 +10,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
@@ -26,13 +25,6 @@ final class BlockFile implements Closeable {
 
   static BlockFile open(Path path, boolean direct) throws IOException {
     return new BlockFile(direct ? DirectIo.open(path) : FileChannel.open(path, READ, WRITE));
-  }
-
-  static ByteBuffer allocateBuffer(int sizeBytes) {
-    return ByteBuffer.allocateDirect(sizeBytes + BLOCK_BYTES)
-        .alignedSlice(BLOCK_BYTES)
-        .slice(0, sizeBytes)
-        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   long getSizeBytes() throws IOException {

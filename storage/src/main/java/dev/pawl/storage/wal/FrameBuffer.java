@@ -8,6 +8,7 @@ import static dev.pawl.storage.wal.SegmentFormat.RECORD_HEADER_BYTES;
 import static dev.pawl.storage.wal.SegmentFormat.RECORD_LENGTH_OFFSET;
 
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.WriteBuffers;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -16,7 +17,7 @@ final class FrameBuffer {
   private static final byte[] PADDING = new byte[BLOCK_BYTES];
 
   private final CRC32C checksum = new CRC32C();
-  private ByteBuffer buffer = BlockFile.allocateBuffer(16 * BLOCK_BYTES);
+  private ByteBuffer buffer = WriteBuffers.allocate(16 * BLOCK_BYTES);
   private int sizeBytes = FRAME_HEADER_BYTES;
 
   boolean isEmpty() {
@@ -33,8 +34,7 @@ final class FrameBuffer {
     int bodyBytes = fields.getSize() + payload.length;
     sizeBytes += RECORD_HEADER_BYTES + bodyBytes;
     if (sizeBytes > buffer.capacity()) {
-      int capacity = SegmentFormat.roundUpToBlock(sizeBytes + sizeBytes / 2);
-      buffer = BlockFile.allocateBuffer(capacity).put(0, buffer.clear(), 0, start);
+      buffer = WriteBuffers.allocate(sizeBytes + sizeBytes / 2).put(0, buffer.clear(), 0, start);
     }
     buffer.clear().position(start + RECORD_LENGTH_OFFSET);
     buffer.putInt(bodyBytes).put(fields.getArray(), 0, fields.getSize()).put(payload);

@@ -6,6 +6,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSyncer;
+import dev.pawl.storage.disk.WriteBuffers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ final class SegmentWriter implements Closeable {
   private final FileSyncer syncer;
   private final WalMetrics metrics;
   private final FrameBuffer frame = new FrameBuffer();
-  private final ByteBuffer headerBlock = BlockFile.allocateBuffer(BLOCK_BYTES);
+  private final ByteBuffer headerBlock = WriteBuffers.allocate(BLOCK_BYTES);
   private final WireWriter fields = new WireWriter();
   private final long walId;
   private @Nullable BlockFile file;

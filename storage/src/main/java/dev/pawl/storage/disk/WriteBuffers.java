@@ -1,0 +1,56 @@
+package dev.pawl.storage.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Allocates long-lived buffers for direct writes. Thread-safe.
+ *
+ * <p>A direct write gives the device one segment per physically contiguous piece of its buffer, and
+ * a virtual disk has a cost per segment. So a large buffer is on huge pages, which can double that
+ * disk's bandwidth. See journal/disk-bandwidth.md.
+ */
+public final class WriteBuffers {
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MIN_HUGE_BUFFER_BYTES = 128 << 10;
+
+  /** Linux moves the range to huge pages in the background. */
+  private static final int MADV_HUGEPAGE = 14;
+
+  /** Linux 6.1 and later move it at once. */
+  private static final int MADV_COLLAPSE = 25;
+
+  private static final MethodHandle MADVISE =
+      Libc.linkFunction("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+
+  private WriteBuffers() {}
+
+  /** Returns a zeroed, aligned, little-endian buffer of at least {@code sizeBytes}. */
+  public static ByteBuffer allocate(int sizeBytes) {
+    boolean isHuge = sizeBytes >= MIN_HUGE_BUFFER_BYTES && !Boolean.getBoolean("smallPages");
+    int pageBytes = isHuge ? HUGE_PAGE_BYTES : DirectIo.ALIGNMENT_BYTES;
+    MemorySegment memory =
+        Arena.ofAuto().allocate((long) Math.ceilDiv(sizeBytes, pageBytes) * pageBytes, pageBytes);
+    if (isHuge) {
+      adviseKernel(memory, MADV_HUGEPAGE);
+      adviseKernel(memory, MADV_COLLAPSE);
+    }
+    return memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** A kernel may refuse the advice, which only costs speed. */
+  private static void adviseKernel(MemorySegment memory, int advice) {
+    try {
+      var _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), advice);
+    } catch (Throwable error) {
+      throw new LinkageError("cannot call madvise", error);
+    }
+  }
+}
