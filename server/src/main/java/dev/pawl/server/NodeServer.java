@@ -167,10 +167,10 @@ final class NodeServer implements AutoCloseable {
 
   private static NodeSettings createNodeSettings(NodeConfig config) {
     Resources resources = config.resources();
-    ReplicationConfig replication = ReplicationConfig.DEFAULT;
-    if (resources.isSmallFootprint()) {
-      replication = replication.withMemoryBounds(1 << 20, 4 * Resources.MIB);
-    }
+    ReplicationConfig replication =
+        ReplicationConfig.DEFAULT.withMemoryBounds(
+            resources.isSmallFootprint() ? 1 << 20 : ReplicationConfig.DEFAULT.windowBytes(),
+            resources.getEntryCacheBytes());
     ControlConfig control =
         new ControlConfig(
             TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),

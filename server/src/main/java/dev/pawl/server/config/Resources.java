@@ -91,6 +91,14 @@ public record Resources(
     return Math.clamp(coreCount / 3, 1, 8);
   }
 
+  /**
+   * Returns how much of the newest log each loop keeps for replicas that lag. Reading it back
+   * instead would burden a disk whose slowness is the usual cause of the lag.
+   */
+  public long getEntryCacheBytes() {
+    return Long.getLong("entryCacheBytes", getHeapBytes(memoryBytes) / (isSmallFootprint() ? 32 : 8) / loopCount);
+  }
+
   /** Returns whether the node trades speed for size, so that many fit on one machine. */
   public boolean isSmallFootprint() {
     return memoryBytes < SMALL_FOOTPRINT_BYTES;
