@@ -79,7 +79,7 @@ final class StagedBytes {
 
   /** Writes the changes as a {@link Delta}. */
   void writeDelta(WireWriter writer) {
-    writer.writeVarint(base.getLength()).writeVarint(size);
+    Delta.writeSizes(writer, base.getLength(), size);
     int lastRunEnd = 0;
     int block = stagedBlocks.nextSetBit(0);
     while (block >= 0) {

@@ -3,13 +3,14 @@ package dev.pawl.engine.log;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
 
 /**
  * The difference between two versions of a byte range.
  *
  * <pre>
- * | old size | new size | runs of: length, gap since the last run, XOR bytes | 0 |
+ * | old size * 2, + 1 if a new size follows | runs of: length, gap since the last run, XOR bytes | 0 |
  * </pre>
  *
  * <p>The shorter version counts as padded with zeros. XOR is its own inverse, so the delta that
@@ -57,21 +58,38 @@ public final class Delta {
     return (-1L << (start / PAGE_BYTES)) & (-1L >>> (Long.SIZE - 1 - (end - 1) / PAGE_BYTES));
   }
 
+  /** Writes what precedes a delta's runs. */
+  public static void writeSizes(WireWriter writer, int oldSize, int newSize) {
+    if (oldSize == newSize) {
+      writer.writeVarint(2L * oldSize);
+    } else {
+      writer.writeVarint(2L * oldSize + 1).writeVarint(newSize);
+    }
+  }
+
+  /**
+   * Reads the sizes of a delta that was made from {@code oldSize} bytes, and returns the new one.
+   */
+  public static int readNewSize(WireReader reader, int oldSize) {
+    int head = reader.readCount();
+    checkSize(head / 2, oldSize);
+    return head % 2 == 0 ? oldSize : reader.readCount();
+  }
+
   /** Reads a delta, and returns the version that follows {@code older}. */
   public static byte[] redo(WireReader reader, byte[] older) {
-    checkSize(reader.readCount(), older.length);
-    return convert(reader, older, reader.readCount());
+    return convert(reader, older, readNewSize(reader, older.length));
   }
 
   /** Reads a delta, and returns the version that precedes {@code newer}. */
   public static byte[] undo(WireReader reader, byte[] newer) {
-    int oldSize = reader.readCount();
-    checkSize(reader.readCount(), newer.length);
+    int head = reader.readCount();
+    int oldSize = head / 2;
+    checkSize(head % 2 == 0 ? oldSize : reader.readCount(), newer.length);
     return convert(reader, newer, oldSize);
   }
 
-  /** Fails unless a delta is applied to a version of the size that it was made from. */
-  public static void checkSize(int expectedSize, int actualSize) {
+  private static void checkSize(int expectedSize, int actualSize) {
     if (expectedSize != actualSize) {
       throw new IllegalStateException(
           "a delta for " + expectedSize + " bytes was applied to " + actualSize + " bytes");

@@ -1,5 +1,11 @@
 package dev.pawl.engine.log;
 
+import static dev.pawl.engine.log.RecordCursor.SAME_CALL;
+import static dev.pawl.engine.log.RecordCursor.SAME_CHECKSUM;
+import static dev.pawl.engine.log.RecordCursor.SAME_MODULE;
+import static dev.pawl.engine.log.RecordCursor.SAME_SOURCE;
+import static dev.pawl.engine.log.RecordCursor.SAME_STREAM;
+
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.WireWriter;
 
@@ -43,16 +49,29 @@ public final class EntryWriter {
   }
 
   public RecordCursor writeMessage(int tenantId, MessageCursor message, Slice key, Slice input) {
-    writeStream(RecordType.MESSAGE, tenantId, message.getStreamId());
+    int streamId = message.getStreamId();
+    int head =
+        RecordType.MESSAGE.ordinal()
+            | (streamId == cursor.getStreamId() && tenantId == cursor.getTenantId()
+                ? SAME_STREAM
+                : 0)
+            | (message.getSourceId() == cursor.getId() ? SAME_SOURCE : 0)
+            | (message.getChecksum() == cursor.getChecksum() ? SAME_CHECKSUM : 0);
+    writeStream(head, tenantId, streamId);
     key.writeTo(buffer);
     input.writeTo(buffer);
-    buffer.writeLong(message.getSourceId()).writeVarint(message.getSequence());
-    buffer.writeInt(message.getChecksum());
+    if ((head & SAME_SOURCE) == 0) {
+      buffer.writeLong(message.getSourceId());
+    }
+    buffer.writeVarint(message.getSequence() - cursor.getSequenceBase(head));
+    if ((head & SAME_CHECKSUM) == 0) {
+      buffer.writeInt(message.getChecksum());
+    }
     return readBack();
   }
 
   public RecordCursor writeSubject(int tenantId, int streamId, Slice key, Slice input) {
-    writeStream(RecordType.SUBJECT, tenantId, streamId);
+    writeStream(RecordType.SUBJECT.ordinal(), tenantId, streamId);
     key.writeTo(buffer);
     input.writeTo(buffer);
     return readBack();
@@ -60,12 +79,20 @@ public final class EntryWriter {
 
   public RecordCursor writeCheckpoint(
       int moduleId, long generation, Invocation invocation, boolean isTrapped, WireWriter effects) {
-    writeInstance(RecordType.CHECKPOINT, moduleId, generation, invocation.getModuleVersion());
-    buffer.writeByte(
+    int version = invocation.getModuleVersion();
+    int flags =
         invocation.getCallback().ordinal()
             | (isTrapped ? RecordCursor.TRAPPED_FLAG : 0)
-            | (invocation.isResubmitted() ? RecordCursor.RESUBMITTED_FLAG : 0));
-    buffer.writeVarint(Integer.toUnsignedLong(invocation.getArgument()));
+            | (invocation.isResubmitted() ? RecordCursor.RESUBMITTED_FLAG : 0);
+    int head =
+        RecordType.CHECKPOINT.ordinal()
+            | (moduleId == cursor.getModuleId() ? SAME_MODULE : 0)
+            | (cursor.hasCall(version, flags, invocation.getArgument()) ? SAME_CALL : 0);
+    writeInstance(head, moduleId, generation);
+    if ((head & SAME_CALL) == 0) {
+      buffer.writeVarint(version).writeByte(flags);
+      buffer.writeVarint(Integer.toUnsignedLong(invocation.getArgument()));
+    }
     buffer.writeSized(effects.getArray(), 0, effects.getSize());
     return readBack();
   }
@@ -73,28 +100,32 @@ public final class EntryWriter {
   /** Writes a reset, delete, evict or rearm. */
   public RecordCursor writeInstanceRecord(
       RecordType type, int moduleId, long generation, int version) {
-    writeInstance(type, moduleId, generation, version);
+    writeInstance(type.ordinal(), moduleId, generation);
+    buffer.writeVarint(version);
     return readBack();
   }
 
   /** Writes a record of a type that has the fields {@code tenant, stream, id, value}. */
   public RecordCursor writeStreamRecord(
       RecordType type, int tenantId, int streamId, long id, long value) {
-    writeStream(type, tenantId, streamId);
+    writeStream(type.ordinal(), tenantId, streamId);
     buffer.writeVarint(id).writeVarint(value);
     return readBack();
   }
 
-  private void writeStream(RecordType type, int tenantId, int streamId) {
-    buffer.writeByte(type.ordinal()).writeVarint(tenantId).writeVarint(streamId);
+  private void writeStream(int head, int tenantId, int streamId) {
+    buffer.writeByte(head);
+    if ((head & SAME_STREAM) == 0) {
+      buffer.writeVarint(tenantId).writeVarint(streamId);
+    }
   }
 
-  private void writeInstance(RecordType type, int moduleId, long generation, int version) {
-    buffer
-        .writeByte(type.ordinal())
-        .writeVarint(moduleId)
-        .writeVarint(generation)
-        .writeVarint(version);
+  private void writeInstance(int head, int moduleId, long generation) {
+    buffer.writeByte(head);
+    if ((head & SAME_MODULE) == 0) {
+      buffer.writeVarint(moduleId);
+    }
+    buffer.writeVarint(generation);
   }
 
   private RecordCursor readBack() {

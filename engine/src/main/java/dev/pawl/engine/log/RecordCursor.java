@@ -15,6 +15,14 @@ public final class RecordCursor {
   static final int TRAPPED_FLAG = 4;
   static final int RESUBMITTED_FLAG = 8;
 
+  // In a record's first byte: the fields that a message omits, and those that a checkpoint omits.
+  static final int SAME_STREAM = 1 << 5;
+  static final int SAME_SOURCE = 1 << 6;
+  static final int SAME_CHECKSUM = 1 << 7;
+  static final int SAME_MODULE = 1 << 5;
+  static final int SAME_CALL = 1 << 6;
+
+  private static final int TYPE_MASK = 31;
   private static final RecordType[] TYPES = RecordType.values();
   private static final Callback[] CALLBACKS = Callback.values();
 
@@ -45,6 +53,8 @@ public final class RecordCursor {
     timeMillis = reader.readVarint();
     revision = reader.readVarint();
     entrySeed = reader.readLong();
+    tenantId = streamId = checksum = moduleId = moduleVersion = flags = argument = 0;
+    id = value = 0;
     return this;
   }
 
@@ -59,22 +69,16 @@ public final class RecordCursor {
       return false;
     }
     recordOffset = reader.getPosition();
-    type = reader.readEnum(TYPES);
+    int head = reader.readByte();
+    type = TYPES[head & TYPE_MASK];
     switch (type) {
-      case MESSAGE -> {
-        readSubject();
-        id = reader.readLong();
-        value = reader.readVarint();
-        checksum = reader.readInt();
+      case MESSAGE -> readMessage(head);
+      case SUBJECT -> readSubject(head);
+      case CHECKPOINT -> readCheckpoint(head);
+      case RESET, DELETE, EVICT, REARM -> {
+        readInstance(head);
+        moduleVersion = reader.readCount();
       }
-      case SUBJECT -> readSubject();
-      case CHECKPOINT -> {
-        readInstance();
-        flags = reader.readByte();
-        argument = (int) reader.readVarint();
-        effects.readFrom(reader);
-      }
-      case RESET, DELETE, EVICT, REARM -> readInstance();
       default -> {
         readStream();
         id = reader.readVarint();
@@ -89,16 +93,50 @@ public final class RecordCursor {
     streamId = reader.readCount();
   }
 
-  private void readSubject() {
-    readStream();
+  private void readSubject(int head) {
+    if ((head & SAME_STREAM) == 0) {
+      readStream();
+    }
     key.readFrom(reader);
     input.readFrom(reader);
   }
 
-  private void readInstance() {
-    moduleId = reader.readCount();
+  private void readMessage(int head) {
+    readSubject(head);
+    if ((head & SAME_SOURCE) == 0) {
+      id = reader.readLong();
+    }
+    value = getSequenceBase(head) + reader.readVarint();
+    if ((head & SAME_CHECKSUM) == 0) {
+      checksum = reader.readInt();
+    }
+  }
+
+  /** Returns what the next message's sequence is stored relative to. */
+  long getSequenceBase(int head) {
+    return (head & SAME_STREAM) != 0 && (head & SAME_SOURCE) != 0 ? value : 0;
+  }
+
+  private void readInstance(int head) {
+    if ((head & SAME_MODULE) == 0) {
+      moduleId = reader.readCount();
+    }
     generation = reader.readVarint();
-    moduleVersion = reader.readCount();
+  }
+
+  private void readCheckpoint(int head) {
+    readInstance(head);
+    if ((head & SAME_CALL) == 0) {
+      moduleVersion = reader.readCount();
+      flags = reader.readByte();
+      argument = (int) reader.readVarint();
+    }
+    effects.readFrom(reader);
+  }
+
+  /** Returns whether a checkpoint with these fields may have the flag {@link #SAME_CALL}. */
+  boolean hasCall(int otherModuleVersion, int otherFlags, int otherArgument) {
+    return moduleVersion == otherModuleVersion && flags == otherFlags && argument == otherArgument;
   }
 
   /** Returns whether the record changes the instance of its module and the subject's key. */

@@ -4,8 +4,13 @@ package dev.pawl.engine.log;
  * The records of a log entry. Ordinals are stored. Fields are varints unless a type is given.
  *
  * <pre>
- * entry: | format version u8 | time | catalog revision | random seed u64 | records |
+ * entry:  | format version u8 | time | catalog revision | random seed u64 | records |
+ * record: | type in 5 bits, and 3 flags for omitted fields | fields |
  * </pre>
+ *
+ * <p>A message or checkpoint omits fields that equal their last value in the entry, which is 0 at
+ * first; {@link RecordCursor} has the flags. A message with the last stream and source also stores
+ * its sequence as the difference from the last.
  *
  * <p>An entry is atomic. A {@link #MESSAGE} or {@link #SUBJECT} names the key and input of the
  * instance records that follow it, so a fan-out stores them once.

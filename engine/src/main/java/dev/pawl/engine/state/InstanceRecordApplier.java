@@ -97,15 +97,13 @@ final class InstanceRecordApplier {
         encoded.getArray(), encoded.getOffset(), encoded.getOffset() + encoded.getLength());
     byte[] instance = table.get(slot);
 
-    Delta.checkSize(effects.readCount(), Instances.getStateSize(instance));
-    int stateSize = effects.readCount();
+    int stateSize = Delta.readNewSize(effects, Instances.getStateSize(instance));
     instance = resize(slot, stateSize, Instances.getTimersSize(instance));
     markDirty(
         instance,
         Delta.applyRuns(effects, instance, Instances.getStateOffset(instance), stateSize));
 
-    Delta.checkSize(effects.readCount(), Instances.getTimersSize(instance));
-    int timersSize = effects.readCount();
+    int timersSize = Delta.readNewSize(effects, Instances.getTimersSize(instance));
     instance = resize(slot, stateSize, timersSize);
     markDirty(
         instance,
