@@ -15,9 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,17 +52,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "One of ${COMPLETION-CANDIDATES} (default: fleet).")
   private WorkloadKind workload = WorkloadKind.FLEET;
 
-  @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "Nodes of the temporary cluster (default: 3).")
-  private int nodeCount = 3;
-
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      description = "Configures the temporary cluster's nodes, such as instance-memory-mib=1024.")
-  private Map<String, String> settings = new LinkedHashMap<>();
+  @Mixin private TemporaryClusterOptions temporaryClusterOptions = new TemporaryClusterOptions();
 
   @Option(
       names = "--rate",
@@ -126,26 +114,26 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (temporaryClusterOptions.hasSettings() && clusterOptions.isSpecified()) {
+      throw createUsageError("--set configures only a temporary cluster");
+    }
+    LocalClusterSpec clusterSpec = temporaryClusterOptions.createSpec(getCommandLine());
     try (ClientGroup group = groupOptions.joinGroup(clusterOptions)) {
       BenchmarkOptions options = createOptions(group);
       group.requireEqualOptions(options);
       return printResult(
           clusterOptions.isSpecified()
               ? runOnGivenCluster(options, group)
-              : runOnTemporaryCluster(options, group));
+              : runOnTemporaryCluster(options, clusterSpec, group));
     }
   }
 
   private BenchmarkOptions createOptions(ClientGroup group) throws IOException {
-    if (!settings.isEmpty() && clusterOptions.isSpecified()) {
-      throw createUsageError("--set configures only a temporary cluster");
-    }
     // Small enough for programs that read JSON numbers as doubles.
     long newSeed = ThreadLocalRandom.current().nextLong(1L << 48);
     long commonSeed = group.exchange(newSeed, Long.class).getFirst();
     Duration timedDuration = requireNonNullElse(duration, workload.getDefaultDuration());
     try {
-      LocalClusterSpec.ofNodes(nodeCount);
       return new BenchmarkOptions(
           workload,
           requireNonNullElse(seed, commonSeed),
@@ -162,13 +150,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private BenchmarkResult runOnTemporaryCluster(BenchmarkOptions options, ClientGroup group)
+  private BenchmarkResult runOnTemporaryCluster(
+      BenchmarkOptions options, LocalClusterSpec clusterSpec, ClientGroup group)
       throws IOException, InterruptedException {
-    printProgress("starting %d nodes; seed %d".formatted(nodeCount, options.seed()));
-    LocalClusterSpec clusterSpec = LocalClusterSpec.ofNodes(nodeCount).withPretouchedHeaps();
-    for (Map.Entry<String, String> setting : settings.entrySet()) {
-      clusterSpec = clusterSpec.withSetting(setting.getKey(), setting.getValue());
-    }
+    printProgress("starting %d nodes; seed %d".formatted(clusterSpec.nodeCount(), options.seed()));
     try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec)) {
       return Benchmark.run(options, TargetCluster.ofTemporary(cluster), group, this::printProgress);
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -23,9 +24,11 @@ import picocli.CommandLine.Spec;
     name = "http",
     sortOptions = false,
     description =
-        "Measures and verifies sends and the output stream of the HTTP API, on three temporary nodes.")
+        "Measures and verifies sends and the output stream of the HTTP API, on a temporary cluster.")
 final class HttpBenchCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
+
+  @Mixin private TemporaryClusterOptions temporaryClusterOptions = new TemporaryClusterOptions();
 
   @Option(
       names = "--batch-size",
@@ -85,8 +88,9 @@ final class HttpBenchCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(commandLine, String.valueOf(e.getMessage()));
     }
-    commandLine.getErr().println("starting 3 nodes; seed " + seed);
-    try (LocalCluster cluster = LocalCluster.startTemporary(LocalClusterSpec.ofNodes(3));
+    LocalClusterSpec clusterSpec = temporaryClusterOptions.createSpec(commandLine);
+    commandLine.getErr().println("starting " + clusterSpec.nodeCount() + " nodes; seed " + seed);
+    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec);
         var benchmark = new HttpBenchmark(options, commandLine.getErr()::println)) {
       HttpBenchmark.Result result = benchmark.run(cluster);
       commandLine

@@ -127,6 +127,7 @@ class BenchCommandTest {
     "--keys 1, key count is 1",
     "--set log-mib=64 --data-dir cluster, only a temporary cluster",
     "--nodes 0, node count 0",
+    "http --nodes 0, node count 0",
     "--rate max --fault kill, cannot be combined",
     "--trial-rates 0, trial rate is 0",
     "--client-index 1, is not in 0..0",
