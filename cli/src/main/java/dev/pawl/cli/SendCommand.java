@@ -2,6 +2,7 @@ package dev.pawl.cli;
 
 import dev.pawl.cli.input.InputOptions;
 import dev.pawl.cli.input.InputRow;
+import dev.pawl.cli.input.PrefetchingRowReader;
 import dev.pawl.cli.input.RowReader;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
@@ -84,7 +85,8 @@ final class SendCommand extends OneStreamCommand {
                     "%,d%s messages acknowledged"
                         .formatted(tracker.getAcknowledgedCount(), total));
         Producer producer = client.createProducer(options);
-        RowReader reader = input.open(file)) {
+        RowReader reader =
+            isRereadable ? new PrefetchingRowReader(input.open(file)) : input.open(file)) {
       if (sourceName == null) {
         sendEphemeral(reader, producer.createSource(streamId), tracker);
       } else {

@@ -1,6 +1,7 @@
 package dev.pawl.cli;
 
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,8 @@ final class TextPrinter extends Printer {
 
   private final List<List<String>> bufferedLines = new ArrayList<>();
   private int[] columnWidths = {};
+  private Instant lastTime = Instant.EPOCH;
+  private String lastTimeText = lastTime.toString();
 
   TextPrinter(PrintWriter out) {
     super(out);
@@ -79,19 +82,29 @@ final class TextPrinter extends Printer {
     bufferedLines.add(cells);
   }
 
-  private static String formatValue(@Nullable Object value) {
+  private String formatValue(@Nullable Object value) {
     return switch (value) {
       case null -> "-";
       case byte[] bytes -> TerminalText.formatBytes(bytes);
+      case Instant time -> formatTime(time);
       case List<?> items ->
           items.isEmpty()
               ? "-"
-              : items.stream().map(TextPrinter::formatValue).collect(Collectors.joining(", "));
+              : items.stream().map(this::formatValue).collect(Collectors.joining(", "));
       case Row row ->
           row.getFields().stream()
               .map(field -> field.name() + "=" + formatValue(field.value()))
               .collect(Collectors.joining(" "));
       default -> TerminalText.escape(value.toString());
     };
+  }
+
+  /** Formatting a time is slow, and consecutive outputs often have the same one. */
+  private String formatTime(Instant time) {
+    if (!time.equals(lastTime)) {
+      lastTime = time;
+      lastTimeText = time.toString();
+    }
+    return lastTimeText;
   }
 }

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class CsvRowReader implements RowReader {
   private final CsvReader<CsvRecord> reader;
   private final Iterator<CsvRecord> records;
   private final RowBuilder builder = new RowBuilder();
+  private final Matcher totalLabelMatcher = TOTAL_LABEL.matcher("");
   private final String keyField;
   private final boolean allowsTotalRow;
 
@@ -122,12 +124,12 @@ final class CsvRowReader implements RowReader {
   }
 
   /** Tests the first field that is not blank, which every record has. */
-  private static boolean hasTotalLabel(CsvRecord record) {
+  private boolean hasTotalLabel(CsvRecord record) {
     int index = 0;
     while (record.getField(index).isBlank()) {
       index++;
     }
-    return TOTAL_LABEL.matcher(record.getField(index)).matches();
+    return totalLabelMatcher.reset(record.getField(index)).matches();
   }
 
   private boolean isAtEnd() {

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 
 /** Writes one row's JSON payload at a time, and checks the row's text and size. */
@@ -24,7 +24,9 @@ final class RowBuilder {
           .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .build();
 
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  /** Unlike a {@code ByteArrayOutputStream}, it takes no lock. */
+  private final ByteArrayBuilder buffer = new ByteArrayBuilder();
+
   private final JsonGenerator generator;
   private long lineNumber;
 
