@@ -46,6 +46,10 @@ final class Applier implements Replica {
     return leader != null;
   }
 
+  boolean isIdle() {
+    return appliedIndex == log.getCommitIndex() && !flusher.isRequested();
+  }
+
   void onHeartbeatInterval() {
     flusher.onHeartbeatInterval(appliedIndex);
   }

@@ -50,6 +50,10 @@ final class Election {
     return ballot != null;
   }
 
+  boolean hasIncumbent() {
+    return host.getNowNanos() < incumbentUntilNanos;
+  }
+
   int getExpectedWinnerId() {
     return expectedWinnerId;
   }
@@ -69,6 +73,11 @@ final class Election {
     attemptCount = 0;
     hasDeferred = false;
     hasRefusedOlderLog = false;
+  }
+
+  /** Counts the timeout from the arrival of a message that then waited for {@code ageNanos}. */
+  void backdateTimeout(long ageNanos) {
+    deadlineNanos -= ageNanos;
   }
 
   /**
@@ -275,10 +284,6 @@ final class Election {
     preVoteBallot = null;
     ballot = null;
     expectedWinnerId = Replica.NO_NODE;
-  }
-
-  private boolean hasIncumbent() {
-    return host.getNowNanos() < incumbentUntilNanos;
   }
 
   /** Backs off exponentially with jitter, up to between one and two heartbeat intervals. */

@@ -42,6 +42,10 @@ final class Flusher {
     isRequested = true;
   }
 
+  boolean isRequested() {
+    return isRequested;
+  }
+
   void onApplied(LogEntry entry) {
     unflushedBytes += EntryCache.getSizeBytes(entry);
     if (deadlineNanos == NO_DEADLINE) {

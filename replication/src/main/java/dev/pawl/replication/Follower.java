@@ -3,6 +3,8 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.storage.LogEntry;
 
@@ -20,6 +22,8 @@ final class Follower {
   private long reportedIndex;
   private boolean hasReportedNormal;
   private boolean isResponseDue;
+  private boolean isIdle;
+  private boolean isKeepAliveResponseDue;
 
   Follower(Group group, int leaderId, long leaderBootId) {
     this.group = group;
@@ -42,7 +46,26 @@ final class Follower {
     return Math.min(verifiedIndex, log.getDurableIndex());
   }
 
+  /** Returns whether the leader's last message was a keep-alive that matched this log. */
+  boolean isIdle() {
+    return isIdle;
+  }
+
+  /** A follower that has missed a commit does not answer, so the leader sends an append. */
+  void onKeepAlive(KeepAlive keepAlive) {
+    isIdle = keepAlive.commitIndex() == log.getCommitIndex();
+    isKeepAliveResponseDue = isIdle;
+  }
+
+  void onHeartbeatInterval() {
+    if (isKeepAliveResponseDue) {
+      isKeepAliveResponseDue = false;
+      send(new KeepAliveResponse());
+    }
+  }
+
   void onAppend(Envelope envelope, Append append) {
+    isIdle = false;
     RecoveryTarget target = append.recoveryTarget();
     if (target != null && envelope.receiverBootId() == group.bootId) {
       group.recovery.onTarget(target);

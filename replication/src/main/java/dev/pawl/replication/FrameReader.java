@@ -5,6 +5,8 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
 import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
@@ -36,6 +38,11 @@ final class FrameReader {
     this.payloads = payloads;
   }
 
+  /** Returns whether the header of {@code frame} says that it holds only keep-alives. */
+  static boolean isDeferrable(byte[] frame) {
+    return frame.length > 1 && frame[1] == 1;
+  }
+
   /** Throws {@link MalformedDataException} if {@code frame} does not follow the format. */
   static Frame decode(int senderId, byte[] frame) {
     WireReader reader = new WireReader(frame);
@@ -43,6 +50,7 @@ final class FrameReader {
     if (version != FrameWriter.FORMAT_VERSION) {
       throw new MalformedDataException("replication frame has unknown format version " + version);
     }
+    reader.skip(1); // isDeferrable
     int payloadOffset = reader.readInt();
     long epochMillis = reader.readLong();
     int syncDelayMillis = reader.readInt();
@@ -92,6 +100,8 @@ final class FrameReader {
               fields.readBoolean());
       case FrameWriter.APPEND_REJECTED ->
           new AppendRejected(readNonNegative(), readPosition(), readNonNegative());
+      case FrameWriter.KEEP_ALIVE -> new KeepAlive(readNonNegative());
+      case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
       case FrameWriter.SNAPSHOT_CHUNK ->
           new SnapshotChunk(

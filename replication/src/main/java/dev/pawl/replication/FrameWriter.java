@@ -4,6 +4,8 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
 import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
@@ -21,8 +23,8 @@ import java.util.List;
  * Collects the messages for one peer into a frame.
  *
  * <pre>
- * version:u8  payloadOffset:i32  epochMillis:i64  syncDelayMillis:i32  stalls  message...  payload...
- * stalls = recentMillis:i32  isRepeated:u8
+ * version:u8  isDeferrable:u8  payloadOffset:i32  epochMillis:i64  health  message...  payload...
+ * health = syncDelayMillis:i32  recentStallMillis:i32  isStallRepeated:u8
  * message = groupId  term  senderBootId^previous  receiverBootId^previous  type:u8  fields
  * </pre>
  *
@@ -42,14 +44,17 @@ final class FrameWriter {
   static final int TIMEOUT_NOW = 7;
   static final int SNAPSHOT_CHUNK = 8;
   static final int SNAPSHOT_RESPONSE = 9;
+  static final int KEEP_ALIVE = 10;
+  static final int KEEP_ALIVE_RESPONSE = 11;
 
-  private static final int HEADER_BYTES = 22;
+  private static final int HEADER_BYTES = 23;
 
   private final WireWriter fields = new WireWriter();
   private final List<byte[]> payloads = new ArrayList<>();
   private int payloadBytes;
   private long senderBootId;
   private long receiverBootId;
+  private boolean isDeferrable = true;
 
   /** Returns the size of the messages added so far. */
   int getSizeBytes() {
@@ -62,13 +67,15 @@ final class FrameWriter {
     fields.writeVarint(envelope.receiverBootId() ^ receiverBootId);
     senderBootId = envelope.senderBootId();
     receiverBootId = envelope.receiverBootId();
+    isDeferrable &= envelope.message().isKeepAlive();
     writeMessage(envelope.message());
   }
 
   /** Returns the frame, and starts the next one. */
   byte[] finish(long epochMillis, int syncDelayMillis, StallStatus stallStatus) {
     WireWriter header = new WireWriter(HEADER_BYTES);
-    header.writeByte(FORMAT_VERSION).writeInt(HEADER_BYTES + fields.getSize());
+    header.writeByte(FORMAT_VERSION).writeBoolean(isDeferrable);
+    header.writeInt(HEADER_BYTES + fields.getSize());
     header.writeLong(epochMillis).writeInt(syncDelayMillis);
     header.writeInt(stallStatus.recentMillis()).writeBoolean(stallStatus.isRepeated());
     WireWriter frame = new WireWriter(HEADER_BYTES + getSizeBytes());
@@ -82,6 +89,7 @@ final class FrameWriter {
     payloadBytes = 0;
     senderBootId = 0;
     receiverBootId = 0;
+    isDeferrable = true;
     return frame.getArray();
   }
 
@@ -118,6 +126,8 @@ final class FrameWriter {
         rejected.hint().writeTo(fields);
         fields.writeVarint(rejected.commitIndex());
       }
+      case KeepAlive keepAlive -> fields.writeByte(KEEP_ALIVE).writeVarint(keepAlive.commitIndex());
+      case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case TimeoutNow _ -> fields.writeByte(TIMEOUT_NOW);
       case SnapshotChunk chunk -> writeSnapshotChunk(chunk);
       case SnapshotResponse response -> {

@@ -3,6 +3,8 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
 import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
@@ -129,7 +131,9 @@ final class Group {
         || (message.isBoundToReceiverBoot() && envelope.receiverBootId() != bootId)) {
       return;
     }
-    activate();
+    if (!message.isKeepAlive()) {
+      activate();
+    }
     if (envelope.term() > getTerm() && carriesTerm(message)) {
       adoptTerm(envelope.term());
     }
@@ -138,8 +142,8 @@ final class Group {
       case PollResponse response -> recovery.onPollResponse(envelope, response);
       case VoteRequest request -> election.onVoteRequest(envelope, request);
       case VoteResponse response -> election.onVoteResponse(envelope, response);
-      case Append _, SnapshotChunk _, TimeoutNow _ -> onLeaderMessage(envelope);
-      case AppendAccepted _, AppendRejected _, SnapshotResponse _ -> {
+      case Append _, KeepAlive _, SnapshotChunk _, TimeoutNow _ -> onLeaderMessage(envelope);
+      case AppendAccepted _, AppendRejected _, KeepAliveResponse _, SnapshotResponse _ -> {
         if (leader != null && envelope.term() == getTerm()) {
           leader.onResponse(envelope);
         }
@@ -167,11 +171,20 @@ final class Group {
     if (!isRunning) {
       return;
     }
-    activate();
     recovery.onHeartbeatInterval();
     if (applier != null) {
       applier.onHeartbeatInterval();
     }
+    if (follower != null) {
+      follower.onHeartbeatInterval();
+    }
+    if (isIdle()) {
+      if (leader != null) {
+        leader.onIdleInterval();
+      }
+      return;
+    }
+    activate();
     if (leader == null) {
       return;
     }
@@ -305,6 +318,16 @@ final class Group {
     isClosed = true;
   }
 
+  /** Returns whether this replica has no work, and no timeout before the next heartbeat. */
+  private boolean isIdle() {
+    if (isQueued || applier == null || !applier.isIdle() || !recovery.isNormal()) {
+      return false;
+    }
+    return leader != null
+        ? leader.isIdle()
+        : follower != null && follower.isIdle() && election.hasIncumbent();
+  }
+
   /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */
   private static boolean carriesTerm(Message message) {
     return !(message instanceof PollRequest
@@ -352,10 +375,16 @@ final class Group {
     if (follower == null) {
       follower = new Follower(this, envelope.senderId(), envelope.senderBootId());
     }
-    leaderId = envelope.senderId();
+    if (leaderId != envelope.senderId()) {
+      leaderId = envelope.senderId();
+      activate();
+    }
     election.supportIncumbent(leaderId);
     if (envelope.message() instanceof Append append) {
       follower.onAppend(envelope, append);
+    } else if (envelope.message() instanceof KeepAlive keepAlive) {
+      election.backdateTimeout(host.peers.get(leaderId).frameAgeNanos);
+      follower.onKeepAlive(keepAlive);
     } else if (envelope.message() instanceof SnapshotChunk chunk) {
       snapshotReceiver.onChunk(envelope, chunk, follower.getVerifiedIndex());
     } else {

@@ -63,6 +63,19 @@ final class Handover {
     }
   }
 
+  /**
+   * Returns whether no transfer is in progress, and the loop and the disk give no reason for one.
+   */
+  boolean isIdle() {
+    return target == null
+        && !host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())
+        && !isSlower(host.walSyncer.getDelayNanos(), 0);
+  }
+
+  void markFit() {
+    lastFitNanos = host.getNowNanos();
+  }
+
   void onHeartbeatInterval() {
     Membership membership = group.log.getMembership();
     boolean isClockTrusted = host.peers.isClockTrusted(host.nodeId, membership);
@@ -74,7 +87,7 @@ final class Handover {
                     || isSlower(
                         host.walSyncer.getDelayNanos(), host.peers.get(voterId).syncDelayNanos));
     if (membership.voters().stream().noneMatch(isFitter::test)) {
-      lastFitNanos = host.getNowNanos();
+      markFit();
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
       startToPreferred(isFitter);
     }

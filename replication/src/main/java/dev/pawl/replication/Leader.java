@@ -145,11 +145,32 @@ final class Leader {
     }
   }
 
+  /** Returns whether a turn would do nothing but send heartbeats. */
+  boolean isIdle() {
+    if (caughtUpIndex != log.getLastIndex()
+        || !group.isServing()
+        || !membershipChange.isFinished()) {
+      return false;
+    }
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      if (!replicator.isIdle(confirmationRound) || !host.peers.isClockClose(replicator.nodeId)) {
+        return false;
+      }
+    }
+    return handover.isIdle();
+  }
+
+  void onIdleInterval() {
+    replicatorsByNodeId.values().forEach(Replicator::sendKeepAlive);
+    endRetention();
+    handover.markFit();
+  }
+
   void onHeartbeatInterval() {
     caughtUpIndex = recentCommitIndex;
     recentCommitIndex = Math.max(firstIndex, log.getCommitIndex());
     replicatorsByNodeId.values().forEach(Replicator::onHeartbeatInterval);
-    log.endRetention(id -> isCaughtUp(id) || !replicatorsByNodeId.containsKey(id));
+    endRetention();
     handover.onHeartbeatInterval();
   }
 
@@ -202,6 +223,10 @@ final class Leader {
         List.of(),
         lost.learners(),
         Math.max(lost.version(), group.recovery.getSettledVersion()));
+  }
+
+  private void endRetention() {
+    log.endRetention(id -> isCaughtUp(id) || !replicatorsByNodeId.containsKey(id));
   }
 
   private void requestVoterHeartbeats() {

@@ -11,13 +11,20 @@ import java.util.Set;
 final class MembershipChange {
   private final Group group;
   private final Leader leader;
+  private boolean isFinished;
 
   MembershipChange(Group group, Leader leader) {
     this.group = group;
     this.leader = leader;
   }
 
+  /** Returns whether the last {@link #process} found nothing to do or to wait for. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
   void process() {
+    isFinished = false;
     if (!group.log.isMembershipCommitted()) {
       return;
     }
@@ -33,6 +40,8 @@ final class MembershipChange {
       if (!next.equals(current)) {
         group.proposeMembership(next);
       }
+    } else {
+      isFinished = true;
     }
   }
 

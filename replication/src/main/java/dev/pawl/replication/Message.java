@@ -12,6 +12,11 @@ sealed interface Message {
     return !(this instanceof PollRequest || this instanceof VoteRequest || this instanceof Append);
   }
 
+  /** Returns whether this only keeps an idle group's timeouts from expiring. */
+  default boolean isKeepAlive() {
+    return this instanceof KeepAlive || this instanceof KeepAliveResponse;
+  }
+
   /** Returns whether this is sent on behalf of a membership older than {@code version}. */
   default boolean predatesMembership(long version) {
     return switch (this) {
@@ -85,6 +90,14 @@ sealed interface Message {
 
   /** The logs do not match at {@code previous}; {@code hint} is the last entry that may. */
   record AppendRejected(long probeId, LogPosition hint, long commitIndex) implements Message {}
+
+  /**
+   * The heartbeat of an idle group, which neither side processes in a turn. A follower that has
+   * committed up to {@code commitIndex} answers at its own next heartbeat.
+   */
+  record KeepAlive(long commitIndex) implements Message {}
+
+  record KeepAliveResponse() implements Message {}
 
   /** The leader hands over: the receiver campaigns at once, without a pre-vote. */
   record TimeoutNow() implements Message {}

@@ -13,6 +13,9 @@ final class Peer {
   /** The node's {@link WalSyncer#getDelayNanos} as of its last frame. */
   long syncDelayNanos;
 
+  /** How long the node's last frame waited in {@link DeferredFrames}. */
+  long frameAgeNanos;
+
   /** The node's stalls as of its last frame. */
   StallStatus stallStatus = StallStatus.NONE;
 

@@ -56,8 +56,9 @@ final class Peers {
     peersWithMessages.clear();
   }
 
-  void onFrame(int senderId, FrameReader.Frame frame) {
+  void onFrame(int senderId, FrameReader.Frame frame, long ageNanos) {
     Peer peer = get(senderId);
+    peer.frameAgeNanos = ageNanos;
     peer.clockOffsetMillis = frame.epochMillis() - getMonotonicMillis();
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
@@ -70,15 +71,24 @@ final class Peers {
    * at once.
    */
   boolean isClockTrusted(int nodeId, Membership membership) {
-    long localOffsetMillis = clock.getEpochMillis() - getMonotonicMillis();
+    long localOffsetMillis = getLocalOffsetMillis();
     Long offsetMillis = getClockOffsetMillis(nodeId, localOffsetMillis);
     return offsetMillis != null
         && membership.hasQuorum(
-            voterId -> {
-              Long voterOffsetMillis = getClockOffsetMillis(voterId, localOffsetMillis);
-              return voterOffsetMillis != null
-                  && Math.abs(voterOffsetMillis - offsetMillis) <= maxClockSkewMillis;
-            });
+            voterId -> isClose(getClockOffsetMillis(voterId, localOffsetMillis), offsetMillis));
+  }
+
+  /** Returns whether the wall clock of the peer {@code nodeId} is close to the local one. */
+  boolean isClockClose(int nodeId) {
+    return isClose(get(nodeId).clockOffsetMillis, getLocalOffsetMillis());
+  }
+
+  private boolean isClose(@Nullable Long offsetMillis, long otherOffsetMillis) {
+    return offsetMillis != null && Math.abs(offsetMillis - otherOffsetMillis) <= maxClockSkewMillis;
+  }
+
+  private long getLocalOffsetMillis() {
+    return clock.getEpochMillis() - getMonotonicMillis();
   }
 
   private @Nullable Long getClockOffsetMillis(int nodeId, long localOffsetMillis) {

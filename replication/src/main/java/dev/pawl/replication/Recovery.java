@@ -131,6 +131,9 @@ final class Recovery {
 
   /** Returns the nodes that have not answered the poll for the current leader, or else any poll. */
   List<Integer> getAwaitedNodeIds() {
+    if (pendingPolls.isEmpty()) {
+      return List.of();
+    }
     Collection<Electorate> polls = target == null ? pendingPolls : List.of(target.electorate());
     return polls.stream()
         .filter(pendingPolls::contains)

@@ -9,7 +9,8 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
- * The replicas of one event loop, which is the only thread that calls this object.
+ * The replicas of one event loop, which is the only thread that calls this object, apart from
+ * {@link #tryDeferFrame}.
  *
  * <p>The loop passes in frames and disconnects, runs storage callbacks and the state machines' own
  * work, and then calls {@link #endTurn}. It may park until {@link #getNextDeadlineNanos}, or the
@@ -25,6 +26,7 @@ public final class ReplicaHost {
   private static final int OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS = 60;
 
   private final HostContext context;
+  private final DeferredFrames deferredFrames;
   private final Map<Integer, Group> groupsById = new TreeMap<>();
 
   /**
@@ -50,6 +52,7 @@ public final class ReplicaHost {
     context =
         new HostContext(
             nodeId, config, clock, random, storage, transport, stateMachineFactory, listener);
+    deferredFrames = new DeferredFrames(clock);
     replicaBootId = bootId;
   }
 
@@ -152,7 +155,7 @@ public final class ReplicaHost {
    * @return false if this replica does not lead, or the target is not ready to
    */
   public boolean transferLeadership(int groupId, int targetNodeId) {
-    context.scheduler.readClock();
+    beginEvent();
     Leader leader = getGroup(groupId).getLeader();
     return leader != null && leader.getHandover().tryStart(targetNodeId);
   }
@@ -167,6 +170,7 @@ public final class ReplicaHost {
    *     voters alone. That loses the committed entries that no survivor holds.
    */
   public void proceedWithout(int downNodeId, boolean isLost) {
+    beginEvent();
     if (downNodeId != context.nodeId) {
       Peer peer = context.peers.get(downNodeId);
       peer.isLost = isLost;
@@ -179,6 +183,10 @@ public final class ReplicaHost {
   /** Returns whether {@link #proceedWithout} is in force for {@code nodeId}. */
   public boolean isExcluded(int nodeId) {
     return context.isExcluded(nodeId);
+  }
+
+  public boolean isLeader(int groupId) {
+    return getGroup(groupId).getLeader() != null;
   }
 
   /** Returns the status of an open group. */
@@ -194,26 +202,34 @@ public final class ReplicaHost {
    */
   public void onFrame(int fromNodeId, byte[] frame) {
     FrameReader.Frame decoded = FrameReader.decode(fromNodeId, frame);
-    context.scheduler.readClock();
-    context.peers.onFrame(fromNodeId, decoded);
-    for (Envelope envelope : decoded.envelopes()) {
-      Group group = groupsById.get(envelope.groupId());
-      if (group != null) {
-        group.onMessage(envelope);
-      }
+    beginEvent();
+    dispatchFrame(fromNodeId, decoded, 0);
+  }
+
+  /**
+   * Keeps {@code frame} for the next turn if it is not worth waking the loop for. Thread-safe.
+   *
+   * @return false if the frame must be passed to {@link #onFrame}
+   * @throws dev.pawl.protocol.MalformedDataException as {@link #onFrame} does
+   */
+  public boolean tryDeferFrame(int fromNodeId, byte[] frame) {
+    if (!FrameReader.isDeferrable(frame)) {
+      return false;
     }
+    deferredFrames.add(fromNodeId, FrameReader.decode(fromNodeId, frame));
+    return true;
   }
 
   /** Reports that the connection with a peer has closed, which starts elections in its groups. */
   public void onPeerDisconnected(int peerNodeId) {
-    context.scheduler.readClock();
+    beginEvent();
     groupsById.values().forEach(group -> group.onPeerDisconnected(peerNodeId));
   }
 
   /** Runs due timeouts, applies committed entries, syncs the log and sends this turn's frames. */
   public void endTurn() {
     Scheduler scheduler = context.scheduler;
-    scheduler.readClock();
+    beginEvent();
     long stallNanos = scheduler.getStallMonitor().pollStallNanos();
     if (stallNanos > 0) {
       groupsById.values().forEach(group -> group.onStall(stallNanos));
@@ -248,6 +264,23 @@ public final class ReplicaHost {
   public void close() {
     List.copyOf(groupsById.values()).forEach(Group::close);
     groupsById.clear();
+  }
+
+  /** Deferred frames go first: they would cancel a later disconnect's election, or an override. */
+  private void beginEvent() {
+    context.scheduler.readClock();
+    deferredFrames.drainTo(this::dispatchFrame);
+  }
+
+  /** A frame waits for one heartbeat interval at most, unless this process was paused. */
+  private void dispatchFrame(int fromNodeId, FrameReader.Frame frame, long ageNanos) {
+    context.peers.onFrame(fromNodeId, frame, Math.min(ageNanos, context.heartbeatIntervalNanos));
+    for (Envelope envelope : frame.envelopes()) {
+      Group group = groupsById.get(envelope.groupId());
+      if (group != null) {
+        group.onMessage(envelope);
+      }
+    }
   }
 
   private Group getOrOpenGroup(int groupId) {

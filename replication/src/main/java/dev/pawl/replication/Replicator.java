@@ -3,6 +3,7 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.storage.LogEntry;
@@ -82,6 +83,21 @@ final class Replicator {
   /** Returns the last entry that need not stay in the cache for this follower. */
   long getUnneededIndex() {
     return snapshotSender == null && isResponsive() ? nextIndex - 1 : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the follower needs nothing, and has been answering. */
+  boolean isIdle(long confirmationRound) {
+    return isStreaming()
+        && isNormal
+        && matchIndex == log.getLastIndex()
+        && sentCommitIndex == matchIndex
+        && unappliedCount == 0
+        && confirmedRound == confirmationRound
+        && host.getNowNanos() - lastResponseNanos < host.electionTimeoutNanos / 2;
+  }
+
+  void sendKeepAlive() {
+    send(new KeepAlive(sentCommitIndex));
   }
 
   void requestHeartbeat() {

@@ -72,7 +72,7 @@ final class Scheduler {
 
   /** Activates {@code group} no later than {@code timeNanos}. It may be earlier, and only once. */
   void wakeAt(Group group, long timeNanos) {
-    // A heartbeat activates every group.
+    // A heartbeat activates every group that has a timeout before the next one.
     if (timeNanos < nextHeartbeatNanos) {
       sleepingGroups.add(group);
       nextWakeNanos = Math.min(nextWakeNanos, timeNanos);

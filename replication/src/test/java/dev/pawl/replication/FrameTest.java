@@ -7,6 +7,8 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
 import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
@@ -46,6 +48,8 @@ class FrameTest {
                   new LogEntry(POSITION.index() + 1, 4, LogEntry.COMMAND, new byte[] {1, 2, 3}))),
           new AppendAccepted(9, 8, 6, 7, true),
           new AppendRejected(10, POSITION, 11),
+          new KeepAlive(16),
+          new KeepAliveResponse(),
           new TimeoutNow(),
           new SnapshotChunk(
               12, 13, POSITION, true, List.of(new KeyValue(new byte[] {4}, new byte[] {5, 6}))),

@@ -148,7 +148,6 @@ final class TestNetwork {
 
   private void deliver(int senderId, int receiverId, byte[] frame, long delayNanos) {
     TestNode receiver = cluster.getNode(receiverId);
-    cluster.events.schedule(
-        delayNanos, () -> receiver.execute(() -> receiver.getHost().onFrame(senderId, frame)));
+    cluster.events.schedule(delayNanos, () -> receiver.receiveFrame(senderId, frame));
   }
 }

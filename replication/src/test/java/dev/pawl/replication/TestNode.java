@@ -20,6 +20,7 @@ final class TestNode implements Clock, ReplicaListener {
   private long turnNanos = Long.MAX_VALUE;
   private long clockSkewMillis;
   private int createdMachineCount;
+  private int turnCount;
   private boolean isPaused;
 
   TestNode(TestCluster cluster, int id) {
@@ -135,6 +136,16 @@ final class TestNode implements Clock, ReplicaListener {
     }
   }
 
+  void receiveFrame(int senderId, byte[] frame) {
+    if (isUp() && !host.tryDeferFrame(senderId, frame)) {
+      execute(() -> host.onFrame(senderId, frame));
+    }
+  }
+
+  int getTurnCount() {
+    return turnCount;
+  }
+
   @Override
   public long getMonotonicNanos() {
     return cluster.events.getNowNanos();
@@ -191,6 +202,7 @@ final class TestNode implements Clock, ReplicaListener {
       inbox.remove().run();
     }
     host.getGroupIds().forEach(this::confirmMembership);
+    turnCount++;
     host.endTurn();
     scheduleTurn(
         Math.max(host.getNextDeadlineNanos() - getMonotonicNanos(), MAX_TURN_DELAY_NANOS / 4));

@@ -9,6 +9,6 @@ public interface PartitionLoops {
   /** Runs {@code task} on each partition loop, and then {@code onDone} on the control loop. */
   <T> void gather(Function<Reconciler, T> task, Consumer<List<T>> onDone);
 
-  /** Runs {@code onDone} on the control loop, once each loop's log writes so far are durable. */
-  void awaitDurability(Runnable onDone);
+  /** Like {@link #gather}, but wakes no loop, so an idle one waits for its next heartbeat. */
+  <T> void gatherLazily(Function<Reconciler, T> task, Consumer<List<T>> onDone);
 }

@@ -111,6 +111,12 @@ public final class Reconciler {
     int transferCount = 0;
     for (Hosted hosted : hostedByPartition.values()) {
       Assignment assignment = hosted.assignment;
+      hosted.millisSinceReturn += elapsedMillis;
+      if (assignment.isSettled() && !host.isLeader(assignment.groupId())) {
+        hosted.intakeBytes = 0;
+        hosted.readyMillis = 0;
+        continue;
+      }
       ReplicaStatus status = host.getStatus(assignment.groupId());
       if (!assignment.isSettled() && assignment.isReachedBy(status)) {
         arrivals.add(new ControlMessage.Arrival(assignment.groupId(), assignment.version()));
@@ -123,7 +129,6 @@ public final class Reconciler {
         reducedPartitions.add(assignment.groupId());
       }
       hosted.intakeBytes = 0;
-      hosted.millisSinceReturn += elapsedMillis;
       hosted.readyMillis =
           isPreferredLeaderReady(assignment, status) ? hosted.readyMillis + elapsedMillis : 0;
       if (transferCount < MAX_TRANSFERS_PER_REPORT && returnLeadership(hosted)) {

@@ -4,24 +4,32 @@ import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.replication.Replica;
+import dev.pawl.storage.Storage;
 import java.util.List;
 
 /**
  * Sends the node's heartbeat to the controller, on the control loop. Every loop contributes to it,
- * so a node with a hung loop or a hung disk is silent, and is replaced like a dead one.
+ * and it waits for a sync of the WAL, so a node with a hung loop or a hung disk is silent, and is
+ * replaced like a dead one.
  */
 public final class Reporter {
   private static final long INTERVAL_MILLIS = 500;
 
   private final CatalogCopy catalogCopy;
   private final PartitionLoops loops;
+  private final Storage storage;
   private final PeerMessenger peers;
   private final Timers timers;
 
   public Reporter(
-      CatalogCopy catalogCopy, PartitionLoops loops, PeerMessenger peers, Timers timers) {
+      CatalogCopy catalogCopy,
+      PartitionLoops loops,
+      Storage storage,
+      PeerMessenger peers,
+      Timers timers) {
     this.catalogCopy = catalogCopy;
     this.loops = loops;
+    this.storage = storage;
     this.peers = peers;
     this.timers = timers;
   }
@@ -30,10 +38,9 @@ public final class Reporter {
     timers.schedule(
         INTERVAL_MILLIS,
         () ->
-            loops.awaitDurability(
-                () ->
-                    loops.gather(
-                        reconciler -> reconciler.createReport(INTERVAL_MILLIS), this::sendReport)));
+            loops.gatherLazily(
+                reconciler -> reconciler.createReport(INTERVAL_MILLIS),
+                parts -> storage.sync(() -> sendReport(parts))));
   }
 
   private void sendReport(List<ControlMessage.Report> parts) {

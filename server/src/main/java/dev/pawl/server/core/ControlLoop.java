@@ -65,6 +65,7 @@ final class ControlLoop implements NodeLoop {
   private final MembershipCheck membershipCheck;
   private final NodeRequestRouter nodeRequests;
   private final ModuleValidator validator;
+  private final Reporter reporter;
   private @Nullable CatalogMachine machine;
   private @Nullable Leadership leadership;
   private long publishedVersion;
@@ -123,6 +124,7 @@ final class ControlLoop implements NodeLoop {
             formation,
             statusService,
             new TrafficReader(partitionLoops, environment.getClock()));
+    reporter = new Reporter(catalogCopy, partitionLoops, resources.storage(), peers, timers);
     validator =
         new ModuleValidator(
             environment.getGuestRuntime(),
@@ -133,7 +135,7 @@ final class ControlLoop implements NodeLoop {
   void start() {
     formation.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
-    new Reporter(catalogCopy, partitionLoops, peers, timers).scheduleReport();
+    reporter.scheduleReport();
     new RecoveryWatcher(
             settings.spec().id(),
             catalogCopy,

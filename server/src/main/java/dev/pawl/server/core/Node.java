@@ -125,7 +125,7 @@ public final class Node {
         && fromClusterId != NodeStatus.NO_CLUSTER
         && fromClusterId == getClusterId()) {
       PartitionLoop loop = partitionLoops.getLoop(loopIndex);
-      loop.post(dropIfMalformed(fromNodeId, () -> loop.getHost().onFrame(fromNodeId, frame)));
+      dropIfMalformed(fromNodeId, () -> postPeerFrame(loop, fromNodeId, frame)).run();
     }
   }
 
@@ -136,6 +136,12 @@ public final class Node {
     } else if (loopIndex < partitionLoops.getLoopCount()) {
       PartitionLoop loop = partitionLoops.getLoop(loopIndex);
       loop.post(() -> loop.getHost().onPeerDisconnected(peerNodeId));
+    }
+  }
+
+  private static void postPeerFrame(PartitionLoop loop, int fromNodeId, byte[] frame) {
+    if (!loop.getHost().tryDeferFrame(fromNodeId, frame)) {
+      loop.post(dropIfMalformed(fromNodeId, () -> loop.getHost().onFrame(fromNodeId, frame)));
     }
   }
 

@@ -10,8 +10,9 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
-import dev.pawl.storage.Storage;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A loop that hosts partitions: an engine, its replicas and their reconciler. */
 final class PartitionLoop implements NodeLoop {
@@ -19,6 +20,7 @@ final class PartitionLoop implements NodeLoop {
   private final Engine engine;
   private final ReplicaHost host;
   private final Reconciler reconciler;
+  private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private long revision;
 
   PartitionLoop(
@@ -51,13 +53,14 @@ final class PartitionLoop implements NodeLoop {
             resources.storage().getRecoveredGroupIds());
   }
 
-  /** The only method that other threads call. */
+  /** Other threads call only this, {@link #defer} and {@link ReplicaHost#tryDeferFrame}. */
   void post(Runnable task) {
     resources.executor().execute(task);
   }
 
-  Storage getStorage() {
-    return resources.storage();
+  /** Runs {@code task} in the next turn, without causing one. */
+  void defer(Runnable task) {
+    deferredTasks.add(task);
   }
 
   ReplicaHost getHost() {
@@ -85,6 +88,9 @@ final class PartitionLoop implements NodeLoop {
 
   @Override
   public void endTurn() {
+    for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
+      task.run();
+    }
     engine.endTurn();
     host.endTurn();
   }

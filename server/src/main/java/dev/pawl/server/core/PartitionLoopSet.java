@@ -6,7 +6,6 @@ import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Request.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -45,28 +44,31 @@ final class PartitionLoopSet implements PartitionLoops {
 
   @Override
   public <T> void gather(Function<Reconciler, T> task, Consumer<List<T>> onDone) {
-    collect((loop, onResult) -> onResult.accept(task.apply(loop.getReconciler())), onDone);
+    collect(PartitionLoop::post, task, onDone);
   }
 
   @Override
-  public void awaitDurability(Runnable onDone) {
-    this.<Done>collect(
-        (loop, onResult) -> loop.getStorage().sync(() -> onResult.accept(new Done())),
-        _ -> onDone.run());
+  public <T> void gatherLazily(Function<Reconciler, T> task, Consumer<List<T>> onDone) {
+    collect(PartitionLoop::defer, task, onDone);
   }
 
-  /** Starts {@code task} on each loop, and passes all results to the control loop. */
-  private <T> void collect(BiConsumer<PartitionLoop, Consumer<T>> task, Consumer<List<T>> onDone) {
+  /** Runs {@code task} on each loop. The last to finish passes all results to the control loop. */
+  private <T> void collect(
+      BiConsumer<PartitionLoop, Runnable> submitter,
+      Function<Reconciler, T> task,
+      Consumer<List<T>> onDone) {
     List<T> results = new ArrayList<>();
     Consumer<T> onResult =
-        result ->
-            controlExecutor.execute(
-                () -> {
-                  results.add(result);
-                  if (results.size() == loops.size()) {
-                    onDone.accept(results);
-                  }
-                });
-    loops.forEach(loop -> loop.post(() -> task.accept(loop, onResult)));
+        result -> {
+          synchronized (results) {
+            results.add(result);
+            if (results.size() == loops.size()) {
+              controlExecutor.execute(() -> onDone.accept(results));
+            }
+          }
+        };
+    for (PartitionLoop loop : loops) {
+      submitter.accept(loop, () -> onResult.accept(task.apply(loop.getReconciler())));
+    }
   }
 }
