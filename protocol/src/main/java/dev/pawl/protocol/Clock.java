@@ -1,5 +1,7 @@
 package dev.pawl.protocol;
 
+import java.lang.management.ManagementFactory;
+
 /** The source of time, which the simulator replaces. */
 public interface Clock {
   Clock SYSTEM =
@@ -13,6 +15,11 @@ public interface Clock {
         public long getEpochMillis() {
           return System.currentTimeMillis();
         }
+
+        @Override
+        public long getThreadCpuNanos() {
+          return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
       };
 
   /** Returns a time for timeouts, which never decreases and has no fixed origin. */
@@ -20,4 +27,11 @@ public interface Clock {
 
   /** Returns the wall-clock time, which may jump in either direction. */
   long getEpochMillis();
+
+  /**
+   * Returns the CPU time of the calling thread. By default, as in a simulation, work takes none.
+   */
+  default long getThreadCpuNanos() {
+    return 0;
+  }
 }

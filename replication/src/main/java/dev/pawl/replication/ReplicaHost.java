@@ -230,7 +230,7 @@ public final class ReplicaHost {
   public void endTurn() {
     Scheduler scheduler = context.scheduler;
     beginEvent();
-    long stallNanos = scheduler.getStallMonitor().pollStallNanos();
+    long stallNanos = scheduler.getStallMonitor().beginTurn();
     if (stallNanos > 0) {
       groupsById.values().forEach(group -> group.onStall(stallNanos));
     }

@@ -16,7 +16,7 @@ final class Scheduler {
   private final long heartbeatIntervalNanos;
   private final ArrayDeque<Group> activeGroups = new ArrayDeque<>();
   private final Set<Group> sleepingGroups = new LinkedHashSet<>();
-  private final StallMonitor stallMonitor = new StallMonitor();
+  private final StallMonitor stallMonitor;
   private long monotonicNanos;
   private long nowNanos;
   private long nextHeartbeatNanos;
@@ -27,6 +27,7 @@ final class Scheduler {
 
   Scheduler(Clock clock, long heartbeatIntervalNanos) {
     this.clock = clock;
+    stallMonitor = new StallMonitor(clock);
     this.heartbeatIntervalNanos = heartbeatIntervalNanos;
     monotonicNanos = clock.getMonotonicNanos();
   }

@@ -1,14 +1,19 @@
 package dev.pawl.replication;
 
+import dev.pawl.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Measures a loop's stalls: the times at which it was due to run and did not, because its process
- * was stopped, collected garbage or had no CPU, or because a turn was long. All times are those of
- * the {@link Scheduler}. See journal/slow-replica.md.
+ * was stopped, collected garbage or had no CPU. A long turn is no stall, since the work of a leader
+ * would follow its leadership. Parameters are times of the {@link Scheduler}. See
+ * journal/slow-replica.md.
  */
 final class StallMonitor {
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A loop that ran for more than this fraction of its delay was busy. */
+  private static final int BUSY_DIVISOR = 4;
 
   /** A stall adds at most this much to a burst, so one stall never reaches the threshold. */
   private static final long MAX_BURST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -28,6 +33,8 @@ final class StallMonitor {
 
   private static final long PROBE_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private final Clock clock;
+  private long turnStartCpuNanos;
   private long probeUntilNanos;
   private long lastStallEndNanos;
   private long burstNanos;
@@ -37,10 +44,15 @@ final class StallMonitor {
   /** The decaying total as of {@link #lastStallEndNanos}. */
   private double totalNanos;
 
+  StallMonitor(Clock clock) {
+    this.clock = clock;
+  }
+
   /** Records that the loop was due at {@code dueNanos}, and runs at {@code nowNanos}. */
   void onRun(long dueNanos, long nowNanos) {
     long stallNanos = nowNanos - dueNanos;
-    if (stallNanos < MIN_STALL_NANOS) {
+    if (stallNanos < MIN_STALL_NANOS
+        || clock.getThreadCpuNanos() - turnStartCpuNanos > stallNanos / BUSY_DIVISOR) {
       return;
     }
     long drainedNanos = (dueNanos - lastStallEndNanos) / BURST_DRAIN_DIVISOR;
@@ -64,8 +76,9 @@ final class StallMonitor {
     return nowNanos < probeUntilNanos ? nowNanos + PROBE_INTERVAL_NANOS : Long.MAX_VALUE;
   }
 
-  /** Returns the total length of the stalls since the last call. */
-  long pollStallNanos() {
+  /** Returns the total length of the stalls since the previous turn began. */
+  long beginTurn() {
+    turnStartCpuNanos = clock.getThreadCpuNanos();
     long stallNanos = unreportedNanos;
     unreportedNanos = 0;
     return stallNanos;

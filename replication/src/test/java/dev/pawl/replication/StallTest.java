@@ -72,6 +72,16 @@ class StallTest {
   }
 
   @Test
+  void longTurnsCauseNoHandover() {
+    for (int turnIndex = 0; turnIndex < 40; turnIndex++) {
+      leader.runLongTask(100);
+      cluster.runFor(25);
+    }
+
+    assertTermUnchanged();
+  }
+
+  @Test
   void simultaneousStallsOfAllNodesCauseNoHandover() {
     stallRepeatedly(cluster.getNodes(), 100, 100, 25);
 

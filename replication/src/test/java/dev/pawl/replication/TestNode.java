@@ -20,6 +20,7 @@ final class TestNode implements Clock, ReplicaListener {
   private long turnNanos = Long.MAX_VALUE;
   private long clockSkewMillis;
   private int createdMachineCount;
+  private long cpuNanos;
   private int turnCount;
   private boolean isPaused;
 
@@ -81,6 +82,14 @@ final class TestNode implements Clock, ReplicaListener {
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
     scheduleTurn(0);
+  }
+
+  /** Keeps the loop busy in one task, while the other nodes run. */
+  void runLongTask(long durationMillis) {
+    setPaused(true);
+    cluster.runFor(durationMillis);
+    cpuNanos += durationMillis * EventQueue.NANOS_PER_MILLI;
+    setPaused(false);
   }
 
   void setClockSkewMillis(long clockSkewMillis) {
@@ -149,6 +158,11 @@ final class TestNode implements Clock, ReplicaListener {
   @Override
   public long getMonotonicNanos() {
     return cluster.events.getNowNanos();
+  }
+
+  @Override
+  public long getThreadCpuNanos() {
+    return cpuNanos;
   }
 
   @Override
