@@ -123,6 +123,21 @@ sync or collection on a server. That suggests TCP's minimum retransmission timeo
 Spreading the returns also helped six machines with one powered off. Its zone's other node takes all 240 replicas, and the stall when leaders then moved fell from
 2.1 s (55c8b14) to 0.8 s (97af24e). The power loss itself cost 1.4 s in both.
 
+### Traced at the client too
+
+Two more runs, after [a handover began to refuse whole frames](slow-replica.md#the-handover), had longest stalls of **496 and 514 ms**, on other VMs than the runs above. So that
+change is not the remedy. The second run also logged each batch that took over 200 ms, and each of its refusals. It shows several causes, none of them fixed:
+
+| While | Oldest batch, ms | What the traces show |
+|---|---|---|
+| Growing | 240 to 363 | A handover needs four syncs in a row, and nodes that copy snapshots had syncs of 60 to 210 ms. A new leader then took 100 to 230 ms for its first batch |
+| Growing | 300 | A collection of 160 ms in the benchmark's own process, which delayed 47 partitions |
+| Shrinking | 250 to 290 | A leaving node needed 70 to 110 ms to commit its last entries, and its `TimeoutNow` took 55 to 90 ms to arrive, with no slow sync or turn. It is probably queued behind snapshot chunks, which share the connection |
+| Both | 221 to 253 | About 20 partitions of one node wait together, with no event on any server. The servers counted at most one retransmission timeout each, but 150 to 500 loss probes, which can also wait 200 ms. Unconfirmed |
+
+No batch was older than 363 ms. The rest of a message's 514 ms was not traced; it may be the wait for the batches before it. In the first run, half of all handovers took under 80 ms.
+The next things to try are a separate connection for snapshots, and delaying a handover until neither node is copying one.
+
 ## 11. Load curves
 
 At 7cfc75b, with 333,000 instances per machine and trials of 20 s. Each cell is p99 in ms and server CPU per message in µs; a star marks a trial within all limits.

@@ -32,3 +32,38 @@ multiples of their interval, and the loops' frames share system calls: the netwo
 
 After some load, a node then used 2.7% of a core on the loaded machine. On an idle machine, 25 s after their start and with no load before, three nodes used 5.6 to 6.4%
 each, probably because their code was still interpreted. The goal of 2% is not shown.
+
+### Keep-alives
+
+By thread, 25 to 35 s after the start, a node used 5.3 to 6.2%: the loops 2.3% in 220 wake-ups a second, the JIT compilers 1.5 to 2.0%, the network threads 0.9%, and the first
+flush of each partition 0.5%. The guess of interpreted code was only a part. Each heartbeat ran every group's turn on both sides, and woke a loop for its own timer, each
+peer's heartbeat and each peer's response. The node's report woke it another three times every 500 ms.
+
+| Option | Outcome |
+|---|---|
+| Idle groups send nothing, and one heartbeat per node pair stands for them | Needs a protocol for entering and leaving that state, which survives lost frames and removed replicas. Not built |
+| A heartbeat every 400 ms when idle | A pause of 600 ms would cause an election. Not built |
+| **An idle group sends a keep-alive of a few bytes, which neither side processes in a turn.** A frame of those waits for the loop's own heartbeat | About 85 wake-ups of the loops a second |
+| **The report is also made in that turn,** and waits for one sync instead of one per loop | About 60 |
+
+A keep-alive keeps no state that could be lost. It carries the commit index, a follower that differs does not answer, and after 500 ms without an answer the leader sends appends
+again. The election timeout counts from the frame's arrival, so failover takes as long as before. `RecoveryTest` found one bug: a deferred frame was handled after an operator's
+override, and cancelled it.
+
+Three idle 8-core VMs, each with an old and a new cluster side by side, so nine nodes of each. The figures are percent of a core, as the range and the median:
+
+```sh
+pawl cluster up --nodes 3 --data-dir idle --set core-count=10 --set memory-mib=3000    # 8 loops, as on 32 cores
+sleep 130; top -b -d 40 -n 2 -p "$(find idle -name '*.pid' -exec cat {} + | paste -sd,)" | tail -3
+```
+
+| Seconds after the start | Old | New |
+|---|---|---|
+| 30 to 50 | 4.3 to 5.6; 4.5 | 3.3 to 5.4; 4.5 |
+| 50 to 90 | 2.9 to 4.7; 3.6 | 2.5 to 3.8; 3.1 |
+| 90 to 130 | 2.0 to 3.5; 2.9 | 1.6 to 2.4; 2.1 |
+| 130 to 170 | 2.2 to 2.9; 2.5 | 1.6 to 2.8; **1.8** |
+
+These are sums of `/proc/PID/task/*/schedstat`, which `top` reports more coarsely. **The goal of 2% is met only by the median, and only after two minutes.** In the last row,
+the JIT compilers still use 0.3 to 1.1%, and everything else 1.2 to 1.7%, against 1.8 to 2.3% before. The first minute did not improve: code that runs less often is interpreted
+for longer, and compiled later. Higher compilation thresholds would hide that, but delay the warm-up under load, and were not tried.
