@@ -23,7 +23,10 @@ public final class Scheduler {
   /** The loop counts as shared for this long after two tenants have run on it in succession. */
   private static final long SHARED_NANOS = 1_000_000_000;
 
-  /** On a shared loop, a checkpoint's fuel above this counts {@link #REPLICATION_FACTOR} times. */
+  /**
+   * On a shared loop, a checkpoint's fuel above this counts {@link #REPLICATION_FACTOR} times. On
+   * any other, its fuel up to this is free, so that the default quota lets a tenant fill the loop.
+   */
   private static final long SMALL_CHECKPOINT_FUEL = 1_000;
 
   private static final long REPLICATION_FACTOR = 32;
@@ -77,8 +80,13 @@ public final class Scheduler {
   }
 
   public void chargeFuel(Tenant tenant, long fuel) {
+    chargeFuel(tenant, fuel, 0);
+  }
+
+  /** {@code exemptFuel} is the part of {@code fuel} that does not count toward the quota. */
+  private void chargeFuel(Tenant tenant, long fuel, long exemptFuel) {
     usedFuel += fuel;
-    tenant.chargeFuel(fuel, fuel < TIMED_FUEL ? fuel : measureCost(fuel), nowNanos);
+    tenant.chargeFuel(fuel, (fuel < TIMED_FUEL ? fuel : measureCost(fuel)) - exemptFuel, nowNanos);
     if (tenant.getId() != lastTenantId) {
       if (lastTenantId != NO_TENANT) {
         sharedUntilNanos = nowNanos + SHARED_NANOS;
@@ -89,7 +97,8 @@ public final class Scheduler {
 
   /** Charges for a guest's instructions, and for the checkpoint that every replica applies. */
   public void chargeCallback(Tenant tenant, long guestFuel, long checkpointFuel) {
-    chargeFuel(tenant, guestFuel + checkpointFuel);
+    long exemptFuel = isShared() ? 0 : Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL);
+    chargeFuel(tenant, guestFuel + checkpointFuel, exemptFuel);
     if (checkpointFuel > SMALL_CHECKPOINT_FUEL && isShared()) {
       tenant.chargeQuota(
           (checkpointFuel - SMALL_CHECKPOINT_FUEL) * (REPLICATION_FACTOR - 1), nowNanos);

@@ -66,7 +66,7 @@ public final class Tenant {
     return Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos());
   }
 
-  /** {@code cost} is {@code fuel}, or more if that fuel took unusually long. */
+  /** {@code fuel} counts toward the turn's share, and {@code cost} toward the quota. */
   void chargeFuel(long fuel, long cost, long nowNanos) {
     fuelDebt += fuel;
     // Only a message's further modules run while the tenant is in debt. They add to the same delay.

@@ -1,5 +1,7 @@
 package dev.pawl.engine.schedule;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import static dev.pawl.sandbox.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +39,27 @@ class SchedulerTest implements Clock {
     }
 
     assertThat(100.0 * busyNanos / nowNanos).isBetween(maxPercent / 2, maxPercent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200000", "2, 100000"})
+  void smallCheckpointsCountTowardTheQuotaOnlyOnASharedLoop(int tenantCount, int expectedCount) {
+    Scheduler scheduler = new Scheduler(this);
+    Tenant tenant = new Tenant(1, new EngineMetrics().getOrCreateTenant(1), nowNanos);
+    Tenant other = new Tenant(2, new EngineMetrics().getOrCreateTenant(2), nowNanos);
+    tenant.setQuotas(Quotas.DEFAULT);
+    int callbackCount = 0;
+
+    for (; nowNanos < 180_000_000; nowNanos += IDLE_TURN_NANOS / 10) {
+      scheduler.readClock();
+      scheduler.chargeFuel(tenantCount == 1 ? tenant : other, 0);
+      for (; scheduler.canRun(tenant); callbackCount++) {
+        scheduler.chargeCallback(tenant, 500, 500);
+      }
+      scheduler.runQueuedWork();
+    }
+
+    assertThat(callbackCount).isCloseTo(expectedCount, withinPercentage(1));
   }
 
   @Override
