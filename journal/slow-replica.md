@@ -15,7 +15,7 @@ lost in any design. The handover then has to finish within the 25 ms before the 
 | A shorter election timeout | Every collection of that length would cause an election, with unknown outcomes. Not built |
 | Followers time the leader's frames | Clients learn of a new leader only from the old one, so this ends no sooner, and it confuses a slow network with a slow node. Not built |
 | A thread that sleeps and measures how late it wakes | It keeps an idle node awake, and the simulator has no threads. Not built |
-| Each loop measures how late it runs | Met the target, but moved leaderships under load; see below |
+| Each loop measures how late it runs | As fast, but it moved leaderships under load; see below |
 | **The same, if the thread used almost no CPU meanwhile** | Chosen |
 
 A parked loop cannot tell that its process was stopped, so it parks for at most 10 ms while its log is being written. An idle loop notices only late heartbeats.
@@ -57,8 +57,15 @@ at 400,000 messages/s had a p99 of 106 ms before the fault, for a reason that wa
 
 Each cell is the acknowledgement p99 in ms before and during the fault. Old and new alternated, and every run was verified.
 
-The command at the top, on the 32-core machine, gave 7.4, 13.0 in one run and 10.4, 29.2 in a traced one. With a fault of 8 s the two unavoidable stalls are nearly 1% of the
-messages, so p99 lies on a cliff.
+The command at the top, on the 32-core machine. There were only two runs of each, and the new build also wrote a trace of its stalls and handovers.
+
+| New | Old | New | Old |
+|---|---|---|---|
+| 9.8, 27.0 | 8.1, 112 | 9.0, 27.3 | 8.8, 113 |
+
+**With this fault of 8 s the target is missed, by a factor of 1.5.** Two runs before the check of the CPU time gave 7.4, 13.0 and, traced, 10.4, 29.2. The two unavoidable
+stalls delay about 0.9% of the messages, so p99 is close to the p99.9 of all others. Only a handover after a single pause would avoid that. The default duration has a
+fault of 20 s, and with that all six runs below met the target.
 
 Three 8-core VMs, each with a whole cluster, and a fault of 20 s: `pawl bench --keys 100000 --rate 50000 --warm-up 25s --duration 60s --fault slow-replica --set memory-mib=4000`.
 These runs precede the check of the CPU time.
