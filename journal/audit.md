@@ -97,7 +97,7 @@ while all nodes were cut off from each other.
 
 Run 3 repeats run 2 after the last changes to replication. Its HTTP senders confirmed 31% fewer messages. After each power loss of three or five nodes, they
 completed at most 3 batches a second, against 35 to 85 between other faults, until about 20 s after the restart or longer. That includes 20 s in which the cluster was healthy
-and the Java sources kept their rate. The cause was not found, and run 2's log was not compared. These senders wait for each batch, and time out after 4 s.
+and the Java sources kept their rate. These senders wait for each batch, and time out after 4 s. The cause was [found later](http.md#slow-batches-after-a-restart); run 2's log was not compared.
 
 The same build ran seeds 1 to 20,000 of `pawl verify simulate` on four more 8-core VMs, in about 5 minutes: no violation, with 27,482,114 acknowledged messages
 and 1,368,283 faults.

@@ -39,14 +39,50 @@ expire a little before the batch's marks, and a new batch under the key would ot
 
 With the former client, both new tests of `HttpApiTest` fail: the one that kills each node in turn, and the one with concurrent batches.
 
-**Cost.** The digest is 3% of a node's profile samples, and the claim is one more commit before the batch. It has not been timed on an idle machine.
-These are alternating runs of `pawl bench http --keys 100000 --duration 6s`, all verified, on a shared machine with a load average of 19 to 53, in
-thousands of messages per second. They are too noisy for a ratio, but keys were slower in five of six pairs.
+**Cost.** The digest is 3% of a node's profile samples, and the claim is one more commit before the batch. These are alternating runs of
+`pawl bench http --keys 100000 --duration 10s --set memory-mib=5000`, all verified, in thousands of messages per second. Each row had an 8-core VM to itself.
 
-| Connections | Without a key | With `--idempotency-keys` |
+| Batch size; connections | Without a key | With `--idempotency-keys` | Change of the median |
+|---|---|---|---|
+| 1,000; 24 | 467, 439, 397 | 358, 311, 334 | -24% |
+| 1,000; 96 | 366, 426, 435 | 363, 352, 340 | -17% |
+| 100; 48 | 172, 130, 146 | 95, 83, 97 | -35% |
+| 1,000; 24, on an idle 32-core VM, one run of 6 s | 1,373 | 1,185 | -14% |
+
+A request has three steps in turn instead of two: the stream's lookup, the claim and the messages. That alone predicts a third less for small batches; they were
+not profiled. Sending the messages during the claim would let a refused batch apply, so nothing was changed. An earlier attempt, at a load average of 19 to 53,
+gave 181 to 710 thousand and no usable ratio.
+
+## Slow batches after a restart
+
+**Problem.** In [the third audit](audit.md#runs), HTTP senders completed at most 3 batches a second for 20 s after a restart of most nodes, while the Java sources kept their rate.
+
+**Wrong guesses.** The first suspect was the client inside each node, with stale leader hints or backoff. Timers around the stream's lookup and the claim showed tens of
+milliseconds, while the messages took seconds. The second was an exhausted memory budget, which a counter never saw. Five local nodes with the audit's workload and
+`instance-memory-mib=24` did not reproduce it: the rate was back within 2 s of `cluster up`. The audit's VMs did, where a load takes 3 ms or more.
+
+**Cause.** It was in the engine. A message that must wait requests its instances on arrival. After a restart, clients resend seconds of traffic at once, and the
+budget evicted those instances again before their messages' turn. The first message of the queue then loaded one instance, waited, and loaded the next. At 3 ms a load that
+is at most 330 messages a second, and a partition received about 400, so its queue grew until tasks expired at 5 s. A pipelining source keeps its rate with such a delay.
+An HTTP batch of 100 waits for the slowest of about 45 partitions.
+
+| Option | Verdict |
+|---|---|
+| Pin the instances of waiting messages | Not built: a queue may hold 16 MiB of messages, whose instances could exceed the budget many times |
+| Replace the request on arrival with a sliding window | Not built: it saves the wasted first load, but changes the path of every workload above the budget |
+| A blocked queue requests the instances of its next 256 tasks, up to about one load's 1 MiB | Chosen. Due timers had the same defect, and share the fix |
+
+One run each on the audit's VMs, for 140 s at 30,000 messages/s, with temporary counters in both builds. All nodes lost power at second 33, and three of five at second 90.
+
+| | Before | After |
 |---|---|---|
-| 24 | 710, 557, 188 | 462, 277, 181 |
-| 96 | 538, 568, 635 | 660, 367, 274 |
+| From each restart until 20 batches a second | 21 s; 20 s | 10 s; 13 s |
+| Longest wait in a queue after the first restart, on five nodes | 5.0 s, the timeout, on all | 1.1 to 1.4 s |
+| HTTP batches confirmed | 5,811 | 7,275 |
+| Violations | 0 | 0 |
+
+In both builds, about 6 s of that time pass before a restarted node applies a message. `IntakeTest` has a regression test for messages and one for timers: without the
+fix, 4 of 100 tasks finish in five turns.
 
 ## Shares of a node
 
