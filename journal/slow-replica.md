@@ -57,13 +57,13 @@ at 400,000 messages/s had a p99 of 106 ms before the fault, for a reason that wa
 
 Each cell is the acknowledgement p99 in ms before and during the fault. Old and new alternated, and every run was verified.
 
-The command at the top, on the 32-core machine. There were only two runs of each, and the new build also wrote a trace of its stalls and handovers.
+The command at the top, on the 32-core machine. The old build ran only twice, and the new one also wrote a trace of its stalls and handovers.
 
-| New | Old | New | Old |
-|---|---|---|---|
-| 9.8, 27.0 | 8.1, 112 | 9.0, 27.3 | 8.8, 113 |
+| New | Old | New | Old | New |
+|---|---|---|---|---|
+| 9.8, 27.0 | 8.1, 112 | 9.0, 27.3 | 8.8, 113 | 9.1, 25.0 |
 
-**With this fault of 8 s the target is missed, by a factor of 1.5.** Two runs before the check of the CPU time gave 7.4, 13.0 and, traced, 10.4, 29.2. The two unavoidable
+**With this fault of 8 s the target is missed, by a factor of 1.4 to 1.5.** Two runs before the check of the CPU time gave 7.4, 13.0 and, traced, 10.4, 29.2. The two unavoidable
 stalls delay about 0.9% of the messages, so p99 is close to the p99.9 of all others. Only a handover after a single pause would avoid that. The default duration has a
 fault of 20 s, and with that all six runs below met the target.
 
