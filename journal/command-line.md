@@ -22,9 +22,9 @@ async-profiler, on 5 million CSV rows with three local nodes and a load average 
 
 | Command | Before | Change 1 | Changes 1 and 2 |
 |---|---|---|---|
-| `send`, CSV | 13.6, 13.7 | 14.4, 11.2 | 10.2, 11.6 |
-| `send`, JSON Lines | 13.5, 14.2 | 13.4, 12.8 | 10.9, 12.4 |
-| `outputs` | 8.7, 9.5 | 6.8, 6.9 | 6.6, 6.9 |
+| `send`, CSV | 13.6, 13.7, 16.4 | 14.4, 11.2, 14.0 | 10.2, 11.6, 13.8 |
+| `send`, JSON Lines | 13.5, 14.2, 16.5 | 13.4, 12.8, 14.1 | 10.9, 12.4, 14.6 |
+| `outputs` | 8.7, 9.5, 10.9 | 6.8, 6.9, 8.7 | 6.6, 6.9, 8.6 |
 
 With one row, each command took 0.5 to 0.7 s in every build. An earlier pair, before against both changes, gave 13.9 and 10.0 s for CSV, 13.4 and 10.7 s for JSON Lines,
 and 7.6 and 6.0 s for `outputs`.
