@@ -1,7 +1,7 @@
 # The speed of `pawl send` and `pawl outputs`
 
 **Problem.** [One run](measurements.md#the-command-line-and-a-restart) of `bench/measure-cli.sh` took 21 to 24 s to send 10 million rows and 14.5 s to print their outputs,
-while the Java client sends over 2 million messages a second. Part of that was the busy host: the same code later took 13 to 14 s and 8 to 10 s.
+while the Java client sends over 2 million messages a second. Part of that was the busy host: the same code later took 13 to 17 s and 8 to 11 s.
 [Earlier changes](client.md#the-commands-speed) are with the client.
 
 ## Profile
