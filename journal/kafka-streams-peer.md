@@ -6,8 +6,8 @@ Pawl's goal on `zipf` is a ratio to Kafka Streams with `exactly_once_v2`. The kn
 at 18 µs without fsync (24 partitions and threads, commit every 100 ms, linger 20 ms), and 64,000 to 77,000 at 105 µs with fsync (commit every 10 ms). A ratio
 to those would flatter Pawl. The peer has no latency limit, so it had to be tuned for throughput, and saturated.
 
-**Result: about 2 million messages/s at 7 to 8 µs without fsync, and about 0.9 million at 10 to 12 µs with it.** That is twice the first known figure and twelve
-times the second.
+**Result, on disk: 2.78 million messages/s at 6.2 µs for 10 minutes without fsync, and 1.56 million at 6.5 µs for 2 minutes with it**, one run each.
+Without fsync, five of the ten minutes exceeded 3.2 million. The first two series found only 2 million and 0.9 million, on busier hosts and with other settings.
 
 ## Design
 
@@ -16,6 +16,7 @@ times the second.
 | How to saturate | Closed loop, a bounded number of messages ahead of the commits | A rate search needs many trials with drains between them. Draining a prefilled topic leaves out the brokers' work of replicating the input |
 | Which lag to bound | The slowest partition's, in proportion to its share | The busiest key has 6.5% of the traffic. With a bound on the total, the other partitions run ahead until all lag is in one, and a short run measures a flatter distribution |
 | What counts | The smaller of produced and committed | Either alone counts a change of the backlog. This costs the peer the change in lag, a few percent of a 20 s run |
+| Lag at half load | The same bound, with latency still counted from the intended send time | Without it, a disk stall of a few seconds lets retention delete unprocessed input |
 | Generator | 8 producers that each own whole partitions | Producers that write to every partition make smaller batches, which cost the brokers CPU |
 | Final states | Read from the store, after the last commit | Reading the changelog would also check its contents, but it has gigabytes |
 | Broker start-up | Its own code | The connectors' broker is a single test-scoped node. Sharing its few common lines would need a test jar |
@@ -63,20 +64,65 @@ and 1 MB batches in every producer, and `fetch.min.bytes` of 256 KiB.
 | fsync | Disk | 24 | 1,000 | Large batches | 942,000 | 11.7 (6.1) | 542 | 997 / 1,745 |
 | fsync | Disk | 12 | 1,000 | Large batches | 907,000 | 10.3 (5.4) | 541 | 807 / 1,414 |
 
-The defaults are those of the best row: 16 partitions, commit every second, large batches. That row changed two things at once, and these defaults were not
-measured on disk.
+The best row gave the defaults for the next series: 16 partitions, commit every second, large batches. That row changed two things at once.
+
+### Third series: retention, over 80 s
+
+Commit `c959439`, on the disk of one idle 32-core VM, in this order, with 15 s of warm-up. One run per row, all verified. The VM's CPUs waited for the host for 48 s
+in each of the first two runs, and at most 10 s in the others. Every row but the first of each mode sets `log.cleaner.min.cleanable.ratio=0.9`.
+
+| Name | Retention per partition, MiB | Segment, MiB | Lag bound | Commit, s | Other |
+|---|---|---|---|---|---|
+| Small | 96 | 32 | 5 million | 1 | Retention check every 500 ms, no delete delay |
+| Medium (the previous defaults) | 192 | 256 | 8 million | 1 | |
+| Large | 384 | 256 | 20 million | 3 | |
+
+| Mode | Settings | Messages/s | Server µs | Disk bytes | Peak data, GiB | Commits in each 8 s, million/s |
+|---|---|---|---|---|---|---|
+| No fsync | Medium | 2,339,000 | 6.4 | 482 | 39 | 2.0 2.5 2.6 2.7 0.9 3.0 3.1 3.0 1.9 1.9 |
+| No fsync | Small, `background.threads=1` | 2,467,000 | 6.6 | 489 | 41 | 2.9 2.9 1.3 1.2 2.9 2.8 2.7 2.5 2.7 2.9 |
+| No fsync | Large | 2,008,000 | 5.3 | 424 | 48 | 3.0 4.0 2.7 0.5 0.0 2.2 3.9 2.3 0.3 1.3 |
+| fsync | Medium | 1,214,000 | 6.1 | 524 | 30 | 0.8 1.0 0.8 0.9 2.1 1.6 0.9 0.9 1.2 2.2 |
+| fsync | Large | 1,205,000 | 5.4 | 456 | 36 | 1.2 0.9 0.9 0.7 1.0 2.0 1.7 1.3 0.9 1.7 |
+| No fsync | Small | 2,259,000 | 5.7 | 482 | 27 | 1.9 0.0 1.1 1.8 3.2 3.3 3.2 3.3 2.0 2.8 |
+| fsync | Large, 8 partitions, retention 576 MiB, segments 512 MiB | 1,331,000 | 5.2 | 466 | 32 | 1.3 1.1 1.1 1.0 1.6 1.8 0.9 1.1 1.8 2.3 |
+| No fsync | Medium, 24 partitions | 1,850,000 | 5.2 | 473 | 50 | 3.7 3.5 1.2 0.1 1.4 3.0 3.1 0.3 0.7 1.7 |
+
+The averages hardly separate the settings, but the disk's counters (`/proc/diskstats`, every 10 s) do. After a run's first 13 to 20 GiB, the disk mostly wrote 0.4 to 0.5 GiB/s
+while the data grew, and 0.9 to 1.5 GiB/s while deletions discarded about as much as was written (ext4 with `discard`). The expectation was the opposite: that discards cost bandwidth.
+
+The small settings stalled only at the start, while their data grew. A broker starts retention 30 s after its own start (`log.initial.task.delay.ms`).
+
+### Fourth series: sustained
+
+The same commit on another idle 32-core VM. The small settings, with retention starting after 1 s, a cleaner backoff of 1 s and a cleanable ratio of 0.8. **These are now the defaults.**
+`bin/compare-kafka-streams --rounds 1 --warm-up 15s --systems MODE --duration DURATION`, both verified:
+
+| Mode | Duration | Messages/s | Server µs (application) | Disk bytes | p50 / p99 at half load, ms | Commits in each tenth, million/s |
+|---|---|---|---|---|---|---|
+| No fsync | 10 min | 2,783,000 | 6.2 (3.7) | 491 | 778 / 1,360 | 1.6 2.7 3.2 3.2 2.5 3.2 3.3 3.2 2.0 2.8 |
+| fsync | 2 min | 1,559,000 | 6.5 (3.4) | 529 | 910 / 1,585 | 1.7 1.6 1.5 1.0 1.6 1.4 1.6 1.5 1.8 1.9 |
+
+The host was busy in the first run: the VM's CPUs waited for it for 2,145 s, against 13,239 s of CPU time (78 s and 2,137 s in the second). So an uncontended machine may give more.
+
+The 10-minute run took 668 s in all, so start-up, preload, half load and verification take 53 s. All processes together had 27 to 32 GiB of anonymous memory, with no trend.
+The data stayed at 9 to 12 GiB for nine minutes, and then reached 20 GiB; whether compaction or retention fell behind was not isolated.
 
 ## What limits the peer
 
-- **Not the generator.** Its busiest thread used at most 38% of a core, and it cost 1.4 to 2.6 µs per message. In the second series, p99 at saturation was about the
-  lag bound divided by the rate, so the slowest partition always had a backlog.
-- **Without a disk, the hot partition and the CPUs.** In the best row, the busiest stream thread had 72% of a core and the machine was about 20% idle, while the host took
-  another 15 to 20%. An uncontended machine may give more.
-- **Over minutes, the disk.** The peer writes about 500 bytes per message, of which 360 are three copies of the input. A disk that sustains 0.4 GB/s allows 800,000
-  messages/s in either mode. A 20 s run without fsync leaves part of its writes in the page cache, so it overstates what the peer sustains.
-- **With fsync, the disk's bandwidth, not its sync rate.** Batches of up to 1 MB make syncs rare, and 942,000 × 542 bytes is the 0.5 GB/s that the disk delivered.
+- **Not the generator.** Its busiest thread used at most 38% of a core in any series, and it cost 1.1 to 2.6 µs per message.
+- **Without fsync, about 3.2 million messages/s, which is also its rate on tmpfs.** In the second series the limit in memory was the hot partition and the CPUs.
+  The slower minutes were the disk's or the host's; they were not told apart.
+- **Not the page cache.** In the 10-minute run, dirty pages stayed at 1 to 4 GiB, and the device received up to 1.5 GiB/s: nearly every byte that the brokers wrote.
+  Kafka syncs each segment in the background when it rolls. The earlier guess, that a disk of 0.4 GB/s allows 800,000 messages/s in either mode, holds only while the data grows.
+- **The rate depends on this virtual disk.** A likely cause of its two speeds is that the host caches writes, and drops those that are discarded before it has written them back.
+  That cannot be checked from the guest. A deployment that retains hours of input would see the lower speed.
+- **With fsync, the disk.** It took 0.8 to 0.9 GiB/s, and the servers used about 10 cores.
+
+A commit interval of 3 s saves about 12% of the disk bytes, and with fsync 12% of the CPU (5.4 against 6.1 µs). It needs a larger lag bound and retention, and gave no higher rate.
+The defaults are chosen for the rate.
 
 ## Not tried
 
 A custom hash-based store (the stock store and its cache are both tree maps), a partitioner that isolates the hot keys, compression (payloads and states are incompressible),
-RocksDB, several application processes, and runs longer than 20 s.
+RocksDB, several application processes, retention below 96 MiB, more cleaner threads, and more than 2 minutes with fsync.
