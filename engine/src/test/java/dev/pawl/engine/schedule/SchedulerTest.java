@@ -1,9 +1,8 @@
 package dev.pawl.engine.schedule;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
-
 import static dev.pawl.sandbox.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.Clock;

@@ -41,7 +41,12 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     this.authentication = authentication;
     channel = connection.getChannel();
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
-    readWindow = new ReadWindow(transport.getLoops(), channel.eventLoop(), this::updateReading);
+    readWindow =
+        new ReadWindow(
+            ReadWindow.CLIENT_SEGMENT_COUNT,
+            transport.getLoops(),
+            channel.eventLoop(),
+            this::updateReading);
   }
 
   @Override

@@ -10,12 +10,20 @@ import java.util.concurrent.atomic.AtomicInteger;
  * taken every frame of that segment. The connection's I/O thread calls it.
  */
 final class ReadWindow {
+  static final int CLIENT_SEGMENT_COUNT = 8;
+
+  /**
+   * Replication bounds what a peer sends, so this is only a backstop. It must not close while one
+   * loop works off its clients' frames, because every loop's commits would wait for that loop.
+   */
+  static final int PEER_SEGMENT_COUNT = Integer.getInteger("peerSegments", 64);
+
   private static final int SEGMENT_BYTES = 1 << 20;
-  private static final int MAX_PENDING_SEGMENTS = 8;
 
   /** What a queued frame costs besides its bytes, so that small frames are bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
+  private final int maxSegmentCount;
   private final List<? extends Executor> loops;
   private final Executor ioThread;
   private final Runnable onChange;
@@ -23,14 +31,16 @@ final class ReadWindow {
   private int pendingSegmentCount;
 
   /** Creates a window that runs {@code onChange} whenever {@link #isOpen} may have changed. */
-  ReadWindow(List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
+  ReadWindow(
+      int maxSegmentCount, List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
+    this.maxSegmentCount = maxSegmentCount;
     this.loops = loops;
     this.ioThread = ioThread;
     this.onChange = onChange;
   }
 
   boolean isOpen() {
-    return pendingSegmentCount < MAX_PENDING_SEGMENTS;
+    return pendingSegmentCount < maxSegmentCount;
   }
 
   void onFrameSubmitted(int frameBytes) {
