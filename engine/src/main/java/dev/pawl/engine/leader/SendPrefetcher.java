@@ -40,9 +40,6 @@ final class SendPrefetcher {
 
   /** Prefetches for the next {@link Prefetcher#MESSAGE_COUNT} messages of a well-formed frame. */
   void prefetchNext() {
-    if (Prefetcher.IS_OFF) {
-      return;
-    }
     int count = 0;
     for (; count < MESSAGE_COUNT && message.advance(); count++) {
       streamIds[count] = message.getStreamId();

@@ -37,7 +37,6 @@ public final class Scheduler {
   /** Above the slowest instruction's, and keeps a pause of the JVM from being charged in full. */
   private static final long MAX_NANOS_PER_FUEL = 8;
 
-  private static final boolean NO_EXEMPT_FUEL = Boolean.getBoolean("noExemptFuel");
   private static final int NO_TENANT = -1;
 
   /** The fuel of queued work in one turn, which bounds how long acknowledgements wait for it. */
@@ -98,7 +97,7 @@ public final class Scheduler {
 
   /** Charges for a guest's instructions, and for the checkpoint that every replica applies. */
   public void chargeCallback(Tenant tenant, long guestFuel, long checkpointFuel) {
-    long exemptFuel = NO_EXEMPT_FUEL || isShared() ? 0 : Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL);
+    long exemptFuel = isShared() ? 0 : Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL);
     chargeFuel(tenant, guestFuel + checkpointFuel, exemptFuel);
     if (checkpointFuel > SMALL_CHECKPOINT_FUEL && isShared()) {
       tenant.chargeQuota(

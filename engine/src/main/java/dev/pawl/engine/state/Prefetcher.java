@@ -10,8 +10,6 @@ import dev.pawl.engine.log.Slice;
  * has no prefetch instruction, so they read a byte of each cache line instead.
  */
 public final class Prefetcher {
-  public static final boolean IS_OFF = Boolean.getBoolean("noPrefetch");
-
   static final int CACHE_LINE_BYTES = 64;
 
   /** The messages of one prefetch. More would push the first ones out of the CPU cache. */
@@ -38,9 +36,6 @@ public final class Prefetcher {
 
   /** Reads a frame or entry, whose parser would find each cache line only after the last one. */
   public void prefetchBytes(byte[] bytes) {
-    if (IS_OFF) {
-      return;
-    }
     int sum = 0;
     for (int offset = 0; offset < bytes.length; offset += CACHE_LINE_BYTES) {
       sum += bytes[offset];

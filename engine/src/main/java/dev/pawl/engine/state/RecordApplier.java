@@ -33,10 +33,7 @@ public final class RecordApplier {
     prefetcher.prefetchBytes(entry);
     applyHeader(entryCursor.openEntry(entry, entry.length));
     lookahead.openEntry(entry, entry.length);
-    while (Prefetcher.IS_OFF && entryCursor.advance()) {
-      apply(entryCursor);
-    }
-    for (int count = Prefetcher.IS_OFF ? 0 : prefetchNext(); count > 0; count = prefetchNext()) {
+    for (int count = prefetchNext(); count > 0; count = prefetchNext()) {
       for (; count > 0 && entryCursor.advance(); count--) {
         apply(entryCursor);
       }

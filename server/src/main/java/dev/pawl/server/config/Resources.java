@@ -96,8 +96,7 @@ public record Resources(
    * instead would burden a disk whose slowness is the usual cause of the lag.
    */
   public long getEntryCacheBytes() {
-    return Long.getLong(
-        "entryCacheBytes", getHeapBytes(memoryBytes) / (isSmallFootprint() ? 32 : 8) / loopCount);
+    return getHeapBytes(memoryBytes) / (isSmallFootprint() ? 32 : 8) / loopCount;
   }
 
   /** Returns whether the node trades speed for size, so that many fit on one machine. */

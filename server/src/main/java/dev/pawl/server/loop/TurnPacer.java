@@ -17,8 +17,6 @@ final class TurnPacer {
   /** The time over which the utilization is averaged. */
   private static final double AVERAGING_NANOS = 200_000_000;
 
-  private static final boolean OLD_PACING = Boolean.getBoolean("oldPacing");
-
   private double utilization;
   private long lastEndNanos;
 
@@ -32,9 +30,6 @@ final class TurnPacer {
     long periodNanos = endNanos - lastEndNanos;
     lastEndNanos = endNanos;
     utilization = (utilization * AVERAGING_NANOS + busyNanos) / (AVERAGING_NANOS + periodNanos);
-    if (OLD_PACING) {
-      return startNanos + (long) (3e6 * Math.pow(Math.min(1, utilization * 3), 2));
-    }
     double load = Math.min(1, utilization / HIGH_UTILIZATION);
     return startNanos + (long) (MAX_INTERVAL_NANOS * Math.pow(load, 4));
   }

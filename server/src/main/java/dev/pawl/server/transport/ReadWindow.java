@@ -16,7 +16,7 @@ final class ReadWindow {
    * Replication bounds what a peer sends, so this is only a backstop. It must not close while one
    * loop works off its clients' frames, because every loop's commits would wait for that loop.
    */
-  static final int PEER_SEGMENT_COUNT = Integer.getInteger("peerSegments", 64);
+  static final int PEER_SEGMENT_COUNT = 64;
 
   private static final int SEGMENT_BYTES = 1 << 20;
 

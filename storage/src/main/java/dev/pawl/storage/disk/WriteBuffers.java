@@ -34,7 +34,7 @@ public final class WriteBuffers {
 
   /** Returns a zeroed, aligned, little-endian buffer of at least {@code sizeBytes}. */
   public static ByteBuffer allocate(int sizeBytes) {
-    boolean isHuge = sizeBytes >= MIN_HUGE_BUFFER_BYTES && !Boolean.getBoolean("smallPages");
+    boolean isHuge = sizeBytes >= MIN_HUGE_BUFFER_BYTES;
     int pageBytes = isHuge ? HUGE_PAGE_BYTES : DirectIo.ALIGNMENT_BYTES;
     MemorySegment memory =
         Arena.ofAuto().allocate((long) Math.ceilDiv(sizeBytes, pageBytes) * pageBytes, pageBytes);
