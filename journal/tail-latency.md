@@ -14,7 +14,7 @@ over 7 ms, beside the collector's log and the block device's counters. Each find
 | **Deleting WAL segments stalls commits** on a file system that discards freed blocks | Commits of 20 to 60 ms in exactly the seconds with discards. The volume had 74 of 252 GB free, so the rule "keep a fifth free" made three nodes delete and allocate segments in turn | That headroom is at most 16 GiB, and segments are recycled again |
 | **A flush's cut blocked its loop** | 5 to 15 ms for 32,000 instances, by the profile | [Slices](hot-path.md) |
 | **Unbounded flushes.** After the preload, every partition copied its instances into a batch at once: up to the memory budget again | By reading, after runs with a 6 GiB heap had a p99 of 1 to 3 s for 20 s after the preload | `FlushQueue`: one group of a loop collects at a time, and none begins while 4 MiB wait for the store. Its own gain was not measured |
-| **The disk itself** | Below | None |
+| **The disk itself** | Below | None at the time; later, [huge pages](disk-bandwidth.md) |
 
 The profiles of the first hour were taken on 12 cores by mistake, which made `zipf` seem to stop at 1.8 million messages/s on tmpfs.
 

@@ -25,6 +25,21 @@ lowers the utilization, which narrows the spacing.
 
 Loops could own their sockets, which would remove two wake-ups per frame. At the maximum rate the estimate was 0.8 µs, for a connection per loop and peer. Not built.
 
+## A steeper curve
+
+With the disk [out of the way](disk-bandwidth.md), the square was wrong at both ends: `fleet` at 400,000/s had a p99 of 8 to 12 ms against a goal of 10, and at 1.5 million/s it had 18 ms
+against a limit of 50, at 8.0 µs. One run at 400,000/s changed the rule every 10 s:
+
+| Rule | Server cores | p99, ms |
+|---|---|---|
+| 3 ms at a utilization of 1/3, square | 7.9, 7.4 | 115, 32 (7.7 to 12 in the run before) |
+| **5 ms at 0.4, fourth power** | 9.1, 8.6 | 9.0, 6.5 |
+| 5 ms at 0.45, fourth power | 9.0, 9.0 | 9.2, 6.4 |
+| No spacing | 8.3 | 7.8 |
+
+The two high values in the first row were not traced, and are more than spacing can cause. At this rate the client's batching delay already spaces the turns, so the steeper curve
+costs about 1.2 cores of an otherwise idle machine, for about 1.5 ms. It saves CPU where that is scarce; see [measurements](measurements-2.md).
+
 ## An idle node
 
 Each loop sent its heartbeats on a schedule of its own, so a node woke 500 times a second, and used 6% of a core on a loaded machine. Heartbeats now fall on

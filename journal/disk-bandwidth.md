@@ -1,0 +1,64 @@
+# Getting more from the disk, and the limits behind it
+
+## Problem
+
+On tmpfs, `zipf` held 2.5 million messages/s. On disk it fell to 0.75 million under overload, and no rate held the latency limits for 10 minutes. `fio`, with three
+writers that each alternate a direct write of 1 MiB and `fdatasync`, gave 1.2 GB/s with dips to 0.55. [We had concluded](tail-latency.md) that this was the disk's limit, and that
+only fewer bytes could help. **That was wrong.**
+
+The figures here are single runs on a 32-core VM. [Measurements](measurements-2.md) has each change's own gain, from alternating runs.
+
+## Huge pages
+
+The block device counted three requests for each such write, besides its flush, and its queue allows 254 segments per request. A buffer on 4 KiB pages is one
+segment per page. A probe in C, on 24 GiB of files that had been written before, two runs of 3 s:
+
+| Writers | Write | Sync | 4 KiB pages, GB/s | 2 MiB pages, GB/s |
+|---|---|---|---|---|
+| 3 | 256 KiB | `fdatasync` | 1.3, 1.5 | 1.6, 1.8 |
+| 3 | 1 MiB | `fdatasync` | 1.5, 1.6 | 2.5, 3.0 |
+| 3 | 1 MiB | `O_DSYNC` | | 2.5, 2.3 |
+| 3 | 1 MiB | None | | 3.7, 4.4 |
+| 3 | 4 MiB | `fdatasync` | | 3.4, 4.4 |
+| 12 | 1 MiB | `fdatasync` | | 4.9, 5.3 |
+
+`WriteBuffers` now puts the WAL's and the store's buffers on huge pages. With that alone, `zipf` ran at 2.5 million/s on disk with a p99 of 25 ms.
+
+Over 70 s, the second row gave 1.4 to 2.1 GB/s while it wrote new blocks, and then about 3.3 with dips to 1.4. `fleet` at 1.5 million/s meets something worse: in three
+runs, 14 to 16 s after the start, when about 20 GB of new blocks had been written, the device fell to 0.4 to 1.3 GB/s for 18 s. It did not do so again in the next two minutes.
+The cause is outside the VM, and we did not find it. It is why the long runs have a warm-up of a minute.
+
+## The entry cache
+
+The first of those runs never recovered: the disk read 1.2 GB/s, and 1.1 million messages/s were acknowledged. A loop's cache of 32 MiB was smaller than its uncommitted
+entries under overload. So every committed entry was evicted at once, even one that a follower was about to apply, and was read back from the saturated disk.
+The caches now share an eighth of the heap. The next run had the same dip, read only for merges, and caught up.
+
+We also considered slowing intake to the pace of a lagging follower. A leader cannot tell a moderately slow replica, which must gate nothing, from general overload. Not built.
+
+## Fewer bytes
+
+| Option | `zipf`, WAL bytes per message | Outcome |
+|---|---|---|
+| Before | About 560 | |
+| **Omit fields that repeat within an entry** | About 490 | Chosen. With the store's writes, 602 became 521. On `fleet`, where each message has another source, about 1,045 became 1,005 |
+| Inputs in a 2-of-3 erasure code | About 340 | Not built |
+| Inputs on the leader only | About 290 | Not built |
+
+Only `instance replay` reads inputs, which makes the last two tempting. But after a power loss, an election can commit an entry that only one disk holds. Its client is then
+told `duplicate`, and half an input cannot be replayed. Discarding such entries is unsafe, because a replica may have returned with an old disk. So each full restart under load
+would cut the history of some thousand instances. Committing coded entries only on all three disks would avoid that, and would let one slow disk gate everything.
+
+## Two limits that were not the disk
+
+At 4.5 million/s, no thread was busy for more than two thirds of the time. We counted why messages waited.
+
+- **The default fuel quota** stopped `zipf`'s only tenant at about half of a loop. A tenant that has a loop to itself no longer pays for small checkpoints.
+- **The peers' read windows** were closed for a third of the time. A window opens when all loops have taken its frames, so the loop of the busiest key, with a backlog of client frames,
+  delayed the commits of every other. Replication has windows of its own, so this one is now eight times as large.
+
+## What is left
+
+At 4.4 million/s the WAL's writers are busy for 91 to 95% of the time: 77% in writes and syncs, 4% in segment rolls, and the rest in copying and checksums. The busiest partition
+also fills its 4 MiB of uncommitted entries, because its followers' answers queue behind its clients' frames. Encoding the next frame during a write would give about 15%, and several writes in
+flight perhaps 50%, by the last row of the probe. The second needs a recovery that accepts more than one torn frame. Neither was built.
