@@ -43,7 +43,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
     readWindow =
         new ReadWindow(
-            ReadWindow.CLIENT_SEGMENT_COUNT,
+            TransportConfig.CLIENT_READ_WINDOW_BYTES,
             transport.getLoops(),
             channel.eventLoop(),
             this::updateReading);

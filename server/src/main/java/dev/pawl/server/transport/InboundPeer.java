@@ -23,7 +23,7 @@ final class InboundPeer implements Connection.Listener {
     Channel channel = connection.getChannel();
     readWindow =
         new ReadWindow(
-            ReadWindow.PEER_SEGMENT_COUNT,
+            transport.getConfig().getPeerReadWindowBytes(),
             transport.getLoops(),
             channel.eventLoop(),
             this::updateReading);

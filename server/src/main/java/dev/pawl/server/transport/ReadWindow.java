@@ -10,14 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * taken every frame of that segment. The connection's I/O thread calls it.
  */
 final class ReadWindow {
-  static final int CLIENT_SEGMENT_COUNT = 8;
-
-  /**
-   * Replication bounds what a peer sends, so this is only a backstop. It must not close while one
-   * loop works off its clients' frames, because every loop's commits would wait for that loop.
-   */
-  static final int PEER_SEGMENT_COUNT = 64;
-
   private static final int SEGMENT_BYTES = 1 << 20;
 
   /** What a queued frame costs besides its bytes, so that small frames are bounded too. */
@@ -30,10 +22,12 @@ final class ReadWindow {
   private int segmentBytes;
   private int pendingSegmentCount;
 
-  /** Creates a window that runs {@code onChange} whenever {@link #isOpen} may have changed. */
-  ReadWindow(
-      int maxSegmentCount, List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
-    this.maxSegmentCount = maxSegmentCount;
+  /**
+   * Creates a window of {@code maxBytes} that runs {@code onChange} whenever {@link #isOpen} may
+   * have changed.
+   */
+  ReadWindow(long maxBytes, List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
+    maxSegmentCount = Math.toIntExact(maxBytes / SEGMENT_BYTES);
     this.loops = loops;
     this.ioThread = ioThread;
     this.onChange = onChange;

@@ -18,4 +18,16 @@ public record TransportConfig(
     @Nullable TlsFiles tls,
     int threadCount,
     long maxQueuedBytes,
-    long handshakeTimeoutMillis) {}
+    long handshakeTimeoutMillis) {
+  /** The size of a client connection's {@link ReadWindow}. */
+  static final long CLIENT_READ_WINDOW_BYTES = 8 << 20;
+
+  /**
+   * Returns the size of a peer connection's {@link ReadWindow}. Replication bounds what a peer
+   * sends, so this is only a backstop. It should not close while one loop works off its clients'
+   * frames, because the commits of every loop would wait for that one.
+   */
+  long getPeerReadWindowBytes() {
+    return Math.max(CLIENT_READ_WINDOW_BYTES, maxQueuedBytes / 8);
+  }
+}
