@@ -9,6 +9,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows, in ascending key order, as a new run. One thread at a time calls it. */
@@ -17,8 +20,12 @@ final class RunWriter implements Closeable {
   static final int WRITE_BYTES = 256 << 10;
 
   private static final int BLOCK_BYTES = 8 << 10;
-  private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFERS =
-      ThreadLocal.withInitial(() -> WriteBuffers.allocate(WRITE_BYTES));
+
+  /**
+   * At most one per concurrent write. Threads do not own them, because idle threads end, and only a
+   * collection of the old generation would free their native memory.
+   */
+  private static final Queue<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedQueue<>();
 
   private final RunFiles files;
   private final long expectedBytes;
@@ -101,11 +108,14 @@ final class RunWriter implements Closeable {
 
   private void writePending(int length) throws IOException {
     byte[] bytes = pending.getArray();
-    ByteBuffer buffer = ALIGNED_BUFFERS.get();
+    ByteBuffer buffer =
+        Objects.requireNonNullElseGet(
+            FREE_BUFFERS.poll(), () -> WriteBuffers.allocate(WRITE_BYTES));
     for (int offset = 0; offset < length; offset += WRITE_BYTES) {
       buffer.clear().put(bytes, offset, Math.min(WRITE_BYTES, length - offset));
       getOutput().append(buffer.flip());
     }
+    FREE_BUFFERS.add(buffer);
     writtenBytes += length;
     System.arraycopy(bytes, length, bytes, 0, pending.getSize() - length);
     pending.truncate(pending.getSize() - length);
