@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a group toward its target membership, one committed entry at a time: add learners, wait
@@ -11,38 +12,45 @@ import java.util.Set;
 final class MembershipChange {
   private final Group group;
   private final Leader leader;
-  private boolean isFinished;
 
   MembershipChange(Group group, Leader leader) {
     this.group = group;
     this.leader = leader;
   }
 
-  /** Returns whether the last {@link #process} found nothing to do or to wait for. */
+  /** Returns whether {@link #process} has nothing to do or to wait for. */
   boolean isFinished() {
-    return isFinished;
+    Membership current = group.log.getMembership();
+    return group.log.isMembershipCommitted()
+        && current.voters().contains(group.host.nodeId)
+        && !current.isJoint()
+        && findPendingTarget(current) == null;
   }
 
   void process() {
-    isFinished = false;
     if (!group.log.isMembershipCommitted()) {
       return;
     }
     Membership current = group.log.getMembership();
-    Membership target = group.getTargetMembership();
+    Membership target = findPendingTarget(current);
     if (!current.voters().contains(group.host.nodeId)) {
       leader.getHandover().startToPreferred(voterId -> true);
     } else if (current.isJoint()) {
       group.proposeMembership(
           new Membership(current.voters(), List.of(), current.learners(), current.version()));
-    } else if (target != null && target.version() >= current.version() && !target.equals(current)) {
+    } else if (target != null) {
       Membership next = findNextStep(current, target);
       if (!next.equals(current)) {
         group.proposeMembership(next);
       }
-    } else {
-      isFinished = true;
     }
+  }
+
+  private @Nullable Membership findPendingTarget(Membership current) {
+    Membership target = group.getTargetMembership();
+    return target != null && target.version() >= current.version() && !target.equals(current)
+        ? target
+        : null;
   }
 
   private Membership findNextStep(Membership current, Membership target) {

@@ -3,8 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.KeepAlive;
+import dev.pawl.replication.Message.TimeoutNow;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,19 +69,44 @@ class IdleGroupTest {
 
   @Test
   void followerThatMissedTheLastCommitStillLearnsIt() {
+    // The leader is idle from the third heartbeat after a commit, if its followers answered lately.
+    waitForKeepAlive();
+    cluster.runFor(intervalMillis * 3 / 4);
     cluster.commitCommands(1);
     long commitIndex = leader.getStatus(GROUP).commitIndex();
-    cluster.network.hold(
-        transit ->
-            transit.receiverId() == other.id
-                && transit.envelope().message() instanceof Append append
-                && append.commitIndex() == commitIndex);
-    cluster.runFor(2 * intervalMillis);
+    cluster.network.hold(transit -> transit.isLink(leader, other));
+    other.setPaused(true);
+    cluster.waitUntil(
+        "the leader is idle",
+        () -> cluster.network.isHeld(transit -> transit.getMessage() instanceof KeepAlive));
     assertThat(other.getStatus(GROUP).commitIndex()).isLessThan(commitIndex);
 
     cluster.network.heal();
+    cluster.network.deliverHeld(transit -> transit.getMessage() instanceof KeepAlive);
+    cluster.runFor(1);
+    // Its heartbeat is overdue, so an answer would arrive in time to keep the leader idle.
+    other.setPaused(false);
 
-    cluster.waitUntil("it applies", () -> other.getStatus(GROUP).appliedIndex() == commitIndex);
+    // A longer wait would reach the leader's flush, which also ends its idleness.
+    cluster.runFor(2 * intervalMillis);
+    assertThat(other.getStatus(GROUP).appliedIndex()).isEqualTo(commitIndex);
+  }
+
+  @Test
+  void membershipChangeThatArrivesDuringAnAbandonedHandoverIsMade() {
+    waitForKeepAlive();
+    cluster.runFor(intervalMillis / 2);
+    cluster.network.hold(transit -> transit.getMessage() instanceof TimeoutNow);
+    List<Integer> voters = List.of(leader.id, other.id);
+
+    leader.execute(
+        () -> {
+          assertThat(leader.getHost().transferLeadership(GROUP, preferred.id)).isTrue();
+          leader.getHost().setTargetMembership(GROUP, voters, List.of(), 1);
+        });
+
+    cluster.waitUntil(
+        "the voters change", () -> leader.getStatus(GROUP).membership().voters().equals(voters));
   }
 
   @Test
