@@ -110,6 +110,15 @@ class StallTest {
     assertThat(cluster.getNodes()).allMatch(node -> node.getStatus(GROUP).term() == laterTerm);
   }
 
+  @Test
+  void independentStallsAfterACommonOnsetCauseNoHandover() {
+    stallRepeatedly(cluster.getNodes(), 3, 100, 25);
+    cluster.getNodes().forEach(this::scheduleRandomStall);
+    cluster.runFor(120_000);
+
+    assertTermUnchanged();
+  }
+
   private void stallRepeatedly(
       List<TestNode> nodes, int stallCount, long stallMillis, long runMillis) {
     for (int stallIndex = 0; stallIndex < stallCount; stallIndex++) {

@@ -15,6 +15,8 @@ enum Fault {
   /** Cuts a node off, so that it misses entries, and then another that holds them loses data. */
   ISOLATE_THEN_LOSE_DATA,
   PAUSE,
+  /** Short pauses in close succession, which make a leader hand over. */
+  REPEATED_PAUSES,
   /** A pause that also stops the monotonic clock, as a virtual machine's does, and loses frames. */
   SUSPEND,
   /**

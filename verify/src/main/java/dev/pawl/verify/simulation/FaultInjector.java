@@ -96,6 +96,7 @@ final class FaultInjector {
                 pause(others.getLast(), false);
               });
       case PAUSE -> pause(target, false);
+      case REPEATED_PAUSES -> pauseRepeatedly(target, environment.getRandom().nextInt(2, 12));
       case SUSPEND -> {
         pause(target, true);
         blockEachLink(target, others);
@@ -152,6 +153,20 @@ final class FaultInjector {
     if (process != null) {
       process.pause(stopsClock);
       addFault((stopsClock ? "suspend " : "pause ") + machine, process::resume);
+    }
+  }
+
+  private void pauseRepeatedly(Machine machine, int pauseCount) {
+    NodeProcess process = machine.findProcess();
+    if (process != null && pauseCount > 0) {
+      process.pause(false);
+      addFault(
+          "pause " + machine,
+          environment.drawLogUniform(60, 200),
+          () -> {
+            process.resume();
+            scheduleFault(50, () -> pauseRepeatedly(machine, pauseCount - 1));
+          });
     }
   }
 
