@@ -207,7 +207,7 @@ public final class ReplicaHost {
   }
 
   /**
-   * Keeps {@code frame} for the next turn if it is not worth waking the loop for. Thread-safe.
+   * Keeps {@code frame} for the next turn if it holds only keep-alives. Thread-safe.
    *
    * @return false if the frame must be passed to {@link #onFrame}
    * @throws dev.pawl.protocol.MalformedDataException as {@link #onFrame} does

@@ -23,9 +23,9 @@ public record TransportConfig(
   static final long CLIENT_READ_WINDOW_BYTES = 8 << 20;
 
   /**
-   * Returns the size of a peer connection's {@link ReadWindow}. Replication bounds what a peer
-   * sends, so this is only a backstop. It should not close while one loop works off its clients'
-   * frames, because the commits of every loop would wait for that one.
+   * Returns the size of a peer connection's {@link ReadWindow}. Replication's own window is the
+   * usual bound on a peer. This one should stay open while one loop has a backlog of client frames,
+   * because the commits of every loop would wait for that one.
    */
   long getPeerReadWindowBytes() {
     return Math.max(CLIENT_READ_WINDOW_BYTES, maxQueuedBytes / 8);
