@@ -67,7 +67,11 @@ final class NodeServer implements AutoCloseable {
                     new EventLoop(
                         "pawl-loop-" + index, index != Loops.CONTROL_LOOP_INDEX, onFatalError))
             .toList();
-    transport = new Transport(createTransportConfig(config), loops);
+    transport =
+        new Transport(
+            createTransportConfig(config),
+            loops,
+            loops.stream().map(EventLoop::getClientExecutor).toList());
     config.peers().forEach(transport::setPeerAddress);
     try {
       storage = NodeStorage.open(config.dataDirectory(), createStorageConfig(config), onFatalError);
@@ -91,6 +95,7 @@ final class NodeServer implements AutoCloseable {
       resources.add(
           new LoopResources(
               loop,
+              loop.getClientExecutor(),
               storage.createLoopStorage(loop),
               transport.createPeerTransport(loopIndex),
               loopIndex == 0 ? secureRandom : new SplittableRandom(secureRandom.nextLong())));

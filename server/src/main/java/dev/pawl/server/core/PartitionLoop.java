@@ -58,6 +58,10 @@ final class PartitionLoop implements NodeLoop {
     resources.executor().execute(task);
   }
 
+  void postClientFrame(ClientSession session, byte[] frame) {
+    resources.clientExecutor().execute(() -> onClientFrame(session, frame));
+  }
+
   /** Runs {@code task} in the next turn, without causing one. */
   void defer(Runnable task) {
     deferredTasks.add(task);
@@ -79,7 +83,7 @@ final class PartitionLoop implements NodeLoop {
     reconciler.onCatalog(catalog, isCurrent, isInitialBoot);
   }
 
-  void onClientFrame(ClientSession session, byte[] frame) {
+  private void onClientFrame(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) == Frames.SEND) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }

@@ -39,7 +39,7 @@ final class PartitionLoopSet implements PartitionLoops {
   /** Queues a client frame for the loop of its partition. */
   void postClientFrame(ClientSession session, byte[] frame) {
     PartitionLoop loop = getLoop(Loops.getLoopIndex(Frames.getGroupId(frame), getLoopCount()));
-    loop.post(() -> loop.onClientFrame(session, frame));
+    loop.postClientFrame(session, frame);
   }
 
   @Override

@@ -42,11 +42,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     channel = connection.getChannel();
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
     readWindow =
-        new ReadWindow(
-            TransportConfig.CLIENT_READ_WINDOW_BYTES,
-            transport.getLoops(),
-            channel.eventLoop(),
-            this::updateReading);
+        new ReadWindow(transport.getClientExecutors(), channel.eventLoop(), this::updateReading);
   }
 
   @Override

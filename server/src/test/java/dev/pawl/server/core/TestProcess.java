@@ -44,7 +44,8 @@ final class TestProcess implements NodeEnvironment {
     for (int index = 0; index < loopCount; index++) {
       Loop loop = new Loop(index);
       loops.add(
-          new LoopResources(loop, disk.createLoopStorage(loop), loop, cluster.random.split()));
+          new LoopResources(
+              loop, loop, disk.createLoopStorage(loop), loop, cluster.random.split()));
     }
     NodeSettings settings =
         new NodeSettings(

@@ -54,6 +54,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
       resources.add(
           new LoopResources(
               loop,
+              loop,
               cluster.getDurability().monitor(machine.getId(), storage),
               (peerId, frame) -> sendFrame(cluster, loopIndex, peerId, frame),
               new SplittableRandom(random.nextLong())));
