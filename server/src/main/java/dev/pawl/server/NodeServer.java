@@ -67,11 +67,7 @@ final class NodeServer implements AutoCloseable {
                     new EventLoop(
                         "pawl-loop-" + index, index != Loops.CONTROL_LOOP_INDEX, onFatalError))
             .toList();
-    transport =
-        new Transport(
-            createTransportConfig(config),
-            loops,
-            loops.stream().map(EventLoop::getClientExecutor).toList());
+    transport = new Transport(createTransportConfig(config), loops);
     config.peers().forEach(transport::setPeerAddress);
     try {
       storage = NodeStorage.open(config.dataDirectory(), createStorageConfig(config), onFatalError);
@@ -95,7 +91,6 @@ final class NodeServer implements AutoCloseable {
       resources.add(
           new LoopResources(
               loop,
-              loop.getClientExecutor(),
               storage.createLoopStorage(loop),
               transport.createPeerTransport(loopIndex),
               loopIndex == 0 ? secureRandom : new SplittableRandom(secureRandom.nextLong())));

@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
  * What one event loop of a {@link Node} runs on.
  *
  * @param executor queues a task for the loop from any thread, in order, and never runs it inline
- * @param clientExecutor does the same for clients' frames, which other tasks may overtake
  * @param transport reaches the loop with the same index on a peer, connecting on demand; each frame
  *     must arrive at {@link Node#onPeerFrame} with the sender's {@link Node#getClusterId} as of the
  *     send
@@ -17,8 +16,4 @@ import java.util.random.RandomGenerator;
  *     it is a {@link java.security.SecureRandom}
  */
 public record LoopResources(
-    Executor executor,
-    Executor clientExecutor,
-    Storage storage,
-    PeerTransport transport,
-    RandomGenerator random) {}
+    Executor executor, Storage storage, PeerTransport transport, RandomGenerator random) {}

@@ -58,10 +58,6 @@ final class PartitionLoop implements NodeLoop {
     resources.executor().execute(task);
   }
 
-  void postClientFrame(ClientSession session, byte[] frame) {
-    resources.clientExecutor().execute(() -> onClientFrame(session, frame));
-  }
-
   /** Runs {@code task} in the next turn, without causing one. */
   void defer(Runnable task) {
     deferredTasks.add(task);
@@ -83,7 +79,7 @@ final class PartitionLoop implements NodeLoop {
     reconciler.onCatalog(catalog, isCurrent, isInitialBoot);
   }
 
-  private void onClientFrame(ClientSession session, byte[] frame) {
+  void onClientFrame(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) == Frames.SEND) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }

@@ -39,7 +39,7 @@ final class PartitionLoopSet implements PartitionLoops {
   /** Queues a client frame for the loop of its partition. */
   void postClientFrame(ClientSession session, byte[] frame) {
     PartitionLoop loop = getLoop(Loops.getLoopIndex(Frames.getGroupId(frame), getLoopCount()));
-    loop.postClientFrame(session, frame);
+    loop.post(() -> loop.onClientFrame(session, frame));
   }
 
   @Override

@@ -8,7 +8,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that works in turns: it runs queued tasks, ends the turn, and parks until the next task
@@ -22,7 +21,6 @@ public final class EventLoop implements Executor {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
-  private final Queue<Runnable> clientTasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final AtomicBoolean needsUnpark = new AtomicBoolean();
   private final TurnPacer pacer = new TurnPacer(System.nanoTime());
   private final Thread thread;
@@ -58,19 +56,7 @@ public final class EventLoop implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    submit(tasks, task);
-  }
-
-  /**
-   * Returns the executor for clients' frames, which run only while no other task waits. Otherwise a
-   * backlog of new work would delay the answers of peers and the disk, which commit the old work.
-   */
-  public Executor getClientExecutor() {
-    return task -> submit(clientTasks, task);
-  }
-
-  private void submit(Queue<Runnable> queue, Runnable task) {
-    queue.add(task);
+    tasks.add(task);
     if (needsUnpark.get() && needsUnpark.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
     }
@@ -104,7 +90,7 @@ public final class EventLoop implements Executor {
 
   /** Runs tasks for a bounded time, and returns whether that time ran out. */
   private boolean runTasks(long turnStartNanos) {
-    for (Runnable task = pollTask(); task != null; task = pollTask()) {
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
       if (System.nanoTime() - turnStartNanos > MAX_TASK_NANOS_PER_TURN) {
         return true;
@@ -113,16 +99,11 @@ public final class EventLoop implements Executor {
     return false;
   }
 
-  private @Nullable Runnable pollTask() {
-    Runnable task = tasks.poll();
-    return task != null ? task : clientTasks.poll();
-  }
-
   private void waitForTask(long deadlineNanos) {
     // The flag is set before the queue is checked, and a producer reads it after adding its task,
     // so at least one of the two threads sees the other.
     needsUnpark.set(true);
-    if (tasks.isEmpty() && clientTasks.isEmpty() && !isStopped) {
+    if (tasks.isEmpty() && !isStopped) {
       parkUntil(deadlineNanos);
     }
     needsUnpark.set(false);

@@ -42,7 +42,11 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     channel = connection.getChannel();
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
     readWindow =
-        new ReadWindow(transport.getClientExecutors(), channel.eventLoop(), this::updateReading);
+        new ReadWindow(
+            TransportConfig.CLIENT_READ_WINDOW_BYTES,
+            transport.getLoops(),
+            channel.eventLoop(),
+            this::updateReading);
   }
 
   @Override

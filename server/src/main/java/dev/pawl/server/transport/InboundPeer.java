@@ -21,7 +21,12 @@ final class InboundPeer implements Connection.Listener {
     this.connection = connection;
     this.nodeId = nodeId;
     Channel channel = connection.getChannel();
-    readWindow = new ReadWindow(transport.getLoops(), channel.eventLoop(), this::updateReading);
+    readWindow =
+        new ReadWindow(
+            transport.getConfig().getPeerReadWindowBytes(),
+            transport.getLoops(),
+            channel.eventLoop(),
+            this::updateReading);
   }
 
   @Override

@@ -11,26 +11,30 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class ReadWindow {
   private static final int SEGMENT_BYTES = 1 << 20;
-  private static final int MAX_PENDING_SEGMENTS = 8;
 
   /** What a queued frame costs besides its bytes, so that small frames are bounded too. */
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
+  private final int maxSegmentCount;
   private final List<? extends Executor> loops;
   private final Executor ioThread;
   private final Runnable onChange;
   private int segmentBytes;
   private int pendingSegmentCount;
 
-  /** Creates a window that runs {@code onChange} whenever {@link #isOpen} may have changed. */
-  ReadWindow(List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
+  /**
+   * Creates a window of {@code maxBytes} that runs {@code onChange} whenever {@link #isOpen} may
+   * have changed.
+   */
+  ReadWindow(long maxBytes, List<? extends Executor> loops, Executor ioThread, Runnable onChange) {
+    maxSegmentCount = Math.toIntExact(maxBytes / SEGMENT_BYTES);
     this.loops = loops;
     this.ioThread = ioThread;
     this.onChange = onChange;
   }
 
   boolean isOpen() {
-    return pendingSegmentCount < MAX_PENDING_SEGMENTS;
+    return pendingSegmentCount < maxSegmentCount;
   }
 
   void onFrameSubmitted(int frameBytes) {

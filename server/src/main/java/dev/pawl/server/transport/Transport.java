@@ -31,7 +31,6 @@ public final class Transport implements AutoCloseable {
 
   private final TransportConfig config;
   private final List<? extends Executor> loops;
-  private final List<? extends Executor> clientExecutors;
   private final Sockets sockets;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, InboundPeer> inboundPeers = new ConcurrentHashMap<>();
@@ -40,18 +39,10 @@ public final class Transport implements AutoCloseable {
   private volatile @Nullable FrameHandler handler;
   private volatile boolean isClosed;
 
-  /**
-   * Creates a transport whose handler queues a peer's frames on {@code loops}, and a client's on
-   * {@code clientExecutors}.
-   */
-  public Transport(
-      TransportConfig config,
-      List<? extends Executor> loops,
-      List<? extends Executor> clientExecutors)
-      throws IOException {
+  /** Creates a transport whose handler queues each frame on one of {@code loops}. */
+  public Transport(TransportConfig config, List<? extends Executor> loops) throws IOException {
     this.config = config;
     this.loops = loops;
-    this.clientExecutors = clientExecutors;
     sockets = new Sockets(config.threadCount(), config.tls());
   }
 
@@ -108,10 +99,6 @@ public final class Transport implements AutoCloseable {
 
   TransportConfig getConfig() {
     return config;
-  }
-
-  List<? extends Executor> getClientExecutors() {
-    return clientExecutors;
   }
 
   List<? extends Executor> getLoops() {

@@ -18,4 +18,16 @@ public record TransportConfig(
     @Nullable TlsFiles tls,
     int threadCount,
     long maxQueuedBytes,
-    long handshakeTimeoutMillis) {}
+    long handshakeTimeoutMillis) {
+  /** The size of a client connection's {@link ReadWindow}. */
+  static final long CLIENT_READ_WINDOW_BYTES = 8 << 20;
+
+  /**
+   * Returns the size of a peer connection's {@link ReadWindow}. Replication's own window is the
+   * usual bound on a peer. This one should stay open while one loop has a backlog of client frames,
+   * because the commits of every loop would wait for that one.
+   */
+  long getPeerReadWindowBytes() {
+    return Math.max(CLIENT_READ_WINDOW_BYTES, maxQueuedBytes / 8);
+  }
+}

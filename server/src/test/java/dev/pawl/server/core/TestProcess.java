@@ -44,8 +44,7 @@ final class TestProcess implements NodeEnvironment {
     for (int index = 0; index < loopCount; index++) {
       Loop loop = new Loop(index);
       loops.add(
-          new LoopResources(
-              loop, loop, disk.createLoopStorage(loop), loop, cluster.random.split()));
+          new LoopResources(loop, disk.createLoopStorage(loop), loop, cluster.random.split()));
     }
     NodeSettings settings =
         new NodeSettings(

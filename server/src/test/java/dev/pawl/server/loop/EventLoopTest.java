@@ -5,11 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,27 +47,11 @@ class EventLoopTest {
   }
 
   @Test
-  void runsClientTasksInOrderAfterOtherTasks() throws Exception {
-    List<String> order = new ArrayList<>();
-    CountDownLatch finished = new CountDownLatch(1);
-    Executor clients = loop.getClientExecutor();
-    clients.execute(() -> loop.execute(() -> order.add("second peer")));
-    clients.execute(() -> order.add("client"));
-    clients.execute(finished::countDown);
-    loop.execute(() -> order.add("first peer"));
-
-    loop.start(EventLoopTest::getDistantDeadline);
-
-    assertThat(finished.await(30, SECONDS)).isTrue();
-    assertThat(order).containsExactly("first peer", "second peer", "client");
-  }
-
-  @Test
   void wakesForEveryTask() throws Exception {
     Semaphore completed = new Semaphore(0);
     loop.start(EventLoopTest::getDistantDeadline);
     for (int index = 0; index < 5_000; index++) {
-      (index % 2 == 0 ? loop : loop.getClientExecutor()).execute(completed::release);
+      loop.execute(completed::release);
       assertThat(completed.tryAcquire(30, SECONDS)).as("task %d ran", index).isTrue();
     }
   }

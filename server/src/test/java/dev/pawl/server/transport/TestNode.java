@@ -13,7 +13,6 @@ import dev.pawl.server.core.Authentication;
 import dev.pawl.server.local.Ports;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,8 +42,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
   TestNode(TransportConfig config, int loopCount) throws IOException {
     address = config.address();
     Executor loop = task -> loopExecutor.execute(task);
-    List<Executor> loops = Collections.nCopies(loopCount, loop);
-    transport = new Transport(config, loops, loops);
+    transport = new Transport(config, Collections.nCopies(loopCount, loop));
     try {
       transport.start(this);
     } catch (IOException e) {

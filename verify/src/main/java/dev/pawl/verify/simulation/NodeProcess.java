@@ -54,7 +54,6 @@ final class NodeProcess implements NodeEnvironment, Clock {
       resources.add(
           new LoopResources(
               loop,
-              loop,
               cluster.getDurability().monitor(machine.getId(), storage),
               (peerId, frame) -> sendFrame(cluster, loopIndex, peerId, frame),
               new SplittableRandom(random.nextLong())));
