@@ -78,18 +78,18 @@ The connectors' commands are in [guarantees](../docs/guarantees.md#binaudit); a 
 | 406 | All connectors are killed |
 | 422 | Power loss of all nodes; node 5 returns with an empty disk |
 
-| | Run 1, `00208ec` | Run 2, `5402700` | Run 3, `d1a56a3` |
-|---|---|---|---|
-| Seconds, and offered messages/s | 510; 40,000 | 470; 30,000 | 470; 30,000 |
-| Messages confirmed; rejected; unknown | 14,264,933; 542,966; 278,604 | 11,531,855; 475,484; 128,363 | 11,111,174; 381,275; 91,024 |
-| Confirmed through HTTP; through Kafka | 185,200; 5,125,700 | 1,644,100; 3,534,611 | 1,133,600; 3,532,652 |
-| Batches repeated after success; other batches refused | 136; 158 | 1,507; 1,562 | 1,052; 1,075 |
-| Outputs, the same for each of the three readers | 32,673,364 | 26,524,007 | 25,681,306 |
-| Timers; upgrades; dead letters | 1,338,676; 2,601,912; 14,258 | 1,088,607; 2,288,195; 11,447 | 1,048,005; 2,344,283; 11,028 |
-| Reads; replays | 56,680; 174 | 60,037; 183 | 59,546; 182 |
-| Resets; deletes; explicit evictions | 4,461; 4,363; 4,717 | 4,387; 4,517; 4,759 | 4,642; 4,590; 4,856 |
-| Deploys that keep state; that reset it | 31; 15 | 28; 14 | 29; 14 |
-| **Violations** | **0** | **0** | **0** |
+| | Run 1, `00208ec` | Run 2, `5402700` | Run 3, `d1a56a3` | Run 4, `3093b7a` |
+|---|---|---|---|---|
+| Seconds, and offered messages/s | 510; 40,000 | 470; 30,000 | 470; 30,000 | 470; 30,000 |
+| Messages confirmed; rejected; unknown | 14,264,933; 542,966; 278,604 | 11,531,855; 475,484; 128,363 | 11,111,174; 381,275; 91,024 | 11,255,398; 397,302; 75,794 |
+| Confirmed through HTTP; through Kafka | 185,200; 5,125,700 | 1,644,100; 3,534,611 | 1,133,600; 3,532,652 | 1,317,300; 3,536,871 |
+| Batches repeated after success; other batches refused | 136; 158 | 1,507; 1,562 | 1,052; 1,075 | 1,235; 1,202 |
+| Outputs, the same for each of the three readers | 32,673,364 | 26,524,007 | 25,681,306 | 25,947,722 |
+| Timers; upgrades; dead letters | 1,338,676; 2,601,912; 14,258 | 1,088,607; 2,288,195; 11,447 | 1,048,005; 2,344,283; 11,028 | 1,059,583; 2,354,322; 11,197 |
+| Reads; replays | 56,680; 174 | 60,037; 183 | 59,546; 182 | 47,497; 203 |
+| Resets; deletes; explicit evictions | 4,461; 4,363; 4,717 | 4,387; 4,517; 4,759 | 4,642; 4,590; 4,856 | 3,960; 4,098; 4,205 |
+| Deploys that keep state; that reset it | 31; 15 | 28; 14 | 29; 14 | 29; 14 |
+| **Violations** | **0** | **0** | **0** | **0** |
 
 Run 2 has a lower rate because run 1's one event stream fell 7 million outputs behind, and the repaired HTTP senders add load. Most rejected and
 unknown messages are the ephemeral source's, whose timeout is 3 s. In every run, nothing was acknowledged or output
@@ -101,6 +101,13 @@ and the Java sources kept their rate. These senders wait for each batch, and tim
 
 The same build ran seeds 1 to 20,000 of `pawl verify simulate` on four more 8-core VMs, in about 5 minutes: no violation, with 27,482,114 acknowledged messages
 and 1,368,283 faults.
+
+Run 4 repeats run 3 after [the review of idle groups and stall handovers](design-review.md#review-of-the-changes-from-3c5ed71-to-3093b7a) and its fixes. Its HTTP senders
+confirmed 16% more than in run 3, and still 20% fewer than in run 2; its probes completed 20% fewer reads, which was not traced. The same build ran these on 8-core VMs:
+
+| Command | Acknowledged | Faults | Violations |
+|---|---|---|---|
+| `pawl verify simulate --seed N --seeds 5000`, for N of 1, 5001, 10001 and 15001 | 27,322,554 | 1,442,046 | 0 |
 
 As a control, all five disks of the first cluster were rolled back by about 20 s under load, which no system survives. The audit reported 159,727 violations of
 `EXACTLY_ONCE`, and violations of nine other checks.
@@ -169,3 +176,35 @@ A second reader, who wrote none of them, found no safety bug and no loosened tes
 It rejects none that was accepted: an unanswered reset of an empty instance changes nothing, and two available unconditional resets can be exchanged so that
 the one that ends first comes first. The old and the new checker gave the same verdict on 2,000,000 random histories of up to 6 callbacks, 3 reads and 6 resets:
 1,274,639 accepted, 393,106 violations of `P2_STATE_EQUALS_REPLAY` and 332,255 of `LINEARIZABLE_READS`. That comparison is not in the repository.
+
+## Promises added between `3c5ed71` and `3093b7a`
+
+| Promise | Page | Check |
+|---|---|---|
+| An idle loop wakes five times a second; the election timeout counts from a keep-alive's arrival; full heartbeats resume after 500 ms | Replication | `IdleGroupTest`; the simulator |
+| A leader that stalls repeatedly hands over, and is refused leadership for 5 s; one stall or a long turn moves nothing | Replication | `StallTest`; the simulator and `slow-down` in faults, for safety |
+| Stalls on all nodes move nothing once each has stalled a few times | Replication | Overstated: [two of 60 runs](slow-replica.md#independent-stalls-on-all-nodes) had a later handover. It now says "seldom" |
+| A handover refuses new requests, which clients retry, and commits what it has accepted | Replication | `StallTest`, `FailoverTest`; the simulator's `P1_EXACTLY_ONCE` and `P4_ORDERED_OUTPUTS` |
+| A blocked queue loads the instances of its next 256 tasks together | Architecture | `IntakeTest` |
+| A sole tenant's first 1,000 fuel of each checkpoint are free | Limits | `SchedulerTest` |
+| The entry cache is up to an eighth of the heap, and a peer's read window 1/64 of `memory-mib` | Replication, Operations | Read in the code only. Below 1024 MiB the cache is a 32nd |
+
+No new warning or default can give a wrong result. The advice on huge pages affects only speed, and the short retention of the Kafka Streams peer only its benchmark, which verifies its results.
+
+| Changed test | At least as strict? |
+|---|---|
+| `StallTest` allows one handover at the onset of independent stalls | No, but the first version was wrong: it contradicted the test that requires a handover after one node's second stall. A new test restores the assertion of no handover in 120 s, after three stalls of all nodes |
+| `TestNode` and `TestNetwork` defer keep-alives | Yes: they do what `Node` does, with the same losses and delays, and no assertion changed |
+| `followerThatMissedTheLastCommitStillLearnsIt` | It could not fail: the leader never became idle, and its flush 1 to 2 s later sends an append anyway. It now waits for a keep-alive and ends before the flush, and fails without the follower's check |
+| The regenerated fixture of format 1 | Yes: its test is unchanged. It is acceptable only because nothing is released: the log entry's version is still 1, so older data is not refused. With the old fixture, the test had not ended after 70 s |
+
+Counters in a temporary build showed what the simulator reaches:
+
+| Seeds | Idle heartbeats of partitions | Keep-alives after a missed commit | Handovers for stalls | The same, with the new fault `REPEATED_PAUSES` |
+|---|---|---|---|---|
+| 1 to 80 | 28,718 | 17 | 0 | 23 |
+| 1 to 1,000 | 307,060 | 154 | 3 | 145 |
+
+The new fault changes what each seed draws, so the six [planted bugs](simulation.md#aiming-the-faults) that the fewest seeds catch were planted again at `3093b7a`, from their descriptions.
+Of seeds 1 to 80, 33 failed without the term and generation checks, 21 with unconfirmed reads, 18 with a recovering replica's vote, 11 without the term poll,
+8 with a recovering replica's append responses, and 4 without the confirmation of a membership. The other five were not planted again.

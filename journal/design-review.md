@@ -49,3 +49,34 @@ It is one node with two partitions, 19 KB compressed. Two things made it hard to
 - The catalog holds the node's address, which never changes. The node advertises a fixed name, and a proxy in the test replaces it in replies.
 
 It has no membership change, snapshot in progress or range tombstone from a dropped module, so it does not pin those layouts.
+
+## Review of the changes from `3c5ed71` to `3093b7a`
+
+A model that had written none of them read the changes to the nodes and the command line, but not those to the benchmarks. It found nothing that loses data or gives
+a wrong answer. [The audit's journal](audit.md#promises-added-between-3c5ed71-and-3093b7a) has the new promises and the changed tests.
+
+| Finding | Change |
+|---|---|
+| **A membership change could hang in an idle group.** `MembershipChange` cached whether its last turn had found work, and it takes no turn during a handover. If a target arrived then and the handover timed out, the group became idle with the move or drain undone, until something else activated it | `isFinished` is computed from the log and the target. `IdleGroupTest` has the regression test |
+| **Native memory grew with thread turnover.** Each thread that wrote a run owned a buffer, now of 2 MiB, which only a collection frees. The store's threads end after 60 idle seconds, and a node may go for days without collecting its old generation | Writers share a pool, with one buffer per concurrent write. `RunWriterTest` has the regression test. The growth was shown in that test, not on a node |
+| The simulator's 80 seeds had no handover for stalls | The fault `REPEATED_PAUSES` |
+| Two comments used figures of speech, and the manual overstated when stalls move nothing | Reworded |
+
+These suspicions were ruled out:
+
+| Suspicion | Why not |
+|---|---|
+| An idle group misses its flush, or holds the WAL | `Flusher.onHeartbeatInterval` runs before the test for idleness, and a requested flush ends it. Store callbacks and `FlushQueue` activate the group, and retention ends in `onIdleInterval` |
+| An idle follower misses its election timeout | It is idle only for half a timeout after a keep-alive, and its deadline is backdated by one heartbeat at most |
+| A keep-alive confirms a read or a commit | It carries no round, and advances no index |
+| Deferred frames accumulate, or are handled too late | They count toward the read window, and are drained before any later frame or disconnect |
+| The writer and a reader disagree about an omitted field | The writer compares with a `RecordCursor` that has read the same records, and each entry resets it |
+| The larger read window or entry cache exhausts a small node | Replication's windows bound a peer's frames first, and both sizes follow `memory-mib` |
+| A refused SEND frame lets a later one overtake it | A message applies only after its predecessor, which its source's mark shows |
+
+| Left as it is | Reason |
+|---|---|
+| A leader with a full disk or a wrong clock does not hand over to a follower that stalls repeatedly | It costs availability only, and needs a fault on every replica |
+| A report now waits for each loop's next turn, but still counts as 500 ms | An idle node returns leaderships up to 40% later than configured |
+| `Peer.frameAgeNanos` passes a frame's age to `Group` outside the call | The alternative is a field in every `Envelope`, for one message type |
+| The scan for repeated lines found 308 pairs | The 8 largest are opcode cases, option declarations and test set-up |
