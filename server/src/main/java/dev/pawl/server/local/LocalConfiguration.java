@@ -15,7 +15,12 @@ import java.util.Map;
 
 /** Writes the configuration of local nodes, and divides the machine among them. */
 final class LocalConfiguration {
-  private static final long MAX_LOG_MIB = 8192;
+  /**
+   * For all nodes together. A virtual disk is several times slower once the blocks in use outgrow
+   * its host's cache; see journal/disk-bandwidth.md.
+   */
+  private static final long MAX_HISTORY_MIB = 9216;
+
   private static final int HTTP_PORT_DISTANCE = 1000;
 
   private LocalConfiguration() {}
@@ -77,20 +82,20 @@ final class LocalConfiguration {
   }
 
   /**
-   * The nodes share the cores, half of the memory, and a quarter of the free disk for history. They
-   * take memory only as they need it, because the machine has other uses.
+   * The nodes share the cores, half of the memory, and at most a quarter of the free disk for
+   * history. They take memory only as they need it, because the machine has other uses.
    */
   private static Map<String, String> divideMachine(ClusterDirectory directory, int nodeCount)
       throws IOException {
     int coreCount = Runtime.getRuntime().availableProcessors() / nodeCount;
     long memoryMib = Resources.getMachineMemoryBytes() / 2 / nodeCount / MIB;
-    long historyMib = Files.getFileStore(directory.root()).getUsableSpace() / 4 / nodeCount / MIB;
+    long freeMib = Files.getFileStore(directory.root()).getUsableSpace() / MIB;
+    long historyMib = Math.min(freeMib / 4, MAX_HISTORY_MIB) / nodeCount;
     return Map.of(
         "core-count", Integer.toString(Math.max(coreCount, 1)),
         "memory-mib", Long.toString(Math.max(memoryMib, Resources.MIN_MEMORY_MIB)),
         "pretouch-heap", "false",
-        "log-mib",
-            Long.toString(Math.clamp(historyMib * 3 / 4, Resources.MIN_LOG_MIB, MAX_LOG_MIB)),
+        "log-mib", Long.toString(Math.max(historyMib * 3 / 4, Resources.MIN_LOG_MIB)),
         "history-mib", Long.toString(historyMib));
   }
 }
