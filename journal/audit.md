@@ -108,6 +108,7 @@ confirmed 16% more than in run 3, and still 20% fewer than in run 2; its probes 
 | Command | Acknowledged | Faults | Violations |
 |---|---|---|---|
 | `pawl verify simulate --seed N --seeds 5000`, for N of 1, 5001, 10001 and 15001 | 27,322,554 | 1,442,046 | 0 |
+| `pawl verify faults --duration 30m --rate 100000 --seed 21`, with 207,204 reads and 20,572 resets | 179,999,763 | 210 | 0 |
 
 As a control, all five disks of the first cluster were rolled back by about 20 s under load, which no system survives. The audit reported 159,727 violations of
 `EXACTLY_ONCE`, and violations of nine other checks.

@@ -169,6 +169,32 @@ four of the VMs in turn, and p99 reached 644 ms before any fault. One machine wa
 and no later window was below 80 ms. Every message was acknowledged and verified. No collection exceeded 81 ms, and no node logged a warning about a running peer. The
 run was not traced or repeated, so the shares of the host and of the repair traffic are unknown. Repairs do not slow down when intake suffers.
 
+Repeated at 3093b7a on new VMs, in three zones with TLS, `log-mib=2560` and `history-mib=2560`: `pawl bench --rate 400000 --warm-up 45s --duration 10m`. One machine was
+cut off and powered off at second 120. **The five others carry the load, but the 50 ms limit is missed again**, in every window, also before the fault. Both runs verified.
+
+| | One client machine | Two client machines |
+|---|---|---|
+| Acknowledged; refused; unsent | 236,273,143; 0; 3,726,857 | 240,000,001; 0; 0 |
+| Acknowledgement p50, p99; output p99, in ms | 5,825, 17,433; 17,465 | 30, 134; 190 |
+| p99 of the windows before the fault, ms | 1,976 to 11,788 | 67 to 193 |
+| p99 of the fault's window and the next four, ms | 13,476 to 16,572 | 779, 86, 407, 438, 208 |
+| p99 of the later windows, ms | 597 to 17,924 | 50.5 to 192 |
+| Longest stall, ms | 17,990 | 1,573 at the fault; 804 during the repair |
+| No partition moving any more | Within 64 s of the fault | Within 58 s of the fault |
+| Server CPU per message, µs | 20.1 | 20.8 |
+| Steal time of the servers, in 10 s samples | At most 8% on five, 16% on one | Means of 0.7, 2.6, 4.0, 4.2, 11 and, until its power loss, 16%; at most 23% |
+
+The first run measured its generator. The benchmark uses one thread per 400,000 messages/s, and in a short repeat that thread used 98.5% of a core, while the backlog grew again.
+With two clients, the threads used 82% and 61%. In the second run the servers were 59 to 71% busy on average, and no collection exceeded 27 ms.
+
+To separate the host from the code, an earlier build and this one then ran once each on the same VMs, with two clients, no fault, and 30 s after a warm-up of 30 s. They are alike,
+so the newer changes do not explain the miss. That steal time does is likely, but no run on a quiet host shows it.
+
+| Build | p50, p99 in ms | Server µs | Highest steal time |
+|---|---|---|---|
+| d7f03c3 | 33, 122 | 22.6 | 17% |
+| 3093b7a | 30, 110 | 22.9 | 14% |
+
 Sixty machines at 400,000/s also varied: windows of 30 to 41 ms in one run, and 41 to 86 ms half an hour later on the same VMs, at a later commit. One VM failed in that
 second run; the longest stall was 1.3 s.
 
