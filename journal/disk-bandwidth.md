@@ -22,7 +22,8 @@ segment per page. A probe in C, on 24 GiB of files that had been written before,
 | 3 | 4 MiB | `fdatasync` | | 3.4, 4.4 |
 | 12 | 1 MiB | `fdatasync` | | 4.9, 5.3 |
 
-`WriteBuffers` now puts the WAL's and the store's buffers on huge pages. With that alone, `zipf` ran at 2.5 million/s on disk with a p99 of 25 ms.
+`WriteBuffers` now puts the WAL's and the store's buffers on huge pages. With that alone, `zipf` ran at 2.5 million/s on disk with a p99 of 25 ms. On another VM, whose disk gave
+2.6 GB/s from small pages, alternating runs showed no gain, so it depends on the host.
 
 Over 70 s, the second row gave 1.4 to 2.1 GB/s while it wrote new blocks, and then about 3.3 with dips to 1.4. `fleet` at 1.5 million/s meets something worse: in three
 runs, 14 to 16 s after the start, when about 20 GB of new blocks had been written, the device fell to 0.4 to 1.3 GB/s for 18 s. It did not do so again in the next two minutes.
@@ -57,8 +58,41 @@ At 4.5 million/s, no thread was busy for more than two thirds of the time. We co
 - **The peers' read windows** were closed for a third of the time. A window opens when all loops have taken its frames, so the loop of the busiest key, with a backlog of client frames,
   delayed the commits of every other. Replication has windows of its own, so this one is now eight times as large.
 
+Neither change has a gain that alternating runs could resolve. With the old quota, goodput at an offered 3.5 million/s was even 3 to 7% higher in all three rounds, on a VM whose
+limit was lower. The quota stays changed, because a default should not refuse a sole tenant on a loop that is half idle.
+
+## Wrong guess: clients' frames should wait
+
+The busiest partition fills its 4 MiB of uncommitted entries when its followers' answers queue behind its clients' frames. Commit `23e9a03` gave each loop a second queue, so that
+clients' frames run last, and the next commit reverts it. `pawl bench --workload zipf --rate 4400000 --warm-up 14s --duration 10s --seed N`, alternating:
+
+| Seed | One queue: goodput, CPU in µs | Two queues |
+|---|---|---|
+| 1 | 3,761,000, 3.80 | 4,345,000, 3.95 |
+| 2 | 3,526,000, 4.00 | 3,007,000, 4.05 |
+| 3 | 4,292,000, 3.87 | 4,127,000, 4.03 |
+
+## Long runs
+
+Nothing else ran on the VM. Every run verified all states and outputs, and kept 14.5 GiB resident per node.
+
+| Commit, and `pawl bench --duration 10m` with | Acknowledged/s | CPU, µs | p50, p99 in ms | Windows within the limits | Data | Beside the slow windows |
+|---|---|---|---|---|---|---|
+| `3093b7a`, `--rate 1500000 --warm-up 60s` | 1,500,000 | 8.12 | 16, 1,378 | 51 of 60, most at 24 ms | 28 GiB | Eight follow a fall of the disk to 1.1 GB/s, with writes of 4 ms instead of 0.3 |
+| `3093b7a`, `--workload zipf --rate 3000000 --warm-up 60s` | 3,000,000 | 4.04 | 16, 23,921 | 49 of 60, most at 24 ms | 20 GiB | The disk fell to 0.2 to 1.5 GB/s for 36 s, with writes of up to 19 ms |
+| `e3b4e88`, `--workload zipf --rate 3000000 --warm-up 30s` | 2,835,070 | 4.38 | 27, 120,783 | The first 27, at 25 to 42 ms | 11 GiB | The host took 2 to 6.5 cores for three minutes |
+
+The third run left 94 million messages unsent. At these rates there is little room to catch up, so a disturbance of half a minute spoils two.
+
+## The blocks in use
+
+On a VM with a larger disk, [the same build acknowledged only 1.6 million/s](measurements-2.md#kafka-streams) over two minutes, and wrote 0.85 GB/s, while Kafka Streams wrote 1.4.
+A local cluster took a quarter of the free space for its history, and [the peer was tuned](kafka-streams-peer.md) to keep about 10 GiB, because this kind of disk is slow
+beyond 13 to 20 GiB. Its host probably caches writes, even across a flush. A local cluster's history is now at most 9 GiB in all. The smaller log costs more flushes:
+560 instead of 520 bytes per `zipf` message.
+
 ## What is left
 
-At 4.4 million/s the WAL's writers are busy for 91 to 95% of the time: 77% in writes and syncs, 4% in segment rolls, and the rest in copying and checksums. The busiest partition
-also fills its 4 MiB of uncommitted entries, because its followers' answers queue behind its clients' frames. Encoding the next frame during a write would give about 15%, and several writes in
+At 4.4 million/s the WAL's writers are busy for 91 to 95% of the time: 77% in writes and syncs, 4% in segment rolls, and the rest in copying and checksums.
+Encoding the next frame during a write would give about 15%, and several writes in
 flight perhaps 50%, by the last row of the probe. The second needs a recovery that accepts more than one torn frame. Neither was built.

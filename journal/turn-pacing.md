@@ -38,7 +38,7 @@ against a limit of 50, at 8.0 µs. One run at 400,000/s changed the rule every 1
 | No spacing | 8.3 | 7.8 |
 
 The two high values in the first row were not traced, and are more than spacing can cause. At this rate the client's batching delay already spaces the turns, so the steeper curve
-costs about 1.2 cores of an otherwise idle machine, for about 1.5 ms. It saves CPU where that is scarce; see [measurements](measurements-2.md).
+costs about 1.2 cores of an otherwise idle machine, for about 1.5 ms. We expected it to save CPU at high rates, but [alternating runs](measurements-2.md) show no difference there.
 
 ## An idle node
 
