@@ -1,27 +1,7 @@
 package dev.pawl.protocol;
 
-import java.lang.management.ManagementFactory;
-
 /** The source of time, which the simulator replaces. */
 public interface Clock {
-  Clock SYSTEM =
-      new Clock() {
-        @Override
-        public long getMonotonicNanos() {
-          return System.nanoTime();
-        }
-
-        @Override
-        public long getEpochMillis() {
-          return System.currentTimeMillis();
-        }
-
-        @Override
-        public long getThreadCpuNanos() {
-          return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        }
-      };
-
   /** Returns a time for timeouts, which never decreases and has no fixed origin. */
   long getMonotonicNanos();
 

@@ -1,6 +1,5 @@
 package dev.pawl.server;
 
-import dev.pawl.protocol.Clock;
 import dev.pawl.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +27,7 @@ public final class NodeMain {
   /** Never returns, unless the node cannot start. */
   public static void runNode(NodeConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
-    NodeServer server = new NodeServer(config, Clock.SYSTEM, NodeMain::haltProcess);
+    NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "pawl-shutdown"));
     while (true) {

@@ -2,7 +2,6 @@ package dev.pawl.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
@@ -99,7 +98,7 @@ final class InboundHandshake implements Connection.Listener {
       Welcome welcome =
           new Welcome(
               transport.getConfig().nodeId(),
-              Clock.SYSTEM.getEpochMillis(),
+              System.currentTimeMillis(),
               authentication.principal());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
       transport.acceptClient(authentication, connection);
