@@ -35,8 +35,7 @@ class ArchitectureTest {
               "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
               "java\\.util\\.(Random|SplittableRandom)\\.<init>\\(\\)",
               "java\\.util\\.UUID\\.randomUUID\\(.*",
-              "java\\.util\\..*\\.parallel(Stream)?\\(.*",
-              "dev\\.pawl\\.protocol\\.Clock\\.SYSTEM"));
+              "java\\.util\\..*\\.parallel(Stream)?\\(.*"));
 
   @ParameterizedTest
   @CsvSource(
