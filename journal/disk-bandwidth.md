@@ -81,15 +81,20 @@ Nothing else ran on the VM. Every run verified all states and outputs, and kept 
 | `3093b7a`, `--rate 1500000 --warm-up 60s` | 1,500,000 | 8.12 | 16, 1,378 | 51 of 60, most at 24 ms | 28 GiB | Eight follow a fall of the disk to 1.1 GB/s, with writes of 4 ms instead of 0.3 |
 | `3093b7a`, `--workload zipf --rate 3000000 --warm-up 60s` | 3,000,000 | 4.04 | 16, 23,921 | 49 of 60, most at 24 ms | 20 GiB | The disk fell to 0.2 to 1.5 GB/s for 36 s, with writes of up to 19 ms |
 | `e3b4e88`, `--workload zipf --rate 3000000 --warm-up 30s` | 2,835,070 | 4.38 | 27, 120,783 | The first 27, at 25 to 42 ms | 11 GiB | The host took 2 to 6.5 cores for three minutes |
+| `af9f62a` on another VM, `--workload zipf --rate 2200000 --warm-up 20s` | 2,200,000 | 4.75 | 12, 23 | All, at 26 ms or less | Not recorded | |
+| `e3b4e88`, `--rate 400000 --warm-up 40s`, for 30 minutes | 400,000 | 23.3 | 5.3, 20 | 175 of 180; 105 under 10 ms | 18.5 GiB | The host took up to 7.6 cores in the first third. One short compilation ran at the start |
 
 The third run left 94 million messages unsent. At these rates there is little room to catch up, so a disturbance of half a minute spoils two.
 
 ## The blocks in use
 
-On a VM with a larger disk, [the same build acknowledged only 1.6 million/s](measurements-2.md#kafka-streams) over two minutes, and wrote 0.85 GB/s, while Kafka Streams wrote 1.4.
+On another VM, [the same build acknowledged only 1.6 million/s](measurements-2.md#kafka-streams) over two minutes, and wrote 0.85 GB/s, while Kafka Streams wrote 1.4.
 A local cluster took a quarter of the free space for its history, and [the peer was tuned](kafka-streams-peer.md) to keep about 10 GiB, because this kind of disk is slow
 beyond 13 to 20 GiB. Its host probably caches writes, even across a flush. A local cluster's history is now at most 9 GiB in all. The smaller log costs more flushes:
 560 instead of 520 bytes per `zipf` message.
+
+At `af9f62a`, three runs of 60 s at 3 million/s then kept up, with an acknowledgement p99 of 763, 75 and 1,002 ms, while the VM's CPUs waited 253, 188 and 39 s for the host's in each round.
+[The manual](../docs/performance.md#kafka-streams) has them beside the peer. They were shorter, at a lower rate and on yet another VM, so they do not isolate the limit's gain.
 
 ## What is left
 
