@@ -74,7 +74,7 @@ clients' frames run last, and the next commit reverts it. `pawl bench --workload
 
 ## Long runs
 
-Nothing else ran on the VM. Every run verified all states and outputs, and kept 14.5 GiB resident per node.
+No other load ran on the VM, except as noted. Every run verified all states and outputs, and kept 14.5 GiB resident per node.
 
 | Commit, and `pawl bench --duration 10m` with | Acknowledged/s | CPU, µs | p50, p99 in ms | Windows within the limits | Data | Beside the slow windows |
 |---|---|---|---|---|---|---|
@@ -82,7 +82,7 @@ Nothing else ran on the VM. Every run verified all states and outputs, and kept 
 | `3093b7a`, `--workload zipf --rate 3000000 --warm-up 60s` | 3,000,000 | 4.04 | 16, 23,921 | 49 of 60, most at 24 ms | 20 GiB | The disk fell to 0.2 to 1.5 GB/s for 36 s, with writes of up to 19 ms |
 | `e3b4e88`, `--workload zipf --rate 3000000 --warm-up 30s` | 2,835,070 | 4.38 | 27, 120,783 | The first 27, at 25 to 42 ms | 11 GiB | The host took 2 to 6.5 cores for three minutes |
 | `af9f62a` on another VM, `--workload zipf --rate 2200000 --warm-up 20s` | 2,200,000 | 4.75 | 12, 23 | All, at 26 ms or less | Not recorded | |
-| `e3b4e88`, `--rate 400000 --warm-up 40s`, for 30 minutes | 400,000 | 23.3 | 5.3, 20 | 175 of 180; 105 under 10 ms | 18.5 GiB | The host took up to 7.6 cores in the first third. One short compilation ran at the start |
+| `e3b4e88`, `--rate 400000 --warm-up 40s`, for 30 minutes | 400,000 | 23.3 | 5.3, 20 | 175 of 180; 105 under 10 ms | 18.5 GiB | The host took up to 7.6 cores in the first third. A short compilation and a scan of the source ran on other cores |
 
 The third run left 94 million messages unsent. At these rates there is little room to catch up, so a disturbance of half a minute spoils two.
 
