@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Changes one format version in the fixture. The node must name it, stop, and keep the data. */
 @Timeout(300)
 class FormatRefusalTest {
-  private static final int NEWER_VERSION = 2;
+  private static final int NEWER_VERSION = 3;
   private static final byte[] NEWER_VALUE = {NEWER_VERSION};
   private static final int WAL_VERSION_OFFSET = 4;
   private static final int WAL_CHECKSUM_OFFSET = 28;
@@ -48,9 +49,17 @@ class FormatRefusalTest {
     dataPath = directory.resolve("data");
   }
 
+  /** Release 0.1.0 refuses a directory that has any marker but its own. */
+  @Test
+  void raisesDirectoryVersionWhenItOpensFormat1() throws IOException {
+    new FixtureNode(directory).close();
+    assertThat(dataPath.resolve("format-2")).exists();
+    assertThat(dataPath.resolve("format-1")).doesNotExist();
+  }
+
   /** A newer release may lay its files out in any way, so they must not be checked for damage. */
   @ParameterizedTest
-  @ValueSource(strings = {"2", "0", "next"})
+  @ValueSource(strings = {"3", "0", "next"})
   void refusesDirectoryWhoseFilesAreUnreadable(String version) throws IOException {
     Files.move(dataPath.resolve("format-1"), dataPath.resolve("format-" + version));
     for (Path file : FormatFixture.listFiles(dataPath)) {
@@ -77,7 +86,7 @@ class FormatRefusalTest {
       }
     }
     writeVersion(manifest, NEWER_VERSION, 0, (int) Files.size(manifest) - Integer.BYTES);
-    checkFilesAreRefused("MANIFEST", "2");
+    checkFilesAreRefused("MANIFEST", "3");
   }
 
   @ParameterizedTest
@@ -125,7 +134,7 @@ class FormatRefusalTest {
   private void checkFilesAreRefused(String subject, String version) throws IOException {
     Map<Path, Integer> hashesBefore = hashFiles();
     assertThatThrownBy(() -> new FixtureNode(directory).close())
-        .hasMessageEndingWith(describeRefusal(subject, version));
+        .hasMessageMatching(createRefusalPattern(subject, version));
     assertThat(hashFiles()).containsAllEntriesOf(hashesBefore);
     assertThat(directory.resolve("damaged-1")).doesNotExist();
   }
@@ -143,14 +152,14 @@ class FormatRefusalTest {
                 throw node.awaitFatalError();
               }
             })
-        .hasMessageEndingWith(describeRefusal(subject, "2"));
+        .hasMessageMatching(createRefusalPattern(subject, "3"));
     assertThat(directory.resolve("damaged-1")).doesNotExist();
     assertThat(directory.resolve("data/DAMAGED")).doesNotExist();
   }
 
-  private static String describeRefusal(String subject, String version) {
-    return "%s has format version %s, and this release reads only version 1; run the release that wrote it"
-        .formatted(subject, version);
+  private static String createRefusalPattern(String subject, String version) {
+    return ".*%s has format version %s, and this release reads only .+; run the release that wrote it"
+        .formatted(Pattern.quote(subject), version);
   }
 
   private Map<Path, Integer> hashFiles() throws IOException {

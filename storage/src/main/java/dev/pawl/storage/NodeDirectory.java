@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * <pre>
  * storage.lock      held while the storage is open
  * storage.reserve   space that lets the node start on a full disk
- * data/format-1     an empty file whose name has the format version of all of data/
+ * data/format-2     an empty file whose name has the format version of all of data/
  * data/wal/         WAL segments
  * data/state/       the state store's runs and manifest
  * data/DAMAGED      written when a running node finds damage
@@ -37,7 +37,8 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class NodeDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String FORMAT_PREFIX = "format-";
   private static final long RESERVE_BYTES = 32 << 20;
   private static final String QUARANTINE_PREFIX = "damaged-";
@@ -126,11 +127,22 @@ final class NodeDirectory implements Closeable {
     try (DirectoryStream<Path> markers = Files.newDirectoryStream(dataPath, FORMAT_PREFIX + "*")) {
       for (Path marker : markers) {
         String version = dataPath.relativize(marker).toString().substring(FORMAT_PREFIX.length());
-        if (!version.equals(Integer.toString(FORMAT_VERSION))) {
+        if (!version.equals(Integer.toString(FORMAT_VERSION))
+            && !version.equals(Integer.toString(OLDEST_FORMAT_VERSION))) {
           throw new UnsupportedFormatException(dataPath, version, FORMAT_VERSION);
         }
       }
     }
+  }
+
+  /** Must precede every write, so that an older release refuses layouts that it cannot read. */
+  void raiseFormatVersion() throws IOException {
+    Path marker = dataPath.resolve(FORMAT_PREFIX + FORMAT_VERSION);
+    if (!Files.exists(marker)) {
+      Files.createFile(marker);
+    }
+    FileOperations.syncParentDirectory(marker);
+    Files.deleteIfExists(dataPath.resolve(FORMAT_PREFIX + OLDEST_FORMAT_VERSION));
   }
 
   void checkNotMarkedDamaged() throws IOException {

@@ -65,6 +65,7 @@ public final class NodeStorage implements Closeable {
       wal.close();
       throw error;
     }
+    directory.raiseFormatVersion();
     store.getGenerations().forEach(wal::raiseGeneration);
     Set<Integer> groupIds = new TreeSet<>(wal.getGroupIds());
     groupIds.addAll(store.getRecoveredGroupIds());
