@@ -1,19 +1,23 @@
 package dev.pawl.protocol;
 
-/** The refusal of stored data that another release wrote. */
+/** The refusal of stored data that a later release wrote. */
 public final class FormatVersions {
   private FormatVersions() {}
 
-  /** Throws no {@link MalformedDataException}, which callers treat as damage or as bad input. */
-  public static void requireSupported(String subject, int version, int supportedVersion) {
-    if (version != supportedVersion) {
+  /**
+   * Returns {@code version} if it is from 1 to {@code newestVersion}. It throws no {@link
+   * MalformedDataException}, which callers treat as damage or as bad input.
+   */
+  public static int requireSupported(String subject, int version, int newestVersion) {
+    if (version < 1 || version > newestVersion) {
       throw new IllegalStateException(
-          describeMismatch(subject, Integer.toString(version), supportedVersion));
+          describeMismatch(subject, Integer.toString(version), newestVersion));
     }
+    return version;
   }
 
-  public static String describeMismatch(String subject, String version, int supportedVersion) {
-    return "%s has format version %s, and this release reads only version %d; run the release that wrote it"
-        .formatted(subject, version, supportedVersion);
+  public static String describeMismatch(String subject, String version, int newestVersion) {
+    return "%s has format version %s, and this release reads only versions up to %d; run the release that wrote it"
+        .formatted(subject, version, newestVersion);
   }
 }

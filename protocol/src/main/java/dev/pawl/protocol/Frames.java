@@ -19,7 +19,7 @@ import java.lang.reflect.Type;
  * <p>The first frame is a CALL of {@link NodeRequest.Hello}, which carries the protocol version.
  */
 public final class Frames {
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
 
   public static final int SEND = 1;
   public static final int SEND_RESULT = 2;

@@ -19,18 +19,47 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The binary form of records, for everything off the per-message path.
+ * Records in the Protocol Buffers wire format, for everything off the per-message path.
  *
- * <p>A record is its components in order, so reordering or retyping one changes the format. An
- * {@code int} or {@code long} is a varint; a string, byte array or list follows its length; an enum
- * is its ordinal; a {@link Nullable} component follows a presence byte; and a value of a sealed
- * interface follows its record's simple name. Types must not be recursive.
+ * <p>A record is a message, and a component's field number is its position, from 1. So a record may
+ * gain components at its end: a reader skips the fields that it does not know, and gives a missing
+ * one its default, which is 0, false, empty or, for a {@link Nullable} component, null.
+ *
+ * <pre>
+ * int, long, boolean   int32, int64, bool
+ * String, byte[]       string, bytes
+ * an enum              its ordinal
+ * a list               a repeated field, not packed; a list in a list is a message with field 1
+ * a sealed interface   a message: 1 is the simple name of the record, and 2 is the record
+ * </pre>
+ *
+ * <p>Types must not be recursive, which bounds the depth of any input.
  */
 public final class RecordCodec {
-  private record Codec(
-      BiConsumer<WireWriter, Object> writer, Function<WireReader, Object> reader) {}
+  private static final int VARINT = 0;
+  private static final int FIXED_64 = 1;
+  private static final int DELIMITED = 2;
+  private static final int FIXED_32 = 5;
+  private static final int WIRE_TYPE_BITS = 3;
 
-  private record Component(Method accessor, Codec codec, boolean isNullable) {}
+  /** Writes and reads one value, without its tag. */
+  private record Codec(
+      int wireType, BiConsumer<WireWriter, Object> writer, Function<WireReader, Object> reader) {}
+
+  private enum Cardinality {
+    SINGLE,
+    NULLABLE,
+    REPEATED
+  }
+
+  private record Field(Codec codec, Cardinality cardinality) {}
+
+  private static final List<Field> SEALED_FIELDS =
+      List.of(
+          new Field(createCodec(String.class), Cardinality.SINGLE),
+          new Field(
+              new Codec(DELIMITED, RecordCodec::writeActualType, RecordCodec::readDelimited),
+              Cardinality.SINGLE));
 
   private static final ClassValue<Codec> CODECS =
       new ClassValue<>() {
@@ -42,11 +71,12 @@ public final class RecordCodec {
 
   private RecordCodec() {}
 
+  /** Appends {@code value}, after its length. */
   public static void write(WireWriter writer, Class<?> type, Object value) {
     CODECS.get(type).writer().accept(writer, value);
   }
 
-  /** Reads one value, or throws {@link MalformedDataException}. */
+  /** Reads what {@link #write} wrote, or throws {@link MalformedDataException}. */
   public static <T> T read(WireReader reader, Class<T> type) {
     return type.cast(CODECS.get(type).reader().apply(reader));
   }
@@ -64,19 +94,21 @@ public final class RecordCodec {
   private static Codec createCodec(Class<?> type) {
     if (type == int.class || type == Integer.class) {
       return new Codec(
-          (out, value) -> out.writeVarint((Integer) value), in -> (int) in.readVarint());
+          VARINT, (out, value) -> out.writeVarint((Integer) value), in -> (int) in.readVarint());
     } else if (type == long.class || type == Long.class) {
-      return new Codec((out, value) -> out.writeVarint((Long) value), WireReader::readVarint);
-    } else if (type == boolean.class) {
-      return new Codec((out, value) -> out.writeBoolean((Boolean) value), WireReader::readBoolean);
-    } else if (type == String.class) {
-      return new Codec((out, value) -> out.writeString((String) value), WireReader::readString);
-    } else if (type == byte[].class) {
-      return new Codec((out, value) -> out.writeSized((byte[]) value), WireReader::readSized);
-    } else if (type.isEnum()) {
-      Object[] constants = requireNonNull(type.getEnumConstants());
       return new Codec(
-          (out, value) -> out.writeByte(((Enum<?>) value).ordinal()), in -> in.readEnum(constants));
+          VARINT, (out, value) -> out.writeVarint((Long) value), WireReader::readVarint);
+    } else if (type == boolean.class || type == Boolean.class) {
+      return new Codec(
+          VARINT, (out, value) -> out.writeBoolean((Boolean) value), in -> in.readVarint() != 0);
+    } else if (type == String.class) {
+      return new Codec(
+          DELIMITED, (out, value) -> out.writeString((String) value), WireReader::readString);
+    } else if (type == byte[].class) {
+      return new Codec(
+          DELIMITED, (out, value) -> out.writeSized((byte[]) value), WireReader::readSized);
+    } else if (type.isEnum()) {
+      return createEnumCodec(type);
     } else if (type.isRecord()) {
       return createRecordCodec(type);
     } else if (type.isSealed()) {
@@ -85,22 +117,45 @@ public final class RecordCodec {
     throw new IllegalArgumentException("type " + type.getName() + " has no binary form");
   }
 
-  private static Codec getCodec(AnnotatedType type) {
+  private static Field createField(AnnotatedType type) {
+    boolean isNullable = type.isAnnotationPresent(Nullable.class);
     if (!(type instanceof AnnotatedParameterizedType list)) {
-      return CODECS.get((Class<?>) type.getType());
+      Codec codec = CODECS.get((Class<?>) type.getType());
+      return new Field(codec, isNullable ? Cardinality.NULLABLE : Cardinality.SINGLE);
+    } else if (isNullable) {
+      return new Field(createListCodec(list), Cardinality.NULLABLE);
     }
-    Codec element = getCodec(list.getAnnotatedActualTypeArguments()[0]);
+    return createRepeatedField(list);
+  }
+
+  private static Field createRepeatedField(AnnotatedParameterizedType list) {
+    AnnotatedType elementType = list.getAnnotatedActualTypeArguments()[0];
+    Codec element =
+        elementType instanceof AnnotatedParameterizedType innerList
+            ? createListCodec(innerList)
+            : CODECS.get((Class<?>) elementType.getType());
+    return new Field(element, Cardinality.REPEATED);
+  }
+
+  private static Codec createListCodec(AnnotatedParameterizedType list) {
+    List<Field> fields = List.of(createRepeatedField(list));
     return new Codec(
-        (out, value) -> {
-          out.writeVarint(((List<?>) value).size());
-          ((List<?>) value).forEach(item -> element.writer().accept(out, item));
-        },
+        DELIMITED,
+        (out, value) -> writeMessage(out, fields, new Object[] {value}),
+        in -> requireNonNull(readMessage(in, fields)[0]));
+  }
+
+  private static Codec createEnumCodec(Class<?> type) {
+    Object[] constants = requireNonNull(type.getEnumConstants());
+    return new Codec(
+        VARINT,
+        (out, value) -> out.writeVarint(((Enum<?>) value).ordinal()),
         in -> {
-          List<Object> items = new ArrayList<>();
-          for (int remaining = in.readCount(); remaining > 0; remaining--) {
-            items.add(element.reader().apply(in));
+          int ordinal = in.readCount();
+          if (ordinal >= constants.length) {
+            throw new MalformedDataException("unknown " + type.getSimpleName() + " " + ordinal);
           }
-          return Collections.unmodifiableList(items);
+          return constants[ordinal];
         });
   }
 
@@ -108,15 +163,29 @@ public final class RecordCodec {
     Map<String, Class<?>> recordsByName = new HashMap<>();
     collectRecords(type, recordsByName);
     return new Codec(
+        DELIMITED,
         (out, value) ->
-            write(out.writeString(value.getClass().getSimpleName()), value.getClass(), value),
+            writeMessage(
+                out, SEALED_FIELDS, new Object[] {value.getClass().getSimpleName(), value}),
         in -> {
-          Class<?> actualType = recordsByName.get(in.readString());
+          @Nullable Object[] values = readMessage(in, SEALED_FIELDS);
+          Class<?> actualType = recordsByName.get((String) values[0]);
           if (actualType == null) {
             throw new MalformedDataException("unknown kind of " + type.getSimpleName());
           }
-          return read(in, actualType);
+          return read((WireReader) requireNonNull(values[1]), actualType);
         });
+  }
+
+  private static void writeActualType(WireWriter writer, Object value) {
+    write(writer, value.getClass(), value);
+  }
+
+  /** Skips a delimited value, and returns a reader of it that starts at its length. */
+  private static WireReader readDelimited(WireReader reader) {
+    int start = reader.getPosition();
+    reader.skip(reader.readCount());
+    return new WireReader(reader.getArray(), start, reader.getPosition());
   }
 
   private static void collectRecords(Class<?> type, Map<String, Class<?>> recordsByName) {
@@ -130,58 +199,115 @@ public final class RecordCodec {
   }
 
   private static Codec createRecordCodec(Class<?> type) {
-    RecordComponent[] declared = requireNonNull(type.getRecordComponents());
-    List<Component> components = new ArrayList<>();
-    for (RecordComponent component : declared) {
+    RecordComponent[] components = requireNonNull(type.getRecordComponents());
+    List<Field> fields = new ArrayList<>();
+    List<Method> accessors = new ArrayList<>();
+    for (RecordComponent component : components) {
+      fields.add(createField(component.getAnnotatedType()));
       component.getAccessor().setAccessible(true);
-      AnnotatedType componentType = component.getAnnotatedType();
-      boolean isNullable = componentType.isAnnotationPresent(Nullable.class);
-      components.add(new Component(component.getAccessor(), getCodec(componentType), isNullable));
+      accessors.add(component.getAccessor());
     }
     try {
       Constructor<?> constructor =
           type.getDeclaredConstructor(
-              Arrays.stream(declared).map(RecordComponent::getType).toArray(Class<?>[]::new));
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
       return new Codec(
-          (out, value) -> writeRecord(out, components, value),
-          in -> readRecord(in, components, constructor));
+          DELIMITED,
+          (out, value) -> writeMessage(out, fields, getComponents(value, accessors)),
+          in -> construct(constructor, readMessage(in, fields)));
     } catch (NoSuchMethodException e) {
       throw new IllegalStateException("every record has a canonical constructor", e);
     }
   }
 
-  private static void writeRecord(WireWriter writer, List<Component> components, Object record) {
+  private static @Nullable Object[] getComponents(Object record, List<Method> accessors) {
+    @Nullable Object[] values = new Object[accessors.size()];
     try {
-      for (Component component : components) {
-        Object value = component.accessor().invoke(record);
-        if (component.isNullable()) {
-          writer.writeBoolean(value != null);
-        }
-        if (value != null || !component.isNullable()) {
-          component.codec().writer().accept(writer, requireNonNull(value));
-        }
+      for (int index = 0; index < values.length; index++) {
+        values[index] = accessors.get(index).invoke(record);
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read a component of " + record.getClass(), e);
     }
+    return values;
   }
 
-  private static Object readRecord(
-      WireReader reader, List<Component> components, Constructor<?> constructor) {
-    Object[] values = new Object[components.size()];
-    for (int index = 0; index < values.length; index++) {
-      Component component = components.get(index);
-      if (!component.isNullable() || reader.readBoolean()) {
-        values[index] = component.codec().reader().apply(reader);
-      }
-    }
+  private static Object construct(Constructor<?> constructor, @Nullable Object[] values) {
     try {
       return constructor.newInstance(values);
     } catch (InvocationTargetException e) {
       throw new MalformedDataException("invalid " + constructor.getName() + ": " + e.getCause());
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot construct " + constructor.getName(), e);
+    }
+  }
+
+  private static void writeMessage(
+      WireWriter writer, List<Field> fields, @Nullable Object[] values) {
+    int start = writer.beginSized();
+    for (int index = 0; index < values.length; index++) {
+      Field field = fields.get(index);
+      int tag = (index + 1) << WIRE_TYPE_BITS | field.codec().wireType();
+      Object value = values[index];
+      if (field.cardinality() == Cardinality.REPEATED) {
+        for (Object element : (List<?>) requireNonNull(value)) {
+          field.codec().writer().accept(writer.writeVarint(tag), requireNonNull(element));
+        }
+      } else if (value != null || field.cardinality() == Cardinality.SINGLE) {
+        field.codec().writer().accept(writer.writeVarint(tag), requireNonNull(value));
+      }
+    }
+    writer.endSized(start);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static @Nullable Object[] readMessage(WireReader outer, List<Field> fields) {
+    int start = outer.skip(outer.readCount());
+    WireReader reader = new WireReader(outer.getArray(), start, outer.getPosition());
+    @Nullable Object[] values = new Object[fields.size()];
+    while (reader.hasRemaining()) {
+      int tag = reader.readCount();
+      int index = (tag >>> WIRE_TYPE_BITS) - 1;
+      int wireType = tag & ((1 << WIRE_TYPE_BITS) - 1);
+      if (index >= values.length) {
+        skipValue(reader, wireType);
+        continue;
+      } else if (index < 0 || wireType != fields.get(index).codec().wireType()) {
+        throw new MalformedDataException("field " + (index + 1) + " has wire type " + wireType);
+      }
+      Object value = fields.get(index).codec().reader().apply(reader);
+      if (fields.get(index).cardinality() != Cardinality.REPEATED) {
+        values[index] = value;
+      } else if (values[index] instanceof List<?> elements) {
+        ((List<Object>) elements).add(value);
+      } else {
+        values[index] = new ArrayList<>(List.of(value));
+      }
+    }
+    for (int index = 0; index < values.length; index++) {
+      values[index] = completeValue(fields.get(index), values[index]);
+    }
+    return values;
+  }
+
+  private static @Nullable Object completeValue(Field field, @Nullable Object value) {
+    return switch (field.cardinality()) {
+      case NULLABLE -> value;
+      case REPEATED -> value == null ? List.of() : Collections.unmodifiableList((List<?>) value);
+      // One zero byte is the default of every type: the number 0, or a length of 0.
+      case SINGLE ->
+          value == null ? field.codec().reader().apply(new WireReader(new byte[1])) : value;
+    };
+  }
+
+  private static void skipValue(WireReader reader, int wireType) {
+    switch (wireType) {
+      case VARINT -> reader.readVarint();
+      case FIXED_64 -> reader.skip(Long.BYTES);
+      case DELIMITED -> reader.skip(reader.readCount());
+      case FIXED_32 -> reader.skip(Integer.BYTES);
+      default -> throw new MalformedDataException("unknown wire type " + wireType);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.pawl.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads what {@link WireWriter} wrote. Every length is checked before allocation, and bad input
@@ -103,6 +106,15 @@ public final class WireReader {
   public String readString() {
     int length = readCount();
     return new String(array, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Reads a count, and then that many elements. Each element must take at least one byte. */
+  public <E> List<E> readList(Function<WireReader, E> elementReader) {
+    List<E> elements = new ArrayList<>();
+    for (int remaining = readCount(); remaining > 0; remaining--) {
+      elements.add(elementReader.apply(this));
+    }
+    return List.copyOf(elements);
   }
 
   /** Advances by {@code length} bytes, and returns their offset in {@link #getArray}. */

@@ -70,6 +70,22 @@ public final class WireWriter {
     return writeSized(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Starts bytes that follow their length, and returns the argument for {@link #endSized}. */
+  public int beginSized() {
+    return reserve(1) + 1;
+  }
+
+  /** Puts the length of everything written since {@link #beginSized} in front of it. */
+  public void endSized(int start) {
+    int length = size - start;
+    int extraBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(length | 1)) / 7;
+    ensureCapacity(MAX_VARINT_BYTES);
+    System.arraycopy(array, start, array, start + extraBytes, length);
+    size = start - 1;
+    writeVarint(length);
+    size += length;
+  }
+
   /** Appends {@code length} bytes of unspecified content, and returns their offset. */
   public int reserve(int length) {
     ensureCapacity(length);

@@ -22,6 +22,8 @@ class FramesFuzzTest {
 
   private record Run(int firstOrdinal, int count, Outcome outcome, Failure rejection) {}
 
+  private record TypeName(String name) {}
+
   static List<byte[]> createCallSeeds() {
     List<byte[]> seeds = new ArrayList<>();
     for (Request<?> request :
@@ -32,10 +34,10 @@ class FramesFuzzTest {
             new PartitionRequest.ChangeInstance(1, "m", "key", Change.EVICT, 7L))) {
       seeds.add(encodeRequest(request));
     }
-    // The fuzzer cannot guess names, so every type of request gets a body of zeros.
+    // The fuzzer cannot guess names, so every type of request gets an empty body.
     listRecordTypes(Request.class)
-        .map(type -> new WireWriter().writeString(type.getSimpleName()).toByteArray())
-        .forEach(name -> seeds.add(Arrays.copyOf(name, name.length + 32)));
+        .map(type -> new TypeName(type.getSimpleName()))
+        .forEach(name -> seeds.add(RecordCodec.encode(TypeName.class, name)));
     return seeds;
   }
 

@@ -17,12 +17,14 @@ import java.util.List;
  * entry  | format version u8 | a list of {@link Mutation}s |
  * value  | format version u8 | a {@link Row} |
  * </pre>
+ *
+ * <p>{@link RecordCodec} encodes both. {@link CatalogFormat1} reads version 1.
  */
 final class CatalogFormat {
   /** Every key but replication's. */
   static final KeyRange KEY_RANGE = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xff});
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private record Entry(List<Mutation> mutations) {}
 
@@ -33,7 +35,10 @@ final class CatalogFormat {
   }
 
   static List<Mutation> decodeEntry(byte[] payload) {
-    return decode(Entry.class, payload).mutations();
+    WireReader reader = new WireReader(payload);
+    return isFormat1(reader)
+        ? CatalogFormat1.readEntry(reader)
+        : RecordCodec.read(reader, Entry.class).mutations();
   }
 
   static void addToBatch(Mutation mutation, WriteBatch batch) {
@@ -46,7 +51,10 @@ final class CatalogFormat {
   }
 
   static Mutation decodeRow(KeyValue row) {
-    return new Mutation(decode(Row.class, row.value()), false);
+    WireReader reader = new WireReader(row.value());
+    return new Mutation(
+        isFormat1(reader) ? CatalogFormat1.readRow(reader) : RecordCodec.read(reader, Row.class),
+        false);
   }
 
   private static byte[] encode(Class<?> type, Object value) {
@@ -55,9 +63,7 @@ final class CatalogFormat {
     return writer.toByteArray();
   }
 
-  private static <T> T decode(Class<T> type, byte[] encoded) {
-    WireReader reader = new WireReader(encoded);
-    FormatVersions.requireSupported("the catalog", reader.readByte(), FORMAT_VERSION);
-    return RecordCodec.read(reader, type);
+  private static boolean isFormat1(WireReader reader) {
+    return FormatVersions.requireSupported("the catalog", reader.readByte(), FORMAT_VERSION) == 1;
   }
 }

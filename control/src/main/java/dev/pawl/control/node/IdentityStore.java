@@ -1,6 +1,7 @@
 package dev.pawl.control.node;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogFormat1;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.protocol.ErrorCode;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdentityStore {
   private static final int GROUP_ID = Integer.MAX_VALUE;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private record Stored(int nodeId, ClusterIdentity identity) {}
 
@@ -47,9 +48,7 @@ public final class IdentityStore {
     this.directory = directory;
     log = storage.openLog(GROUP_ID);
     if (log.getHardState().length > 0) {
-      WireReader reader = new WireReader(log.getHardState());
-      FormatVersions.requireSupported("the node's identity", reader.readByte(), FORMAT_VERSION);
-      Stored stored = RecordCodec.read(reader, Stored.class);
+      Stored stored = readStored(new WireReader(log.getHardState()));
       requireEqual("node id", stored.nodeId(), nodeId);
       requireEqual("loop count", stored.identity().loopCount(), loopCount);
       identity = stored.identity();
@@ -138,6 +137,23 @@ public final class IdentityStore {
     if (peerId != nodeId && !address.equals(addressesByNode.put(peerId, address))) {
       directory.setPeerAddress(peerId, address);
     }
+  }
+
+  private static Stored readStored(WireReader in) {
+    if (FormatVersions.requireSupported("the node's identity", in.readByte(), FORMAT_VERSION) > 1) {
+      return RecordCodec.read(in, Stored.class);
+    }
+    return new Stored(
+        in.readCount(),
+        new ClusterIdentity(
+            in.readVarint(),
+            in.readCount(),
+            in.readList(CatalogFormat1::readNodeSpec),
+            in.readList(WireReader::readVarint),
+            in.readBoolean()
+                ? new ClusterIdentity.Genesis(
+                    CatalogFormat1.readPartitioner(in), in.readList(WireReader::readCount))
+                : null));
   }
 
   private static void requireEqual(String setting, int stored, int configured) {

@@ -12,7 +12,8 @@ import dev.pawl.control.rpc.ControlMessage.MembershipView;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.NodeSpec;
-import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.SettledMembership;
 import dev.pawl.storage.GroupLog;
@@ -64,7 +65,7 @@ public final class MembershipCheck {
     this.storage = storage;
     log = storage.openLog(LOG_ID);
     if (log.getHardState().length > 0) {
-      view = view.withSettled(RecordCodec.decode(SettledMembership.class, log.getHardState()));
+      view = view.withSettled(decode(log.getHardState()));
     }
   }
 
@@ -168,7 +169,7 @@ public final class MembershipCheck {
     if (identities.findIdentity() != null
         && settled.version() > refreshView().settled().version()) {
       view = view.withSettled(settled);
-      log.saveHardState(RecordCodec.encode(SettledMembership.class, settled));
+      log.saveHardState(encode(settled));
       storage.sync(() -> {});
     }
   }
@@ -183,5 +184,17 @@ public final class MembershipCheck {
         .map(NodeRow::spec)
         .filter(node -> hostIds.contains(node.id()))
         .toList();
+  }
+
+  /** The stored form is varints: the number of voters, each voter, and the version. */
+  private static byte[] encode(SettledMembership settled) {
+    WireWriter writer = new WireWriter().writeVarint(settled.voters().size());
+    settled.voters().forEach(writer::writeVarint);
+    return writer.writeVarint(settled.version()).toByteArray();
+  }
+
+  private static SettledMembership decode(byte[] stored) {
+    WireReader reader = new WireReader(stored);
+    return new SettledMembership(reader.readList(WireReader::readCount), reader.readVarint());
   }
 }

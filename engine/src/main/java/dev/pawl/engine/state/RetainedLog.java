@@ -2,7 +2,6 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
@@ -49,7 +48,7 @@ public final class RetainedLog {
 
   void append(StreamState stream, Record body) {
     WireWriter encoded = new WireWriter();
-    RecordCodec.write(encoded, body.getClass(), body);
+    RetainedBodies.write(encoded, body);
     Retained entry =
         new Retained(
             ++lastSequence, stream.getId(), body instanceof DeadLetterBody, encoded.getSize());
@@ -101,7 +100,9 @@ public final class RetainedLog {
     entries.forEach(entry -> cached.add(entry.body));
     if (!cached.contains(null)) {
       callback.accept(
-          cached.stream().map(body -> RecordCodec.decode(bodyType, requireNonNull(body))).toList());
+          cached.stream()
+              .map(body -> RetainedBodies.decode(bodyType, requireNonNull(body)))
+              .toList());
       return;
     }
     store.read(
@@ -112,7 +113,7 @@ public final class RetainedLog {
             if (body == null) {
               body = requireNonNull(view.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
             }
-            bodies.add(RecordCodec.decode(bodyType, body));
+            bodies.add(RetainedBodies.decode(bodyType, body));
           }
           return bodies;
         },

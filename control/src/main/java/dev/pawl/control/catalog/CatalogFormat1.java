@@ -1,0 +1,126 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.control.catalog.Row.AppliedChange;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ClusterRow;
+import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.SubscriptionRow;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Principal.Role;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.WireReader;
+import java.util.List;
+
+/**
+ * Reads the catalog's rows of format version 1 as current rows. The layout is frozen: fields have
+ * no tags, numbers are varints, and a row follows the name of its kind.
+ */
+public final class CatalogFormat1 {
+  private static final NodeState[] NODE_STATES = {
+    NodeState.ACTIVE, NodeState.DRAINING, NodeState.LEAVING, NodeState.REMOVED
+  };
+  private static final Role[] ROLES = {Role.SEND, Role.READ, Role.ADMIN};
+
+  private CatalogFormat1() {}
+
+  static List<Mutation> readEntry(WireReader reader) {
+    return reader.readList(in -> new Mutation(readRow(in), in.readBoolean()));
+  }
+
+  static Row readRow(WireReader in) {
+    String kind = in.readString();
+    return switch (kind) {
+      case "ClusterRow" -> new ClusterRow(in.readVarint(), readPartitioner(in), in.readCount());
+      case "CountersRow" ->
+          new CountersRow(
+              in.readVarint(), in.readVarint(), in.readVarint(), in.readCount(), in.readCount());
+      case "NodeRow" -> new NodeRow(readNodeSpec(in), in.readEnum(NODE_STATES));
+      case "Assignment" -> readAssignment(in);
+      case "TenantRow" -> new TenantRow(in.readCount(), in.readString(), readQuotas(in));
+      case "StreamRow" ->
+          new StreamRow(readStream(in), in.readList(CatalogFormat1::readAppliedChange));
+      case "TokenRow" -> new TokenRow(readToken(in), in.readCount(), in.readString());
+      case "BinaryRow" -> new BinaryRow(in.readString(), in.readSized());
+      case "SubscriptionRow" -> new SubscriptionRow(readSubscription(in), in.readBoolean());
+      default -> throw new MalformedDataException("unknown kind of row: " + kind);
+    };
+  }
+
+  public static Partitioner readPartitioner(WireReader in) {
+    return new Partitioner(in.readVarint(), in.readVarint(), in.readCount());
+  }
+
+  public static NodeSpec readNodeSpec(WireReader in) {
+    return new NodeSpec(in.readCount(), in.readString(), in.readString());
+  }
+
+  private static Assignment readAssignment(WireReader in) {
+    return new Assignment(
+        in.readCount(),
+        in.readVarint(),
+        in.readList(WireReader::readCount),
+        in.readList(WireReader::readCount),
+        in.readVarint(),
+        in.readList(WireReader::readCount));
+  }
+
+  private static Quotas readQuotas(WireReader in) {
+    return new Quotas(
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint(),
+        in.readVarint());
+  }
+
+  private static StreamDefinition readStream(WireReader in) {
+    return new StreamDefinition(
+        in.readCount(),
+        in.readCount(),
+        in.readString(),
+        in.readString(),
+        in.readBoolean(),
+        in.readList(CatalogFormat1::readModule),
+        in.readList(CatalogFormat1::readSubscription));
+  }
+
+  private static ModuleDefinition readModule(WireReader in) {
+    return new ModuleDefinition(
+        in.readCount(), in.readString(), in.readList(CatalogFormat1::readVersion));
+  }
+
+  private static ModuleDefinition.Version readVersion(WireReader in) {
+    return new ModuleDefinition.Version(
+        in.readCount(), in.readString(), in.readCount(), in.readVarint());
+  }
+
+  private static AppliedChange readAppliedChange(WireReader in) {
+    return new AppliedChange(in.readVarint(), in.readString(), in.readCount());
+  }
+
+  private static Subscription readSubscription(WireReader in) {
+    return new Subscription(in.readCount(), in.readString());
+  }
+
+  private static Token readToken(WireReader in) {
+    return new Token(
+        in.readString(),
+        in.readBoolean() ? in.readString() : null,
+        in.readEnum(ROLES),
+        in.readVarint());
+  }
+}
