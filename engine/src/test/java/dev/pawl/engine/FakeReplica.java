@@ -1,6 +1,7 @@
 package dev.pawl.engine;
 
 import dev.pawl.replication.GatedAction;
+import dev.pawl.replication.HistoryEpochs;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.GroupLog;
@@ -24,6 +25,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   final List<byte[]> log = new ArrayList<>();
   private final Deque<GatedAction> gate = new ArrayDeque<>();
   private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
+  HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
   long historyStartIndex = 1;
   long writtenBytes;
   boolean hasCapacity = true;
@@ -91,6 +93,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   public long propose(byte[] payload) {
     log.add(payload);
     return log.size();
+  }
+
+  @Override
+  public HistoryEpochs getHistoryEpochs() {
+    return historyEpochs;
   }
 
   @Override

@@ -25,6 +25,7 @@ final class Applier implements Replica {
   private long appliedIndex;
   private long prefetchedIndex;
   private Membership appliedMembership;
+  private HistoryEpochs appliedEpochs;
 
   /** Present between the calls to onLeadershipGained and onLeadershipLost. */
   private @Nullable Leader leader;
@@ -39,6 +40,7 @@ final class Applier implements Replica {
     flusher = new Flusher(group);
     appliedIndex = log.getStoredCut().position().index();
     appliedMembership = log.getStoredCut().membership();
+    appliedEpochs = log.getStoredCut().epochs();
     stateMachine = group.host.stateMachineFactory.create(group.id, this);
   }
 
@@ -137,6 +139,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public HistoryEpochs getHistoryEpochs() {
+    return appliedEpochs;
+  }
+
+  @Override
   public void afterCommit(GatedAction action) {
     gate.add(leader == null ? Long.MAX_VALUE : appliedIndex, action);
     group.activate();
@@ -223,6 +230,7 @@ final class Applier implements Replica {
 
   private void markApplied(LogEntry entry) {
     appliedIndex = entry.index();
+    appliedEpochs = appliedEpochs.withEntry(entry.term(), entry.index());
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       appliedMembership = Membership.decode(entry.payload());
     }
@@ -235,7 +243,7 @@ final class Applier implements Replica {
     }
     if (flusher.tryBegin()) {
       proposePending();
-      flusher.collect(stateMachine, appliedIndex, appliedMembership);
+      flusher.collect(stateMachine, appliedIndex, appliedMembership, appliedEpochs);
     }
     flusher.writeIfCommitted(stateMachine);
   }

@@ -13,7 +13,8 @@ final class Flusher {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   /** Changes that wait until {@code position} is committed. */
-  private record Collected(WriteBatch batch, LogPosition position, Membership membership) {}
+  private record Collected(
+      WriteBatch batch, LogPosition position, Membership membership, HistoryEpochs epochs) {}
 
   private final Group group;
   private final HostContext host;
@@ -73,13 +74,14 @@ final class Flusher {
     return isInProgress;
   }
 
-  void collect(StateMachine stateMachine, long appliedIndex, Membership membership) {
+  void collect(
+      StateMachine stateMachine, long appliedIndex, Membership membership, HistoryEpochs epochs) {
     isRequested = false;
     unflushedBytes = 0;
     deadlineNanos = NO_DEADLINE;
     WriteBatch batch = new WriteBatch();
     stateMachine.collectChanges(batch);
-    collected = new Collected(batch, group.log.getPosition(appliedIndex), membership);
+    collected = new Collected(batch, group.log.getPosition(appliedIndex), membership, epochs);
   }
 
   void writeIfCommitted(StateMachine stateMachine) {
@@ -94,7 +96,9 @@ final class Flusher {
     if (collected.position().index() > group.log.getCommitIndex()) {
       return;
     }
-    StoreCut cut = new StoreCut(collected.position(), group.getTerm(), collected.membership());
+    StoreCut cut =
+        new StoreCut(
+            collected.position(), group.getTerm(), collected.membership(), collected.epochs());
     WriteBatch batch = collected.batch();
     collected = null;
     cut.writeTo(batch);

@@ -32,6 +32,20 @@ public interface Replica {
   /** Returns the index of the last entry that the state machine's state reflects. */
   long getAppliedIndex();
 
+  /**
+   * Returns the history epochs up to {@link #getAppliedIndex}. An epoch's first entry is no
+   * command, so {@link StateMachine#apply} sees the epoch of the command that it is given.
+   */
+  HistoryEpochs getHistoryEpochs();
+
+  /**
+   * Returns the current history epoch, from 0 to {@link HistoryEpochs#MAX_EPOCH}. It is constant
+   * from {@link StateMachine#onLeadershipGained} until leadership is lost.
+   */
+  default long getHistoryEpoch() {
+    return getHistoryEpochs().getLastEpoch();
+  }
+
   /** Holds {@code action} at the commit gate until all entries proposed so far are committed. */
   void afterCommit(GatedAction action);
 

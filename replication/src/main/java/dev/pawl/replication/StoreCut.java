@@ -12,17 +12,21 @@ import dev.pawl.storage.WriteBatch;
  *
  * @param currentTerm the writer's term, which is at least the one in which the position committed
  * @param membership as of the position
+ * @param epochs up to the position
  */
-record StoreCut(LogPosition position, long currentTerm, Membership membership) {
-  static final StoreCut EMPTY = new StoreCut(LogPosition.ZERO, 0, Membership.EMPTY);
+record StoreCut(
+    LogPosition position, long currentTerm, Membership membership, HistoryEpochs epochs) {
+  static final StoreCut EMPTY =
+      new StoreCut(LogPosition.ZERO, 0, Membership.EMPTY, HistoryEpochs.INITIAL);
 
   private static final byte[] KEY = {0};
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   void writeTo(WriteBatch batch) {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     position.writeTo(writer);
     writer.writeVarint(currentTerm).writeSized(membership.encode());
+    epochs.writeTo(writer);
     batch.put(KEY, writer.toByteArray());
   }
 
@@ -32,8 +36,12 @@ record StoreCut(LogPosition position, long currentTerm, Membership membership) {
       return EMPTY;
     }
     WireReader reader = new WireReader(value);
-    FormatVersions.requireSupported("a replica's store cut", reader.readByte(), FORMAT_VERSION);
+    int version =
+        FormatVersions.requireSupported("a replica's store cut", reader.readByte(), FORMAT_VERSION);
     return new StoreCut(
-        LogPosition.readFrom(reader), reader.readVarint(), Membership.decode(reader.readSized()));
+        LogPosition.readFrom(reader),
+        reader.readVarint(),
+        Membership.decode(reader.readSized()),
+        version == 1 ? HistoryEpochs.INITIAL : HistoryEpochs.readFrom(reader));
   }
 }
