@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.pawl.client.SendCallback;
 import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import java.util.Locale;
@@ -97,12 +98,12 @@ final class SendTracker implements SendCallback {
     printer.printOutcome(sentence, row);
   }
 
-  /** Throws the failure of the earliest line, if there is one. */
+  /** Throws the failure of the earliest line, as an unknown outcome if any message has one. */
   void requireSuccess(boolean isResumable) {
     LineFailure first = firstFailure;
     if (first != null) {
       throw new PawlException(
-          first.failure().code(),
+          getCount(SendStatus.UNKNOWN) > 0 ? ErrorCode.OUTCOME_UNKNOWN : first.failure().code(),
           "line %d: %s\nSending stopped, with %,d messages rejected and %,d of unknown outcome. %s"
               .formatted(
                   first.lineNumber(),

@@ -32,7 +32,7 @@ final class Chain {
   final int partition;
   long sourceId;
 
-  /** The predecessor of the next message. */
+  /** The predecessor of the next new message. */
   long lastSequence;
 
   /** When the partition last confirmed a message, or else when the identity was created. */
@@ -43,6 +43,11 @@ final class Chain {
 
   @Nullable Backlog backlog;
   @Nullable Fault fault;
+
+  /**
+   * Of a named source, from a failure until its caller has caught up with {@link #lastSequence}.
+   */
+  @Nullable UnappliedSequences unapplied;
 
   private long lastUnknownSequence = Sources.NO_SEQUENCE;
 

@@ -16,6 +16,9 @@ public final class EphemeralSource extends Source {
   /** An idle chain is renewed early enough for its next message's retries to find the mark. */
   private static final long MAX_IDLE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 4;
 
+  /** The sequence of the current batch's first message. A single send is a batch of one. */
+  private long batchStartSequence;
+
   EphemeralSource(Sender sender, int streamId) {
     super(sender, streamId);
   }
@@ -57,11 +60,19 @@ public final class EphemeralSource extends Source {
 
   @Override
   void admit(
-      Chain chain, long sequence, int checksum, Message message, SendCallback callback, long tag) {
-
+      Chain chain,
+      long indexInBatch,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    long sequence = sender.createSequence();
+    if (indexInBatch == 0) {
+      batchStartSequence = sequence;
+    }
     Chain.Fault fault = chain.fault;
     if (fault != null) {
-      if (!chain.isDrained()) {
+      if (!chain.isDrained() || fault.sequence() >= batchStartSequence) {
         sender.complete(callback, tag, SendStatus.REJECTED, fault.describeForLaterMessage());
         return;
       }
@@ -80,7 +91,8 @@ public final class EphemeralSource extends Source {
     sender.append(
         chain,
         sender.createEphemeralEpoch(),
-        sender.createSequence(),
+        chain.lastSequence,
+        sequence,
         checksum,
         message,
         callback,

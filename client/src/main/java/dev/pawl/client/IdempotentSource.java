@@ -3,15 +3,12 @@ package dev.pawl.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +34,6 @@ final class IdempotentSource extends Source {
   private final long digest;
   private long epoch;
 
-  /** Throws if a message is past {@link Message#checkLimits}. */
   IdempotentSource(Sender sender, int streamId, String idempotencyKey, List<Message> messages) {
     super(sender, streamId);
     this.idempotencyKey = idempotencyKey;
@@ -55,19 +51,10 @@ final class IdempotentSource extends Source {
           Sources.createEpoch(
               PawlClient.await(client.call(partition, claim, timeout)).timeMillis(), 0);
     } catch (PawlException e) {
-      // Only the claim's outcome can be unknown: no message has been sent.
-      ErrorCode code = Retries.isIndefinite(e.getCode()) ? ErrorCode.UNAVAILABLE : e.getCode();
-      var rejection =
-          new SendResult(SendStatus.REJECTED, Failure.of(code, e.toFailure().message()));
-      return CompletableFuture.completedFuture(Collections.nCopies(messages.size(), rejection));
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(messages.size(), SendResult.ofUnsent(e)));
     }
-    List<CompletableFuture<SendResult>> futures = new ArrayList<>(messages.size());
-    for (Message message : messages) {
-      SendFuture future = new SendFuture();
-      sender.submit(this, futures.size(), 0, message, future, 0, /* mayBlock= */ true);
-      futures.add(future);
-    }
-    return PawlClient.collectResults(futures);
+    return submitBatch(messages);
   }
 
   @Override
@@ -83,17 +70,13 @@ final class IdempotentSource extends Source {
       return;
     }
 
-    sender.append(chain, epoch, sequence, checksum, message, callback, tag);
+    sender.append(chain, epoch, chain.lastSequence, sequence, checksum, message, callback, tag);
   }
 
   private static long computeDigest(String idempotencyKey, List<Message> messages) {
     MessageDigest sha256 = Sources.createSha256();
     WireWriter encoded = new WireWriter().writeString(idempotencyKey);
     for (Message message : messages) {
-      Failure tooLarge = message.checkLimits();
-      if (tooLarge != null) {
-        throw tooLarge.toException();
-      }
       message.write(encoded);
       sha256.update(encoded.getArray(), 0, encoded.getSize());
       encoded.truncate(0);

@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -59,7 +60,11 @@ final class Ledger {
   }
 
   void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
-    completions.add(callback, tag, status, failure);
+    completions.add(
+        callback,
+        tag,
+        status,
+        status == SendStatus.UNKNOWN ? describeUnknownOutcome(requireNonNull(failure)) : failure);
   }
 
   void acknowledge(Batch batch, int index, boolean isDuplicate, long nowMillis) {
@@ -164,9 +169,18 @@ final class Ledger {
     if (message.mayBeApplied()) {
       message.chain().recordUnknownOutcome(message.sequence());
     }
+    message.chain().source.onFailure(message);
     release(message.chain(), message.encoded().length);
     SendStatus status = message.mayBeApplied() ? SendStatus.UNKNOWN : SendStatus.REJECTED;
     complete(message.callback(), message.tag(), status, failure);
+  }
+
+  /** The cause's own code would say that the message had no effect. */
+  private static Failure describeUnknownOutcome(Failure cause) {
+    return Failure.of(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "an attempt got no answer, so the message may be applied; %s: %s"
+            .formatted(cause.code(), cause.message()));
   }
 
   private void release(Chain chain, int length) {

@@ -15,15 +15,27 @@ import org.jspecify.annotations.Nullable;
  * sends the same messages again from any point that is not after its first unacknowledged one.
  * Those at or below their partition's mark end as {@link SendStatus#DUPLICATE} at once.
  *
- * <p>When a message fails, later ones for the same partition fail too, so that none can overtake
- * it. To go on, wait for the pending sends to end, and then send the failed ones again in order, or
- * open the source again. A message past {@link Message#checkLimits} makes the send throw instead.
+ * <p>A message that was overtaken would later pass as a duplicate. So when a message fails, when
+ * {@link #trySend} returns false, or when {@link #send} is interrupted, later messages for the same
+ * partition fail until it is sent again. To go on, wait for the pending sends to end, and then send
+ * all the failed ones again in order, or open the source again. A message past {@link
+ * Message#checkLimits} makes the send throw instead, and holds up no other.
  *
  * <p>If the input differs at a mark, this and every later send fails with {@link
  * ErrorCode#SOURCE_MISMATCH}. That shows only when the input reaches the mark. A caller that can
  * read ahead should compare it with {@link #getMarks} before it sends anything.
  */
 public final class NamedSource extends Source {
+  /** Bounds the memory for failed messages at about 7 MB. */
+  static final int MAX_UNAPPLIED_COUNT = 100_000;
+
+  private static final Failure TOO_MANY_UNAPPLIED =
+      Failure.of(
+          ErrorCode.OUT_OF_ORDER,
+          "more than "
+              + MAX_UNAPPLIED_COUNT
+              + " messages of this source have failed; open it again");
+
   private final long sourceId;
   private final long epoch;
   private final List<SourceMark> marks;
@@ -31,7 +43,11 @@ public final class NamedSource extends Source {
   /** By partition - 1: whether the caller has sent a message below the mark, but not the mark's. */
   private final boolean[] isReplaying;
 
-  private @Nullable Failure mismatch;
+  /** The total size of the chains' {@link UnappliedSequences}. */
+  private int unappliedCount;
+
+  /** Why every further send fails. */
+  private @Nullable Failure fatalFailure;
 
   NamedSource(Sender sender, int streamId, long sourceId, long epoch, List<SourceMark> marks) {
     super(sender, streamId);
@@ -63,7 +79,10 @@ public final class NamedSource extends Source {
     sender.submit(this, sequence, checksum, message, callback, tag, /* mayBlock= */ true);
   }
 
-  /** Sends without allocating or waiting. Returns false, with no effect, if the share is full. */
+  /**
+   * Sends without allocating or waiting. Returns false if the share is full; that message must then
+   * be sent before any later one.
+   */
   public boolean trySend(
       long sequence, int checksum, Message message, SendCallback callback, long tag) {
     return sender.submit(this, sequence, checksum, message, callback, tag, /* mayBlock= */ false);
@@ -87,28 +106,89 @@ public final class NamedSource extends Source {
     }
     SourceMark mark = marks.get(chain.partition - 1);
     compareWithMark(chain.partition - 1, mark, sequence, checksum);
-    if (mismatch != null) {
-      sender.complete(callback, tag, SendStatus.REJECTED, mismatch);
-      return;
-    }
-    if (sequence <= mark.sequence()) {
+    if (fatalFailure != null) {
+      refuse(chain, sequence, fatalFailure, callback, tag);
+    } else if (sequence <= mark.sequence()) {
       sender.complete(callback, tag, SendStatus.DUPLICATE, null);
-      return;
-    }
-    Chain.Fault fault = chain.fault;
-    if (fault != null && sequence >= fault.sequence()) {
-      if (sequence > fault.sequence() || !chain.isDrained()) {
-        SendStatus status = chain.mayBeApplied(sequence) ? SendStatus.UNKNOWN : SendStatus.REJECTED;
-        sender.complete(callback, tag, status, fault.describeForLaterMessage());
-        return;
-      }
-      chain.rewind();
-    }
-    if (sequence <= chain.lastSequence) {
+    } else if (chain.unapplied != null && chain.unapplied.hasAnyThrough(sequence)) {
+      admitAfterFailure(chain, chain.unapplied, sequence, checksum, message, callback, tag);
+    } else if (sequence > chain.lastSequence) {
+      chain.unapplied = null;
+      sender.append(chain, epoch, chain.lastSequence, sequence, checksum, message, callback, tag);
+    } else if (chain.unapplied != null
+        && chain.unapplied.isAcknowledgedRepeat(sequence, chain.lastSequence)) {
+      sender.complete(callback, tag, SendStatus.DUPLICATE, null);
+    } else {
       throw new IllegalArgumentException(
           "sequence " + sequence + " must exceed the previous one, " + chain.lastSequence);
     }
-    sender.append(chain, epoch, sequence, checksum, message, callback, tag);
+  }
+
+  @Override
+  void onBufferFull(Chain chain, long sequence) {
+    reservePosition(chain, sequence);
+  }
+
+  @Override
+  void onFailure(DetachedMessage message) {
+    addUnapplied(message.chain(), message.sequence(), message.previousSequence());
+  }
+
+  /**
+   * Sends the first unapplied message again, under its original predecessor, and refuses others.
+   */
+  private void admitAfterFailure(
+      Chain chain,
+      UnappliedSequences unapplied,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
+    Chain.Fault fault = chain.fault;
+    if (sequence == unapplied.getFirst() && (fault == null || chain.isDrained())) {
+      chain.fault = null;
+      unappliedCount--;
+      sender.append(
+          chain, epoch, unapplied.removeFirst(), sequence, checksum, message, callback, tag);
+      return;
+    }
+    reservePosition(chain, sequence);
+    Failure failure =
+        fault != null
+            ? fault.describeForLaterMessage()
+            : Failure.of(
+                ErrorCode.OUT_OF_ORDER,
+                "sequence %d was not applied, and must be sent again before sequence %d"
+                    .formatted(unapplied.getFirst(), sequence));
+    refuse(chain, sequence, failure, callback, tag);
+  }
+
+  /** Makes a new message that is not being sent the predecessor of the next one. */
+  private void reservePosition(Chain chain, long sequence) {
+    if (sequence > chain.lastSequence) {
+      addUnapplied(chain, sequence, chain.lastSequence);
+      chain.lastSequence = sequence;
+    }
+  }
+
+  private void addUnapplied(Chain chain, long sequence, long previousSequence) {
+    if (fatalFailure != null) {
+      return;
+    }
+    if (chain.unapplied == null) {
+      chain.unapplied = new UnappliedSequences();
+    }
+    chain.unapplied.add(sequence, previousSequence);
+    if (++unappliedCount > MAX_UNAPPLIED_COUNT) {
+      fatalFailure = TOO_MANY_UNAPPLIED;
+    }
+  }
+
+  private void refuse(
+      Chain chain, long sequence, Failure failure, SendCallback callback, long tag) {
+    SendStatus status = chain.mayBeApplied(sequence) ? SendStatus.UNKNOWN : SendStatus.REJECTED;
+    sender.complete(callback, tag, status, failure);
   }
 
   private void compareWithMark(int index, SourceMark mark, long sequence, int checksum) {
@@ -116,8 +196,8 @@ public final class NamedSource extends Source {
         sequence == mark.sequence()
             ? checksum != mark.checksum()
             : sequence > mark.sequence() && isReplaying[index];
-    if (isDifferent && mismatch == null) {
-      mismatch =
+    if (isDifferent && fatalFailure == null) {
+      fatalFailure =
           Failure.of(
               ErrorCode.SOURCE_MISMATCH,
               "this source sent other content at sequence " + mark.sequence() + " before");

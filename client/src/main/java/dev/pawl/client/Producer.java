@@ -1,6 +1,7 @@
 package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
@@ -18,11 +19,13 @@ public final class Producer implements AutoCloseable {
   private final PawlClient client;
   private final Router router;
   private final Sender sender;
+  private final SourcePool batchSources;
 
   Producer(PawlClient client, Router router, ProducerOptions options) {
     this.client = client;
     this.router = router;
     sender = new Sender(router, options);
+    batchSources = new SourcePool(sender);
     sender.start();
   }
 
@@ -43,6 +46,22 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
+   * Sends a batch, in order per key. When a message fails, so do the batch's later messages for the
+   * same partition, and no others. So sending the rejected ones again keeps each key's order. Waits
+   * while the buffer is full. Throws, with nothing sent, if a message is past {@link
+   * Message#checkLimits}.
+   *
+   * @return a result for each message, in order
+   */
+  public CompletableFuture<List<SendResult>> sendBatch(int streamId, List<Message> messages) {
+    requireWithinLimits(messages);
+    EphemeralSource source = batchSources.acquire(streamId);
+    return source
+        .submitBatch(messages)
+        .whenComplete((results, error) -> batchSources.release(source));
+  }
+
+  /**
    * Sends a batch that applies once, however often any client repeats it under the same key within
    * {@link Sources#EPHEMERAL_RETENTION_MILLIS} of the first attempt. A message that is delayed past
    * that may fail with {@link ErrorCode#SOURCE_EXPIRED}. Any other batch under that key is rejected
@@ -54,6 +73,7 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<List<SendResult>> sendIdempotent(
       int streamId, String idempotencyKey, List<Message> messages) {
+    requireWithinLimits(messages);
     return new IdempotentSource(sender, streamId, idempotencyKey, messages).sendBatch(client);
   }
 
@@ -75,6 +95,15 @@ public final class Producer implements AutoCloseable {
   /** Closes without waiting for answers: pending sends end as rejected or unknown. */
   public void abort() {
     sender.stop();
+  }
+
+  private static void requireWithinLimits(List<Message> messages) {
+    for (Message message : messages) {
+      Failure tooLarge = message.checkLimits();
+      if (tooLarge != null) {
+        throw tooLarge.toException();
+      }
+    }
   }
 
   private CompletableFuture<NamedSource> openWithEpoch(

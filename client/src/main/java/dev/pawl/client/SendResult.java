@@ -1,14 +1,24 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a send.
  *
- * @param failure the cause, unless the message is acknowledged
+ * @param failure the cause, unless the message is acknowledged. Its code is {@link
+ *     ErrorCode#OUTCOME_UNKNOWN} if the status is {@link SendStatus#UNKNOWN}
  */
 public record SendResult(SendStatus status, @Nullable Failure failure) {
+  /** Returns the result of a message that was never transmitted, whatever the cause's outcome. */
+  static SendResult ofUnsent(PawlException cause) {
+    ErrorCode code =
+        Retries.isIndefinite(cause.getCode()) ? ErrorCode.UNAVAILABLE : cause.getCode();
+    return new SendResult(SendStatus.REJECTED, Failure.of(code, cause.toFailure().message()));
+  }
+
   public boolean isAcknowledged() {
     return status.isAcknowledged();
   }

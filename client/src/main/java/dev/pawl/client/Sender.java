@@ -130,6 +130,9 @@ final class Sender {
         runCallerTurn(nowNanos);
       }
       while (!isStopped && !ledger.hasCapacity(source)) {
+        if (tooLarge == null) {
+          source.onBufferFull(source.getChain(partition), sequence);
+        }
         if (!mayBlock) {
           return false;
         } else if (Thread.currentThread().equals(thread)) {
@@ -161,6 +164,7 @@ final class Sender {
   void append(
       Chain chain,
       long epoch,
+      long previousSequence,
       long sequence,
       int checksum,
       Message message,
@@ -175,13 +179,13 @@ final class Sender {
             streamId,
             chain.sourceId,
             epoch,
-            chain.lastSequence,
+            previousSequence,
             sequence,
             checksum));
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
         chain, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
-    chain.lastSequence = sequence;
+    chain.lastSequence = Math.max(chain.lastSequence, sequence);
     chain.batchedCount++;
     if (backlog != null) {
       backlog.messages.add(batch.detach(0));

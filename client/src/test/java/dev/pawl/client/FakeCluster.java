@@ -67,8 +67,14 @@ final class FakeCluster implements AutoCloseable {
   /** Streams whose messages are all rejected with this code. */
   final Map<Integer, ErrorCode> refusalsByStreamId = new ConcurrentHashMap<>();
 
+  /** Payloads whose messages are rejected for a quota. */
+  final Set<String> refusedPayloads = ConcurrentHashMap.newKeySet();
+
   /** Streams whose messages get no answer, and are not applied. */
   final Set<Integer> stalledStreamIds = ConcurrentHashMap.newKeySet();
+
+  /** Sequences whose messages are applied, but get no answer. */
+  final Set<Long> unansweredSequences = ConcurrentHashMap.newKeySet();
 
   final AtomicInteger sendFrameCount = new AtomicInteger();
   final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
@@ -210,7 +216,10 @@ final class FakeCluster implements AutoCloseable {
         if (message.getStreamId() == refusedStreamId && random.nextBoolean()) {
           throw new PawlException(ErrorCode.UNAVAILABLE, "the tenant's queue is full");
         }
-        SendResults.writeRun(result, ordinal, 1, applyMessage(partition, message), null);
+        Outcome outcome = applyMessage(partition, message);
+        if (!unansweredSequences.contains(message.getSequence())) {
+          SendResults.writeRun(result, ordinal, 1, outcome, null);
+        }
       } catch (PawlException e) {
         SendResults.writeRun(result, ordinal, 1, Outcome.REJECTED, e.toFailure());
       }
@@ -243,10 +252,14 @@ final class FakeCluster implements AutoCloseable {
     } else if (message.getPreviousSequence() != mark.sequence()) {
       throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
     }
-    marks.put(
-        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum()));
     byte[] array = message.getArray();
     int payloadOffset = message.getPayloadOffset();
+    if (refusedPayloads.contains(
+        new String(array, payloadOffset, message.getPayloadLength(), UTF_8))) {
+      throw new PawlException(ErrorCode.QUOTA_EXCEEDED, "scripted refusal");
+    }
+    marks.put(
+        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum()));
     List<Output> outputs = outputsByPartition.get(partition);
     outputs.add(
         new Output(

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest extends FakeClusterTestBase {
@@ -74,7 +75,9 @@ class ProducerTest extends FakeClusterTestBase {
     Producer producer = client.createProducer(SHORT_TIMEOUT);
     cluster.stalledStreamIds.add(1);
     assertEnds(
-        producer.createSource(1).send(createMessage("key", "a")), UNKNOWN, ErrorCode.UNAVAILABLE);
+        producer.createSource(1).send(createMessage("key", "a")),
+        UNKNOWN,
+        ErrorCode.OUTCOME_UNKNOWN);
 
     cluster.close();
     assertEnds(
@@ -98,7 +101,8 @@ class ProducerTest extends FakeClusterTestBase {
     cluster.stalledStreamIds.clear();
     cluster.getNode(1).kill();
 
-    assertEnds(send, UNKNOWN, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(send, UNKNOWN, ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(send.join().failure().message()).contains("QUOTA_EXCEEDED");
   }
 
   @Test
@@ -218,6 +222,47 @@ class ProducerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void batchAppliesNothingOfAPartitionAfterARefusalThere() {
+    // The buffer holds one message, so each has ended before the next is submitted.
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withBufferBytes(1));
+    cluster.refusedPayloads.add("b");
+
+    assertThat(producer.sendBatch(1, createMessages("a", "b", "c")).join())
+        .extracting(SendResult::status)
+        .containsExactly(APPLIED, REJECTED, REJECTED);
+    cluster.refusedPayloads.clear();
+    assertThat(producer.sendBatch(1, createMessages("b", "c")).join())
+        .allMatch(SendResult::isAcknowledged);
+    assertThat(cluster.getPayloads()).containsExactly("a", "b", "c");
+    assertThat(cluster.getMarkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusedBatchFailsNoOtherBatch() {
+    Producer producer = client.createProducer();
+    cluster.refusedPayloads.add("a");
+    cluster.setLeader(0);
+    var refused = producer.sendBatch(1, createMessages("a"));
+    var other = producer.sendBatch(1, createMessages("b"));
+    cluster.setLeader(1);
+
+    assertThat(refused.join()).extracting(SendResult::status).containsExactly(REJECTED);
+    assertThat(other.join()).extracting(SendResult::status).containsExactly(APPLIED);
+  }
+
+  @Test
+  void interruptedBatchReportsWhatWasSent() {
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withBufferBytes(1));
+    cluster.setLeader(0);
+    Thread.currentThread().interrupt();
+    var batch = producer.sendBatch(1, createMessages("a", "b"));
+    assertThat(Thread.interrupted()).isTrue();
+    cluster.setLeader(1);
+
+    assertThat(batch.join()).extracting(SendResult::status).containsExactly(APPLIED, REJECTED);
+  }
+
+  @Test
   void idempotencyKeyAppliesOneBatchOnce() {
     List<Message> batch =
         IntStream.range(0, 30).mapToObj(index -> createMessage("key-" + index % 3, index)).toList();
@@ -254,7 +299,11 @@ class ProducerTest extends FakeClusterTestBase {
     waitUntil(() -> cluster.sendFrameCount.get() > 0);
     client.close();
 
-    assertEnds(send, UNKNOWN, ErrorCode.UNAVAILABLE);
+    assertEnds(send, UNKNOWN, ErrorCode.OUTCOME_UNKNOWN);
     assertFails(() -> source.send(createMessage("key", "b")).join(), ErrorCode.UNAVAILABLE);
+  }
+
+  private static List<Message> createMessages(String... payloads) {
+    return Stream.of(payloads).map(payload -> createMessage("key", payload)).toList();
   }
 }

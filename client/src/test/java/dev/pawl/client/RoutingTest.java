@@ -38,7 +38,7 @@ class RoutingTest extends FakeClusterTestBase {
     assertEnds(
         producer.createSource(1).send(createMessage("key", "a")),
         SendStatus.UNKNOWN,
-        ErrorCode.UNAVAILABLE);
+        ErrorCode.OUTCOME_UNKNOWN);
     assertThat(cluster.getNode(1).acceptedCount).hasValue(1);
     assertThat(cluster.sendFrameCount).hasValue(1);
   }
