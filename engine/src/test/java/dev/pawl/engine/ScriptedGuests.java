@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestExecutor;
 import dev.pawl.sandbox.GuestHost;
 import dev.pawl.sandbox.GuestModule;
@@ -25,7 +26,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   private long fuelUsed;
 
   @Override
-  public GuestModule load(byte[] wasm) {
+  public GuestModule load(byte[] wasm, ExecutionLevel level) {
     return new Module(new String(wasm, UTF_8));
   }
 

@@ -34,6 +34,11 @@ record CompiledModule(
   }
 
   @Override
+  public int getImageBytes() {
+    return image.getContentBytes();
+  }
+
+  @Override
   public int touch() {
     return code.length + globals.length + image.getEndAddress();
   }

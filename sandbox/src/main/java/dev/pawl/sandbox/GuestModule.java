@@ -5,6 +5,11 @@ public interface GuestModule {
   /** Returns whether the module exports {@code callback}. */
   boolean hasCallback(Callback callback);
 
+  /** Returns the size of the initial memory without its runs of zeros, which a node keeps. */
+  default int getImageBytes() {
+    return 0;
+  }
+
   /** Reads the objects that a callback starts with, to bring them into the CPU cache. */
   default int touch() {
     return 0;

@@ -19,7 +19,7 @@ final class HostCalls {
 
   private HostCalls() {}
 
-  /** Executes a {@link Op#CALL_HOST} word. {@code host} is null while a start function runs. */
+  /** Executes a {@link Op#CALL_HOST} word. {@code host} is null during initialization. */
   static void execute(Machine machine, long word, @Nullable GuestHost host) {
     HostFunction function = FUNCTIONS[Instruction.getD(word)];
     int result = Instruction.getA(word);
@@ -36,7 +36,8 @@ final class HostCalls {
               .formatted(readString(machine, first), readString(machine, second), third));
     }
     if (host == null) {
-      throw new Trap(function.importName + " can only be called from a callback");
+      throw new Trap(
+          function.importName + " can only be called from a callback, not during initialization");
     }
     machine.charge(CALL_WORDS);
     switch (function) {

@@ -7,6 +7,7 @@ import static dev.pawl.sandbox.Instruction.getC;
 import static dev.pawl.sandbox.Instruction.getD;
 import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 
+import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class Interpreter implements GuestExecutor {
   private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
-  private final Machine machine = new Machine();
+  private final Machine machine;
 
   /** For each suspended caller, the index of its call instruction and its frame. */
   private final int[] callPcs = new int[MAX_CALL_DEPTH];
@@ -31,6 +32,11 @@ final class Interpreter implements GuestExecutor {
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetch alive.
   private long prefetchSink;
+
+  /** The value stack is allocated in {@code arena}. */
+  Interpreter(Arena arena) {
+    machine = new Machine(arena);
+  }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // The same array is already in the cache.
@@ -55,13 +61,8 @@ final class Interpreter implements GuestExecutor {
     return fuelUsed;
   }
 
-  /** Returns {@code module} with the memory and globals that its start function leaves. */
-  CompiledModule runStartFunction(CompiledModule module, int entry) throws InvalidModuleException {
-    reset(module);
-    Trap trap = invoke(module, entry, DEFAULT_FUEL_LIMIT, null);
-    if (trap != null) {
-      throw new InvalidModuleException("the start function trapped: " + trap.getMessage());
-    }
+  /** Returns {@code module} with the current memory and globals as its initial state. */
+  CompiledModule captureInitialState(CompiledModule module) {
     return module.withInitialState(
         Arrays.copyOf(machine.globals, module.globals().length), machine.memory);
   }

@@ -30,7 +30,7 @@ final class Machine {
    * Off the heap, so that a register is one indexed operand. A whole frame fits after the highest
    * permitted {@link #frame}, so no register number can address anything outside the stack.
    */
-  private final MemorySegment stack = Arena.ofAuto().allocate(STACK_BYTES + FRAME_BYTES, 64);
+  private final MemorySegment stack;
 
   final LinearMemory memory = new LinearMemory();
   long[] code = new long[0];
@@ -43,6 +43,10 @@ final class Machine {
 
   /** The address of register 0 of the current function. */
   long frame;
+
+  Machine(Arena arena) {
+    stack = arena.allocate(STACK_BYTES + FRAME_BYTES, 64);
+  }
 
   long getStackAddress() {
     return stack.address();

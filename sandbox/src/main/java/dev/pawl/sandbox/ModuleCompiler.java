@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Compiles a decoded module's functions and computes its initial state, on the loading thread. */
+/** Compiles a decoded module's functions and applies its data segments, on the loading thread. */
 final class ModuleCompiler {
   private ModuleCompiler() {}
 
@@ -28,26 +28,18 @@ final class ModuleCompiler {
             .filter(global -> global.slot() != ABSENT)
             .mapToLong(Global::initialValue);
     LongStream segmentLengths = Arrays.stream(segments).mapToLong(segment -> segment.length);
-    CompiledModule compiled =
-        new CompiledModule(
-            code,
-            findEntry(module, code, "on_message"),
-            findEntry(module, code, "on_timer"),
-            findEntry(module, code, "on_upgrade"),
-            LongStream.concat(mutableGlobals, segmentLengths).toArray(),
-            createImage(module.dataSegments, pageCount),
-            pageCount,
-            Math.min(module.maxPages, pageLimit),
-            module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
-            module.tables.stream().map(Table::entries).toArray(int[][]::new),
-            segments);
-    if (module.startFunction == ABSENT) {
-      return compiled;
-    }
-    int startEntry = compiled.getFunctionEntry(module.startFunction);
-    CompiledModule started = new Interpreter().runStartFunction(compiled, startEntry);
-    budget.charge(started.image().getContentBytes());
-    return started;
+    return new CompiledModule(
+        code,
+        findEntry(module, code, "on_message"),
+        findEntry(module, code, "on_timer"),
+        findEntry(module, code, "on_upgrade"),
+        LongStream.concat(mutableGlobals, segmentLengths).toArray(),
+        createImage(module.dataSegments, pageCount),
+        pageCount,
+        Math.min(module.maxPages, pageLimit),
+        module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
+        module.tables.stream().map(Table::entries).toArray(int[][]::new),
+        segments);
   }
 
   private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget)

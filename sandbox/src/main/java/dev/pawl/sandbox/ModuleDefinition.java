@@ -49,6 +49,16 @@ final class ModuleDefinition {
     return types.get(functionTypeIds.get(functionIndex));
   }
 
+  /** Fails if a function is exported as {@code name}, and its type is not {@code expected}. */
+  void checkExportType(String name, FunctionType expected) throws InvalidModuleException {
+    Integer function = exportedFunctions.get(name);
+    if (function != null && !getFunctionType(function).equals(expected)) {
+      throw new InvalidModuleException(
+          "export %s has type %s, expected %s"
+              .formatted(name, getFunctionType(function), expected));
+    }
+  }
+
   int readFunctionIndex(BinaryReader reader) throws InvalidModuleException {
     return reader.readIndex(functionTypeIds.size(), "function");
   }

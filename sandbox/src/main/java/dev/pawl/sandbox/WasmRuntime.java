@@ -1,5 +1,6 @@
 package dev.pawl.sandbox;
 
+import java.lang.foreign.Arena;
 import java.util.List;
 
 /** Loads WebAssembly guests and runs them on a deterministic interpreter. Thread-safe. */
@@ -11,7 +12,7 @@ public final class WasmRuntime implements GuestRuntime {
       new FunctionType(List.of(ValueType.I32), List.of());
 
   @Override
-  public GuestModule load(byte[] wasm) throws InvalidModuleException {
+  public GuestModule load(byte[] wasm, ExecutionLevel level) throws InvalidModuleException {
     if (wasm.length > MAX_MODULE_BYTES) {
       throw new InvalidModuleException(
           "module of " + wasm.length + " bytes exceeds the limit of 4 MiB");
@@ -21,12 +22,12 @@ public final class WasmRuntime implements GuestRuntime {
     CompiledModule compiled =
         ModuleCompiler.compile(module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES);
     checkAbi(module);
-    return compiled;
+    return ModuleInitializer.initialize(module, compiled, level);
   }
 
   @Override
   public GuestExecutor createExecutor() {
-    return new Interpreter();
+    return new Interpreter(Arena.ofAuto());
   }
 
   private static void checkAbi(ModuleDefinition module) throws InvalidModuleException {
@@ -40,18 +41,8 @@ public final class WasmRuntime implements GuestRuntime {
     if (!module.exportsMemory) {
       throw new InvalidModuleException("the module must export its memory under the name memory");
     }
-    checkExportType(module, "on_message", FunctionType.EMPTY);
-    checkExportType(module, "on_timer", ONE_PARAMETER);
-    checkExportType(module, "on_upgrade", ONE_PARAMETER);
-  }
-
-  private static void checkExportType(ModuleDefinition module, String name, FunctionType expected)
-      throws InvalidModuleException {
-    Integer function = module.exportedFunctions.get(name);
-    if (function != null && !module.getFunctionType(function).equals(expected)) {
-      throw new InvalidModuleException(
-          "export %s has type %s, expected %s"
-              .formatted(name, module.getFunctionType(function), expected));
-    }
+    module.checkExportType("on_message", FunctionType.EMPTY);
+    module.checkExportType("on_timer", ONE_PARAMETER);
+    module.checkExportType("on_upgrade", ONE_PARAMETER);
   }
 }

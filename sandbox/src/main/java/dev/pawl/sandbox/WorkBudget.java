@@ -20,8 +20,7 @@ final class WorkBudget {
     remainingUnits -= units;
     if (remainingUnits < 0) {
       throw new InvalidModuleException(
-          "module is too complex for its size: too many locals, table entries, block values, "
-              + "or bytes written by its start function");
+          "module is too complex for its size: too many locals, table entries or block values");
     }
   }
 }

@@ -61,10 +61,7 @@ class LoadingTest {
           (memory 1) (data (i32.const 65536) "x")             | data segment out of bounds
           (memory (export "memory") 1)                        | function named on_message
           (memory 1) (func (export "on_message"))             | export its memory
-          (memory 99) (func $f (memory.fill (i32.const 0) (i32.const 1) (i32.const 6000000))) (start $f) | too complex
-          (func $f (loop (br 0))) (start $f)                  | start function trapped: out of fuel
           (memory (export "memory") 1) (func (export "on_message") (export "on_timer")) | on_timer has type [] -> []
-          (import "pawl" "now_millis" (func $n (result i64))) (func $f (drop (call $n))) (start $f) | only be called from a callback
           """)
   void refusesWithTheReason(String fields, String reason) throws InvalidModuleException {
     assertRefused(WatCompiler.compile("(module " + fields + ")"), reason);

@@ -8,6 +8,7 @@ import com.dylibso.chicory.wabt.Wast2Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -107,8 +108,12 @@ class SpecSuiteTest {
   private static Instance instantiate(byte[] wasm) throws InvalidModuleException {
     WorkBudget budget = new WorkBudget(wasm.length);
     ModuleDefinition definition = new ModuleDecoder(budget).decode(wasm);
-    CompiledModule module = ModuleCompiler.compile(definition, budget, PAGE_LIMIT);
-    Interpreter runner = new Interpreter();
+    CompiledModule module =
+        ModuleInitializer.initialize(
+            definition,
+            ModuleCompiler.compile(definition, budget, PAGE_LIMIT),
+            ExecutionLevel.START_FUNCTION);
+    Interpreter runner = new Interpreter(Arena.ofAuto());
     runner.reset(module);
     return new Instance(definition, module, runner);
   }

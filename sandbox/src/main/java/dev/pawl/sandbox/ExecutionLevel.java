@@ -1,0 +1,16 @@
+package dev.pawl.sandbox;
+
+/**
+ * The rules by which a binary becomes a module. A module version keeps the level at which it was
+ * deployed, so that its history replays on later releases. Ordinals are stored in the catalog.
+ */
+public enum ExecutionLevel {
+  /** Release 0.1.0: the memory image is taken after the start function. */
+  START_FUNCTION,
+
+  /** The memory image is taken after the start function and the module's initializer export. */
+  INITIALIZER;
+
+  /** The level of a new module version. */
+  public static final ExecutionLevel CURRENT = INITIALIZER;
+}
