@@ -80,7 +80,9 @@ final class AdminRecorder {
                 .formatted(instance, Instant.now(), replay.stepCount()));
       }
     } catch (PawlException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
+      if (e.getCode() == ErrorCode.HISTORY_EXPIRED) {
+        history.incrementCounter("replay.expired");
+      } else if (e.getCode() != ErrorCode.NOT_FOUND) {
         workload.recordError("replay", e);
       }
     }

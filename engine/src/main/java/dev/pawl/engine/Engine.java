@@ -58,6 +58,7 @@ public final class Engine implements StateMachine.Factory {
   }
 
   public void setDefinitions(Definitions definitions) {
+    loop.scheduler().readClock();
     loop.directory().setDefinitions(definitions);
     forEachLeader(Leader::onDefinitionsChanged);
   }

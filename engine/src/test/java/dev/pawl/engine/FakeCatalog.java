@@ -45,6 +45,10 @@ final class FakeCatalog implements Definitions {
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
   }
 
+  void removeModules(int streamId) {
+    define(streamId, false, List.of());
+  }
+
   void setHeld(int streamId, boolean isHeld) {
     define(streamId, isHeld, findStream(streamId).modules());
   }

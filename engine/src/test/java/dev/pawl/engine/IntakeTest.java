@@ -90,6 +90,20 @@ class IntakeTest {
   }
 
   @Test
+  void refusesNewMessageWithoutModuleAndAppliesItsResend() {
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 0, "append a")).isEqualTo("APPLIED");
+    fixture.changeCatalog(catalog -> catalog.removeModules(1));
+
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 0, "append a")).isEqualTo("DUPLICATE");
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 1, "append b"))
+        .startsWith("NO_MODULE: stream t1/s has no module");
+
+    fixture.changeCatalog(catalog -> catalog.resetModule(1));
+    assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 1, "append b")).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo("b");
+  }
+
+  @Test
   void refusesRetryThatOutlivedItsEphemeralMark() {
     long epoch = getEpoch();
     send(PartitionFixture.SOURCE_ID, epoch, 0, "append a");

@@ -193,6 +193,17 @@ class LifecycleTest {
   }
 
   @Test
+  void replayFailsWithoutRetainedCallbackUnlessTheResetIsRetained() {
+    fixture.send(1, "k", "append a");
+    fixture.replica.historyStartIndex = fixture.replica.log.size() + 1L;
+    assertThat(fixture.getError(new ReplayInstance(1, "m", "k")))
+        .isEqualTo(ErrorCode.HISTORY_EXPIRED);
+
+    change("k", Change.RESET, null);
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @Test
   void replayReportsHistoryThatWasAltered() {
     fixture.send(1, "k", "append abc");
     byte[] entry = fixture.replica.log.getLast();

@@ -135,7 +135,11 @@ final class PartitionFixture implements Clock, ClientSession {
 
   long submit(int streamId, String key, String script) {
     long sequence = lastSequencesByStreamId.merge(streamId, 0L, (last, _) -> last + 1);
-    return submit(streamId, SOURCE_ID, Sources.createEpoch(epochMillis, 0), sequence, key, script);
+    return submit(streamId, SOURCE_ID, createEpoch(), sequence, key, script);
+  }
+
+  long createEpoch() {
+    return Sources.createEpoch(epochMillis, 0);
   }
 
   long submit(int streamId, long sourceId, long epoch, long sequence, String key, String script) {

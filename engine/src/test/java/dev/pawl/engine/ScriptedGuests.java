@@ -77,6 +77,8 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       case "random" ->
           append(host, (host.nextRandom() + "@" + host.getNowMillis()).getBytes(UTF_8));
       case "emit" -> host.emit(text, 0, text.length);
+      case "zeros" ->
+          host.emit(new byte[Integer.parseInt(words[1])], 0, Integer.parseInt(words[1]));
       case "log" -> host.log(text, 0, text.length);
       case "timer" ->
           host.setTimer(Integer.parseInt(words[1]), host.getNowMillis() + Long.parseLong(words[2]));

@@ -28,5 +28,9 @@ public enum ErrorCode {
   UNAUTHENTICATED,
   PERMISSION_DENIED,
   NOT_INITIALIZED,
-  INTERNAL
+  INTERNAL,
+  /** The stream has no module to apply the message. It had no effect. */
+  NO_MODULE,
+  /** None of the instance's callbacks is still in history, so there is nothing to replay. */
+  HISTORY_EXPIRED
 }

@@ -41,6 +41,7 @@ public final class CallbackContext implements GuestHost {
   private Invocation invocation = new Invocation();
   private LogSink logSink = LogSink.DISCARD;
   private int textCount;
+  private int outputBytes;
   private long randomState;
 
   public CallbackContext(GuestExecutor executor) {
@@ -90,6 +91,7 @@ public final class CallbackContext implements GuestHost {
     timers.reset(oldTimers);
     texts.truncate(0);
     textCount = 0;
+    outputBytes = 0;
     if (invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted()) {
       cancelTimer(invocation.getArgument());
     }
@@ -166,11 +168,12 @@ public final class CallbackContext implements GuestHost {
     if (textCount == Limits.MAX_OUTPUTS_PER_CALLBACK) {
       throw new Trap("emit: more than " + textCount + " outputs in one callback");
     }
-    if (texts.getSize() + length > Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
+    if (outputBytes + length > Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
       throw new Trap(
           "emit: more than " + Limits.MAX_OUTPUT_BYTES_PER_CALLBACK + " bytes in one callback");
     }
     texts.writeSized(memory, source, length);
+    outputBytes += length;
     textCount++;
   }
 

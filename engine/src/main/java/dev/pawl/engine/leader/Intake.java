@@ -148,6 +148,10 @@ final class Intake {
       return Task.Progress.DONE;
     }
     if (rejection == null) {
+      rejection =
+          stream.modules().length == 0 ? describeMissingModule(stream) : tenant.checkRates();
+    }
+    if (rejection == null) {
       for (ActiveModule module : stream.modules()) {
         Task.Progress progress = callbacks.prepare(stream, module, key);
         if (progress != Task.Progress.DONE) {
@@ -191,6 +195,14 @@ final class Intake {
     return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
         ? null
         : OUT_OF_ORDER;
+  }
+
+  private static Failure describeMissingModule(ActiveStream stream) {
+    String path = stream.definition().tenant() + "/" + stream.definition().name();
+    return Failure.of(
+        ErrorCode.NO_MODULE,
+        "stream %s has no module to apply the message; deploy one with 'pawl module deploy %s/NAME FILE', and send again"
+            .formatted(path, path));
   }
 
   private void apply(ActiveStream stream) {

@@ -93,6 +93,13 @@ final class ReplayRequests {
 
     Task.Progress runStep(ActiveStream stream) {
       if (!history.isFromCreation() && toUndo == null) {
+        if (history.getCheckpoints().isEmpty()) {
+          throw new PawlException(
+              ErrorCode.HISTORY_EXPIRED,
+              "nothing was replayed, because the history on the leader of partition "
+                  + leader.partitionId()
+                  + " has no callback of this instance; history-hours and history-mib limit it");
+        }
         instance = new DetachedInstance(storedState, storedTimers);
         toUndo = history.getCheckpoints().descendingIterator();
       }

@@ -62,6 +62,7 @@ final class SendBatch {
     needsConfirmation |=
         rejection != null
             && (rejection.code() == ErrorCode.SOURCE_EXPIRED
+                || rejection.code() == ErrorCode.NO_MODULE
                 || rejection.code() == ErrorCode.QUOTA_EXCEEDED);
   }
 

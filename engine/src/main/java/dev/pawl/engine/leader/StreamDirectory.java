@@ -37,6 +37,8 @@ public final class StreamDirectory {
     if (definitions.getRevision() != revision) {
       revision = definitions.getRevision();
       streamsById.clear();
+      // A throttled tenant runs nothing that would look its quotas up.
+      tenantsById.values().forEach(this::updateQuotas);
     }
   }
 
@@ -65,7 +67,7 @@ public final class StreamDirectory {
         tenantsById.computeIfAbsent(
             definition.tenantId(),
             (int id) -> new Tenant(id, metrics.getOrCreateTenant(id), scheduler.getNowNanos()));
-    tenant.setQuotas(definitions.getQuotas(tenant.getId()));
+    updateQuotas(tenant);
     ActiveModule[] modules =
         definition.modules().stream()
             .map(module -> new ActiveModule(provider, module))
@@ -73,6 +75,10 @@ public final class StreamDirectory {
     stream = new ActiveStream(streamId, definition.isHeld(), tenant, modules, definition);
     streamsById.put(streamId, stream);
     return stream;
+  }
+
+  private void updateQuotas(Tenant tenant) {
+    tenant.setQuotas(getDefinitions().getQuotas(tenant.getId()), scheduler.getNowNanos());
   }
 
   /** Returns a stream, or throws the error of {@link #explainMissing}. */

@@ -9,6 +9,7 @@ import dev.pawl.protocol.RateLimit;
 import dev.pawl.sandbox.GuestExecutor;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant's share of one event loop: its rate quotas, its fuel in this turn and its queues. */
 public final class Tenant {
@@ -47,10 +48,18 @@ public final class Tenant {
     logRate.setRate(LOG_LINES_PER_SECOND);
   }
 
-  public void setQuotas(Quotas quotas) {
+  public void setQuotas(Quotas quotas, long nowNanos) {
     this.quotas = quotas;
-    fuelRate.setRate(quotas.fuelPerSecond());
-    messageRate.setRate(quotas.messagesPerSecond());
+    fuelRate.changeRate(quotas.fuelPerSecond(), nowNanos);
+    messageRate.changeRate(quotas.messagesPerSecond(), nowNanos);
+  }
+
+  /** Returns the refusal of every message if a rate quota is 0, or else null. */
+  public @Nullable Failure checkRates() {
+    if (quotas.messagesPerSecond() == 0) {
+      return describeQuota("messages-per-second", 0);
+    }
+    return quotas.fuelPerSecond() == 0 ? describeQuota("fuel-per-second", 0) : null;
   }
 
   boolean canRun(long turn, long shareFuel, long nowNanos) {

@@ -23,7 +23,7 @@ class SchedulerTest implements Clock {
       long nanosPerFuel, int moduleCount, double maxPercent) {
     Scheduler scheduler = new Scheduler(this);
     Tenant tenant = new Tenant(1, new EngineMetrics().getOrCreateTenant(1), nowNanos);
-    tenant.setQuotas(Quotas.DEFAULT);
+    tenant.setQuotas(Quotas.DEFAULT, nowNanos);
     long busyNanos = 0;
 
     for (; nowNanos < DURATION_NANOS || !scheduler.canRun(tenant); nowNanos += IDLE_TURN_NANOS) {
@@ -46,7 +46,7 @@ class SchedulerTest implements Clock {
     Scheduler scheduler = new Scheduler(this);
     Tenant tenant = new Tenant(1, new EngineMetrics().getOrCreateTenant(1), nowNanos);
     Tenant other = new Tenant(2, new EngineMetrics().getOrCreateTenant(2), nowNanos);
-    tenant.setQuotas(Quotas.DEFAULT);
+    tenant.setQuotas(Quotas.DEFAULT, nowNanos);
     int callbackCount = 0;
 
     for (; nowNanos < 180_000_000; nowNanos += IDLE_TURN_NANOS / 10) {

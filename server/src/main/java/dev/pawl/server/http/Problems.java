@@ -49,9 +49,14 @@ final class Problems {
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-      case ALREADY_EXISTS, GENERATION_MISMATCH, OUT_OF_ORDER, SOURCE_FENCED, SOURCE_EXPIRED ->
+      case ALREADY_EXISTS,
+          GENERATION_MISMATCH,
+          OUT_OF_ORDER,
+          SOURCE_FENCED,
+          SOURCE_EXPIRED,
+          NO_MODULE ->
           HttpResponseStatus.CONFLICT;
-      case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, HISTORY_EXPIRED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case SOURCE_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;

@@ -6,6 +6,7 @@ import static dev.pawl.verify.faults.Workload.STREAM;
 import dev.pawl.client.Admin;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.InvalidModuleException;
@@ -171,7 +172,16 @@ final class FaultRun {
     List<String> sample = new ArrayList<>(statesByKey.keySet());
     Collections.shuffle(sample, random);
     for (String key : sample.subList(0, Math.min(REPLAY_SAMPLE_SIZE, sample.size()))) {
-      Replay replay = admin.replayInstance(tenant, STREAM, MODULE, key);
+      Replay replay;
+      try {
+        replay = admin.replayInstance(tenant, STREAM, MODULE, key);
+      } catch (PawlException e) {
+        // A replica that was rebuilt from a snapshot has no earlier history.
+        if (e.getCode() == ErrorCode.HISTORY_EXPIRED) {
+          continue;
+        }
+        throw e;
+      }
       replayedStepCount += replay.stepCount();
       GuestState replayed = workload.decodeState(replay.replayedState());
       if (!replay.isMatch() || !replayed.equals(statesByKey.get(key))) {

@@ -88,7 +88,9 @@ final class InstanceReader {
           long stateHash = GuestModel.hashState(replay.storedState());
           workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
         },
-        failure -> Client.requireExpected(request, failure, ErrorCode.NOT_FOUND));
+        failure ->
+            Client.requireExpected(
+                request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED));
   }
 
   /** Lists the module and partition of {@code id}, which reads each of their keys once. */
