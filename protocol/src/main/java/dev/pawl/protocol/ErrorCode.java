@@ -32,5 +32,9 @@ public enum ErrorCode {
   /** The stream has no module to apply the message. It had no effect. */
   NO_MODULE,
   /** None of the instance's callbacks is still in history, so there is nothing to replay. */
-  HISTORY_EXPIRED
+  HISTORY_EXPIRED,
+  /** A resubmitted callback trapped again, so its dead letter remains under a new id. */
+  CALLBACK_TRAPPED,
+  /** The request would discard data, and must say that it may. It had no effect. */
+  CONFIRMATION_REQUIRED
 }

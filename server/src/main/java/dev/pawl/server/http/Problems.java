@@ -54,11 +54,12 @@ final class Problems {
           OUT_OF_ORDER,
           SOURCE_FENCED,
           SOURCE_EXPIRED,
-          NO_MODULE ->
+          NO_MODULE,
+          CONFIRMATION_REQUIRED ->
           HttpResponseStatus.CONFLICT;
       case CURSOR_EXPIRED, HISTORY_EXPIRED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
-      case SOURCE_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+      case SOURCE_MISMATCH, CALLBACK_TRAPPED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
       case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
