@@ -20,6 +20,7 @@
     <module>engine</module>
     <module>control</module>
     <module>client</module>
+    <module>input</module>
     <module>server</module>
     <module>connectors</module>
     <module>bench</module>
@@ -68,6 +69,11 @@
       <dependency>
         <groupId>dev.pawl</groupId>
         <artifactId>pawl-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pawl</groupId>
+        <artifactId>pawl-input</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -195,6 +201,11 @@
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.4.1</version>
+      </dependency>
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.22.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

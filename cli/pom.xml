@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
+      <artifactId>pawl-input</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
       <artifactId>pawl-bench</artifactId>
     </dependency>
     <dependency>
@@ -27,10 +31,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -1,8 +1,7 @@
 package dev.pawl.cli;
 
-import dev.pawl.cli.input.InputOptions;
-import dev.pawl.cli.input.InputRow;
-import dev.pawl.cli.input.RowReader;
+import dev.pawl.input.InputRow;
+import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.GuestModule;
@@ -83,7 +82,8 @@ final class ModuleRunCommand implements Callable<Integer> {
     ModuleRunner runner =
         new ModuleRunner(
             loadModule(runtime), runtime.createExecutor(), startTime.toEpochMilli(), seed, report);
-    try (RowReader reader = inputOptions.open(inputFile)) {
+    try (RowReader reader = inputOptions.open(inputFile, /* mayGrow= */ false)) {
+      InputOptions.reportTitles(reader, spec.commandLine().getErr());
       for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
         runner.deliverMessage(row);
         runner.advanceClock(interval.toMillis());

@@ -2,11 +2,11 @@ package dev.pawl.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.cli.input.InputRow;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.input.InputRow;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.Callback;

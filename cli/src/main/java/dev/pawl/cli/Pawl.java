@@ -91,6 +91,8 @@ public final class Pawl {
         .registerConverter(StreamName.class, StreamName::parse)
         .registerConverter(ModuleName.class, ModuleName::parse)
         .setExpandAtFiles(false)
+        // Otherwise an argument such as the key -hub7 would be -h, which succeeds with no effect.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportFailure(error, command))
@@ -121,6 +123,9 @@ public final class Pawl {
     err.println("error: " + TerminalText.escape(String.valueOf(error.getMessage())));
     if (command.getSubcommands().isEmpty() || command.getCommand() instanceof Callable) {
       UnmatchedArgumentException.printSuggestions(error, err);
+      if (error instanceof UnmatchedArgumentException unmatched && unmatched.isUnknownOption()) {
+        err.println("Put '--' before an argument that starts with '-' and is not an option.");
+      }
       err.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
     } else {
       // The usage lists the subcommands; picocli's suggestions for their short names mislead.

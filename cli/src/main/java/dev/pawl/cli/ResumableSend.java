@@ -1,11 +1,12 @@
 package dev.pawl.cli;
 
-import dev.pawl.cli.input.InputRow;
-import dev.pawl.cli.input.RowReader;
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.input.IncompleteRowException;
+import dev.pawl.input.InputRow;
+import dev.pawl.input.RowReader;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
@@ -18,9 +19,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an input through a named source, with line numbers as sequences.
+ * Sends an input through a named source, with {@link InputRow#sequence} as sequences.
  *
  * <p>Each message carries a checksum of the whole input up to its line, so a partition's mark
  * vouches for every line before it. Nothing is sent until the input has matched all marks. The
@@ -40,6 +42,7 @@ final class ResumableSend {
   private final NamedSource source;
   private final SendTracker tracker;
   private final CRC32C runningChecksum = new CRC32C();
+  private boolean isAtEnd;
 
   ResumableSend(
       PawlClient client, Producer producer, int streamId, String sourceName, SendTracker tracker) {
@@ -56,7 +59,7 @@ final class ResumableSend {
         return;
       }
     }
-    for (InputRow row; (row = reader.readRow()) != null; ) {
+    for (InputRow row; !isAtEnd && (row = reader.readRow()) != null; ) {
       if (!sendRow(addChecksum(row))) {
         return;
       }
@@ -74,21 +77,21 @@ final class ResumableSend {
     long heldBytes = 0;
     long appliedCount = 0;
     for (SourceMark nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
-      InputRow row = reader.readRow();
+      InputRow row = readMarkedRow(reader, nextMark);
       if (row == null) {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
       CheckedRow checked = addChecksum(row);
       SourceMark mark = source.getMarks().get(partitioner.getPartition(streamId, row.key()) - 1);
-      if (row.lineNumber() > mark.sequence()) {
+      if (row.sequence() > mark.sequence()) {
         heldRows.add(checked);
         heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
       } else {
         appliedCount++;
       }
-      if (row.lineNumber() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
+      if (row.sequence() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
         unmatchedMarks.remove();
-      } else if (row.lineNumber() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
+      } else if (row.sequence() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
         throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
       }
     }
@@ -96,10 +99,21 @@ final class ResumableSend {
     return heldRows;
   }
 
+  /** A last row with no line break counts if an earlier run has sent it as complete. */
+  private @Nullable InputRow readMarkedRow(RowReader reader, SourceMark mark) throws IOException {
+    try {
+      return reader.readRow();
+    } catch (IncompleteRowException e) {
+      isAtEnd = true;
+      InputRow row = e.findRow();
+      return row != null && row.sequence() == mark.sequence() ? row : null;
+    }
+  }
+
   private CheckedRow addChecksum(InputRow row) {
-    byte[] lineNumber = new byte[Long.BYTES];
-    Bytes.putLong(lineNumber, 0, row.lineNumber());
-    runningChecksum.update(lineNumber);
+    byte[] sequence = new byte[Long.BYTES];
+    Bytes.putLong(sequence, 0, row.sequence());
+    runningChecksum.update(sequence);
     row.toMessage().updateChecksum(runningChecksum);
     return new CheckedRow(row, (int) runningChecksum.getValue());
   }
@@ -108,8 +122,8 @@ final class ResumableSend {
     if (!tracker.acquirePermit()) {
       return false;
     }
-    long lineNumber = checked.row().lineNumber();
-    source.send(lineNumber, checked.checksum(), checked.row().toMessage(), tracker, lineNumber);
+    InputRow row = checked.row();
+    source.send(row.sequence(), checked.checksum(), row.toMessage(), tracker, row.lineNumber());
     return true;
   }
 

@@ -1,13 +1,14 @@
 package dev.pawl.cli;
 
-import dev.pawl.cli.input.InputOptions;
-import dev.pawl.cli.input.InputRow;
-import dev.pawl.cli.input.PrefetchingRowReader;
-import dev.pawl.cli.input.RowReader;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.input.IncompleteRowException;
+import dev.pawl.input.InputRow;
+import dev.pawl.input.PrefetchingRowReader;
+import dev.pawl.input.RowReader;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,8 +24,8 @@ import picocli.CommandLine.Option;
     description = {
       "Sends messages, and exits with 0 only when every one is acknowledged.",
       "Each line is {\"key\": \"...\", \"payload\": text or any JSON} or"
-          + " {\"key\": \"...\", \"payload_base64\": \"...\"}. With --key-field, the input is any"
-          + " JSON Lines or CSV."
+          + " {\"key\": \"...\", \"payload_base64\": \"...\"}. With --key-field or --key, the input"
+          + " is any JSON Lines, JSON array or CSV. A file whose name ends in .gz is decompressed."
     })
 @SuppressWarnings("NullAway.Init")
 final class SendCommand extends OneStreamCommand {
@@ -48,6 +49,13 @@ final class SendCommand extends OneStreamCommand {
           "Numbers messages by line under this name, so that sending the same or a grown input"
               + " again applies nothing twice. Any other input under the name is an error.")
   private @Nullable String sourceName;
+
+  @Option(
+      names = "--complete",
+      description =
+          "With --source, sends a last CSV row that has no line break. Otherwise it is held back,"
+              + " because its writer may not have finished it.")
+  private boolean isComplete;
 
   @Option(names = "--rate", paramLabel = "N", description = "Sends at most N messages per second.")
   private double messagesPerSecond = Double.POSITIVE_INFINITY;
@@ -78,6 +86,7 @@ final class SendCommand extends OneStreamCommand {
     Thread signalHook =
         new Thread(() -> getErr().println(tracker.describeInterruption(sourceName != null)));
     Runtime.getRuntime().addShutdownHook(signalHook);
+    IncompleteRowException incompleteRow = null;
     try (var _ =
             Progress.start(
                 getErr(),
@@ -85,13 +94,14 @@ final class SendCommand extends OneStreamCommand {
                     "%,d%s messages acknowledged"
                         .formatted(tracker.getAcknowledgedCount(), total));
         Producer producer = client.createProducer(options);
-        RowReader reader =
-            isRereadable ? new PrefetchingRowReader(input.open(file)) : input.open(file)) {
+        RowReader reader = openForSending(isRereadable)) {
       if (sourceName == null) {
         sendEphemeral(reader, producer.createSource(streamId), tracker);
       } else {
         new ResumableSend(client, producer, streamId, sourceName, tracker).sendAll(reader);
       }
+    } catch (IncompleteRowException e) {
+      incompleteRow = e;
     } finally {
       removeShutdownHook(signalHook);
       if (tracker.hasStarted()) {
@@ -102,6 +112,23 @@ final class SendCommand extends OneStreamCommand {
     if (!tracker.hasStarted()) {
       tracker.printSummary(printer);
     }
+    if (incompleteRow != null) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          incompleteRow.getMessage()
+              + ", so it may be incomplete, and was held back. Every earlier row is acknowledged.\n"
+              + "Run the command again once the row is finished, or with --complete if it is whole.");
+    }
+  }
+
+  private RowReader openInput() throws IOException {
+    return input.open(file, /* mayGrow= */ sourceName != null && !isComplete);
+  }
+
+  private RowReader openForSending(boolean isRereadable) throws IOException {
+    RowReader reader = openInput();
+    InputOptions.reportTitles(reader, getErr());
+    return isRereadable ? new PrefetchingRowReader(reader) : reader;
   }
 
   private static void removeShutdownHook(Thread hook) {
@@ -116,10 +143,12 @@ final class SendCommand extends OneStreamCommand {
   private long validateFile() throws IOException {
     AtomicLong rowCount = new AtomicLong();
     try (var _ = Progress.start(getErr(), () -> "%,d rows checked".formatted(rowCount.get()));
-        RowReader reader = input.open(file)) {
+        RowReader reader = openInput()) {
       while (reader.readRow() != null) {
         rowCount.incrementAndGet();
       }
+    } catch (IncompleteRowException _) {
+      // The rows before it are valid, and are sent.
     } catch (PawlException e) {
       throw new PawlException(e.getCode(), file + ": " + e.getMessage() + " (nothing was sent)");
     }

@@ -49,6 +49,7 @@ class ArchitectureTest {
           engine           | protocol sandbox storage replication
           control          | protocol sandbox storage replication
           client           | protocol
+          input            | protocol client
           connectors       | protocol client server.local
           server.core      | protocol sandbox storage replication engine control
           server.config    | protocol client

@@ -20,6 +20,8 @@ class UsageTest {
           send acme/gps --file - --rate 0         | --rate must be positive
           send acme/gps --file - --delimiter ab   | one character
           instance get acme//fuel key             | expected TENANT/STREAM/MODULE
+          instance delete acme/gps/fuel -hub7     | Missing required parameter
+          instance delete acme/gps/fuel k -Van1   | Put '--' before
           outputs                                 | either TENANT/STREAM or --all-tenants
           outputs acme/gps --all-tenants          | either TENANT/STREAM or --all-tenants
           subscription create acme/gps            | and then NAME

@@ -27,19 +27,22 @@ import org.junit.jupiter.api.Test;
 
 class HttpApiTest extends HttpTestBase {
   @Test
-  void payloadsArriveUnchangedAndInstancesCanBeManaged() throws Exception {
+  void payloadsArriveAsFromTheCommandLineAndInstancesCanBeManaged() throws Exception {
     Caller caller = createTenant("instances");
     String body =
         """
         [{"key": "a/b é+", "payload": {"x": 1.50, "é": [1e400]}}, {"payload": "é", "key": "text"}]
-        {"key": "binary", "payload_base64": "AP8="}
+        {"key": "binary", "payload_base64": "AP8="} {"key": 7, "payload": 1.0, "note": "ignored"}
         """;
-    assertThat(caller.callSuccessfully("POST", "/messages", body)).contains("\"applied\":3");
+    assertThat(caller.callSuccessfully("POST", "/messages", "\uFEFF" + body))
+        .contains("\"applied\":4");
+    assertThat(getState(caller, "7")).asString(UTF_8).isEqualTo("1.0");
+    caller.callSuccessfully("DELETE", "/modules/echo/instances/7", "");
 
     String instances = "/modules/echo/instances";
     assertThat(getState(caller, "a%2Fb%20%C3%A9+"))
         .asString(UTF_8)
-        .isEqualTo("{\"x\": 1.50, \"é\": [1e400]}");
+        .isEqualTo("{\"x\":1.50,\"é\":[1e400]}");
     assertThat(getState(caller, "text")).asString(UTF_8).isEqualTo("é");
     assertThat(getState(caller, "binary")).containsExactly(0, -1);
 
@@ -298,7 +301,7 @@ class HttpApiTest extends HttpTestBase {
             "{",
             "[1]",
             "{\"key\":\"k\"}",
-            "{\"key\":1,\"payload\":1}",
+            "{\"key\":null,\"payload\":1}",
             "{\"key\":\"\\ud800\",\"payload\":1}",
             "{\"key\":\"k\",\"payload_base64\":\"!\"}")) {
       assertProblem(caller.call("POST", "/messages", MESSAGE + suffix), 400, "INVALID_ARGUMENT");

@@ -1,4 +1,4 @@
-package dev.pawl.cli.input;
+package dev.pawl.input;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package dev.pawl.cli.input;
+package dev.pawl.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,7 +33,8 @@ class PrefetchingRowReaderTest {
   }
 
   private static RowReader openReader(String text) throws IOException {
-    return new PrefetchingRowReader(new JsonLinesReader(new StringReader(text), "id"));
+    return new PrefetchingRowReader(
+        new JsonRowReader(new StringReader(text), new KeySource.Field("id"), new Advice("", "")));
   }
 
   private static void assertNextRows(RowReader reader, int rowCount) throws IOException {

@@ -1,4 +1,4 @@
-package dev.pawl.cli.input;
+package dev.pawl.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,10 +17,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads JSON Lines: either envelopes of a key and a payload, or whole rows with a key field. JSON
+ * Reads JSON objects that follow each other, as in JSON Lines, or are the elements of arrays. JSON
  * payloads lose their whitespace, but numbers keep their exact text.
  */
-final class JsonLinesReader implements RowReader {
+public final class JsonRowReader implements RowReader {
   /** Enough for the largest payload in base64. */
   private static final int MAX_STRING_CHARS = 2 * Limits.MAX_PAYLOAD_BYTES;
 
@@ -36,30 +36,38 @@ final class JsonLinesReader implements RowReader {
           .build();
 
   private final JsonParser parser;
-  private final @Nullable String keyField;
-  private final RowBuilder builder = new RowBuilder();
-  private long previousLineNumber;
+  private final KeySource keySource;
+  private final Advice advice;
+  private final RowBuilder builder;
 
-  JsonLinesReader(Reader reader, @Nullable String keyField) throws IOException {
+  /** The key of the row that is being read, once it has been found. */
+  private @Nullable String key;
+
+  public JsonRowReader(Reader reader, KeySource keySource, Advice advice) throws IOException {
+    this.keySource = keySource;
+    this.advice = advice;
     parser = FACTORY.createParser(reader);
-    this.keyField = keyField;
+    builder = new RowBuilder(advice);
   }
 
   @Override
   public @Nullable InputRow readRow() throws IOException {
     boolean isInsideRow = false;
     try {
-      if (parser.nextToken() == null) {
+      if (!advanceToRow()) {
         return null;
       }
-      long lineNumber = parser.currentTokenLocation().getLineNr();
-      builder.startRow(lineNumber);
+      builder.startRow(parser.currentTokenLocation().getLineNr());
       isInsideRow = true;
-      if (!parser.isExpectedStartObjectToken() || lineNumber == previousLineNumber) {
-        throw builder.createError("expected one JSON object per line");
+      if (!parser.isExpectedStartObjectToken()) {
+        throw builder.createError("expected a JSON object");
       }
-      previousLineNumber = lineNumber;
-      return keyField == null ? readEnvelope() : readWholeRow(keyField);
+      key = null;
+      return switch (keySource) {
+        case KeySource.Envelope _ -> readEnvelope();
+        case KeySource.Field field -> readRowWithKeyField(field.name());
+        case KeySource.Constant constant -> builder.finishRow(constant.key(), copyValue(null));
+      };
     } catch (StreamConstraintsException e) {
       throw builder.createTooLarge(
           "a value is too long or too deeply nested; a payload is at most "
@@ -76,16 +84,26 @@ final class JsonLinesReader implements RowReader {
 
   @Override
   public void close() throws IOException {
+    builder.close();
     parser.close();
   }
 
+  /** Skips the brackets of top-level arrays, and returns whether a value follows. */
+  private boolean advanceToRow() throws IOException {
+    JsonToken token = parser.nextToken();
+    while (token == JsonToken.END_ARRAY
+        || (token == JsonToken.START_ARRAY && parser.getParsingContext().getNestingDepth() == 1)) {
+      token = parser.nextToken();
+    }
+    return token != null;
+  }
+
   private InputRow readEnvelope() throws IOException {
-    String key = null;
     byte[] payload = null;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
       if (name.equals("key")) {
-        key = readKey(name, key);
+        readKey(name);
       } else if (!name.equals("payload") && !name.equals("payload_base64")) {
         parser.skipChildren();
       } else if (payload != null) {
@@ -96,46 +114,35 @@ final class JsonLinesReader implements RowReader {
     }
     if (key == null || payload == null) {
       throw builder.createError(
-          "missing field \"%s\"; to send whole rows, pass --key-field"
-              .formatted(key == null ? "key" : "payload"));
+          "missing field \"%s\"; %s"
+              .formatted(key == null ? "key" : "payload", advice.onMissingField()));
     }
     return builder.finishRow(key, payload);
   }
 
-  private InputRow readWholeRow(String keyField) throws IOException {
-    JsonGenerator generator = builder.getGenerator();
-    String key = null;
-    generator.writeStartObject();
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      generator.writeFieldName(builder.checkText(name));
-      parser.nextToken();
-      if (name.equals(keyField)) {
-        key = readKey(name, key);
-      }
-      copyValue();
-    }
-    generator.writeEndObject();
+  private InputRow readRowWithKeyField(String keyField) throws IOException {
+    byte[] payload = copyValue(keyField);
     if (key == null) {
       throw builder.createError("missing key field \"" + keyField + "\"");
+    } else if (key.isBlank()) {
+      throw builder.createError("key field \"" + keyField + "\" is empty");
     }
-    return builder.finishRow(key, builder.takeJson());
+    return builder.finishRow(key, payload);
   }
 
-  private String readKey(String name, @Nullable String earlierKey) throws IOException {
-    if (earlierKey != null) {
+  private void readKey(String name) throws IOException {
+    if (key != null) {
       throw builder.createError("field \"" + name + "\" appears twice");
     } else if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.currentToken().isNumeric()) {
       throw builder.createError("field \"" + name + "\" must be a string or a number");
     }
-    return parser.getText();
+    key = parser.getText();
   }
 
   private byte[] readPayload() throws IOException {
-    if (parser.hasToken(JsonToken.VALUE_STRING)) {
-      return builder.checkText(parser.getText()).getBytes(UTF_8);
-    }
-    copyValue();
-    return builder.takeJson();
+    return parser.hasToken(JsonToken.VALUE_STRING)
+        ? builder.checkText(parser.getText()).getBytes(UTF_8)
+        : copyValue(null);
   }
 
   private byte[] readBase64Payload() throws IOException {
@@ -149,7 +156,36 @@ final class JsonLinesReader implements RowReader {
     }
   }
 
-  private void copyValue() throws IOException {
+  /** Returns the current value without whitespace, and reads the key at {@code keyPath} in it. */
+  private byte[] copyValue(@Nullable String keyPath) throws IOException {
+    if (keyPath == null) {
+      copyTokens();
+    } else {
+      copyObject(keyPath);
+    }
+    return builder.takeJson();
+  }
+
+  /** A field's name may itself contain dots, so each name is matched against the rest of a path. */
+  private void copyObject(String keyPath) throws IOException {
+    JsonGenerator generator = builder.getGenerator();
+    generator.writeStartObject();
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      generator.writeFieldName(builder.checkText(name));
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      if (name.equals(keyPath)) {
+        readKey(name);
+      }
+      if (isObject && keyPath.startsWith(name) && keyPath.startsWith(".", name.length())) {
+        copyObject(keyPath.substring(name.length() + 1));
+      } else {
+        copyTokens();
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  private void copyTokens() throws IOException {
     JsonGenerator generator = builder.getGenerator();
     int depth = 0;
     for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {

@@ -1,4 +1,4 @@
-package dev.pawl.cli.input;
+package dev.pawl.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,13 +11,11 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
+import java.io.Closeable;
 import java.io.IOException;
 
 /** Writes one row's JSON payload at a time, and checks the row's text and size. */
-final class RowBuilder {
-  /** Stands for bytes that do not decode. No valid text contains an unpaired surrogate. */
-  static final String UNDECODABLE = "\uDFFF";
-
+final class RowBuilder implements Closeable {
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder()
           .rootValueSeparator((String) null)
@@ -28,18 +26,15 @@ final class RowBuilder {
   private final ByteArrayBuilder buffer = new ByteArrayBuilder();
 
   private final JsonGenerator generator;
+  private final Advice advice;
   private long lineNumber;
+  private long rowCount;
+  private long lastRowLineNumber;
+  private long lastSequence;
 
-  RowBuilder() throws IOException {
+  RowBuilder(Advice advice) throws IOException {
+    this.advice = advice;
     generator = FACTORY.createGenerator(buffer);
-  }
-
-  static PawlException createError(long lineNumber, String cause) {
-    return new PawlException(ErrorCode.INVALID_ARGUMENT, "line " + lineNumber + ": " + cause);
-  }
-
-  PawlException createError(String cause) {
-    return createError(lineNumber, cause);
   }
 
   void startRow(long lineNumber) {
@@ -52,13 +47,8 @@ final class RowBuilder {
 
   /** Returns {@code text}, unless it is not valid Unicode. */
   String checkText(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))
-          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
-        throw createError(
-            "invalid text; unless the input is UTF-8, name its encoding with --encoding, such as"
-                + " UTF-16 or windows-1252; export a spreadsheet as CSV first");
-      }
+    if (!InputText.isValid(text)) {
+      throw createError("invalid text; " + advice.onInvalidText());
     }
     return text;
   }
@@ -79,15 +69,34 @@ final class RowBuilder {
   }
 
   InputRow finishRow(String key, byte[] payload) {
-    InputRow row = new InputRow(lineNumber, checkText(key).getBytes(UTF_8), payload);
+    long sequence = Math.max(lineNumber, lastSequence + 1);
+    InputRow row = new InputRow(lineNumber, sequence, checkText(key).getBytes(UTF_8), payload);
     Failure failure = row.toMessage().checkLimits();
     if (failure != null) {
       throw createTooLarge(failure.message());
     }
+    rowCount++;
+    lastRowLineNumber = lineNumber;
+    lastSequence = sequence;
     return row;
   }
 
+  PawlException createError(String cause) {
+    return new PawlException(ErrorCode.INVALID_ARGUMENT, describePosition() + ": " + cause);
+  }
+
   PawlException createTooLarge(String cause) {
-    return new PawlException(ErrorCode.TOO_LARGE, "line " + lineNumber + ": " + cause);
+    return new PawlException(ErrorCode.TOO_LARGE, describePosition() + ": " + cause);
+  }
+
+  @Override
+  public void close() throws IOException {
+    generator.close();
+  }
+
+  private String describePosition() {
+    return lineNumber == lastRowLineNumber
+        ? "line " + lineNumber + ", message at index " + rowCount
+        : "line " + lineNumber;
   }
 }

@@ -1,4 +1,4 @@
-package dev.pawl.cli.input;
+package dev.pawl.input;
 
 import dev.pawl.protocol.PawlException;
 import java.io.Closeable;

@@ -1,15 +1,18 @@
-package dev.pawl.cli.input;
+package dev.pawl.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.input.InputRow;
+import dev.pawl.input.RowReader;
 import dev.pawl.protocol.PawlException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +90,92 @@ class InputOptionsTest {
         .hasMessageContainingAll("line 3", "--encoding");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n,id~3,van-1~4,van-1~",
+        "n;id~3;van-1~4;van-1~",
+        "n\tid~3\tvan-1~4\tvan-1~",
+        "\"n\"|\"id\"~\"3\"|\"van-1\"~\"4\"|\"van-1\"~",
+        "n, id~3, van-1~ 4 ,van-1 ~",
+        "n, \"id\"~3, \"van-1\"~4,van-1~",
+        "n,id~3,van-1,~4,van-1,~",
+        "n,id,~3,van-1~4,van-1~",
+        ",n,id~0,3,van-1~1,4,van-1~",
+        "sep=;~Trips of May~~n;id~3;van-1~4;van-1~",
+        "Trips,~n,id~3,van-1~4,van-1~",
+        "n,id~3,van-1~n,id~4,van-1~",
+        "\uFEFF\"n\",id~3,van-1~\uFEFF\"n\",id~4,van-1~",
+        "[{\"n\": \"3\", \"id\": \"van-1\"}, {\"n\": \"4\", \"id\": \"van-1\"}]",
+        "[~{~\"n\": \"3\",~\"id\": \"van-1\"~}~]~[]~{\"n\": \"4\", \"id\": \"van-1\"}"
+      })
+  void everyFormOfATableGivesTheSameMessages(String lines) throws IOException {
+    for (String lineBreak : List.of("\n", "\r\n", "\r")) {
+      for (String[] options : List.of(KEY_FIELD, new String[] {"--key", "van-1"})) {
+        assertThat(readAll(lines.replace("~", lineBreak), options))
+            .map(row -> row.substring(row.indexOf(' ') + 1))
+            .containsExactly(
+                "van-1 {\"n\":\"3\",\"id\":\"van-1\"}", "van-1 {\"n\":\"4\",\"id\":\"van-1\"}");
+      }
+    }
+  }
+
+  @Test
+  void keyColumnMayDifferInCaseOnlyIfNoneMatchesExactly() throws IOException {
+    assertThat(readAll("N;ID\n3;a\n", KEY_FIELD)).containsExactly("2 a {\"N\":\"3\",\"ID\":\"a\"}");
+    assertThat(readAll("ID\nID,id\n3,a\n", KEY_FIELD))
+        .containsExactly("3 a {\"ID\":\"3\",\"id\":\"a\"}");
+  }
+
+  @Test
+  void followsTheColumnOrderOfEachJoinedExport() throws IOException {
+    assertThat(readAll("n,id\n3,a\nid,n\nb,4\n", KEY_FIELD))
+        .containsExactly("2 a {\"n\":\"3\",\"id\":\"a\"}", "4 b {\"id\":\"b\",\"n\":\"4\"}");
+  }
+
+  @Test
+  void keepsAnUnnamedFirstColumnThatIsNotTheRowNumber() throws IOException {
+    assertThat(readAll(",id\n1700000000,a\n", KEY_FIELD))
+        .containsExactly("2 a {\"column_1\":\"1700000000\",\"id\":\"a\"}");
+  }
+
+  @Test
+  void oneKeyNeedsAHeader() throws IOException {
+    assertThat(readAll("speed\n1.5\n2\n", "--key", "k"))
+        .containsExactly("2 k {\"speed\":\"1.5\"}", "3 k {\"speed\":\"2\"}");
+    assertThatThrownBy(() -> readAll("Monday,5\nTuesday,6\n", "--key", "k"))
+        .hasMessageContainingAll("line 1: expected a header", "--header-line");
+    assertThat(readAll("a,b\nday,2026\nMonday,5\n", "--key", "k", "--header-line", "2"))
+        .containsExactly("3 k {\"day\":\"Monday\",\"2026\":\"5\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"x\":{\"id\":1},\"device\":{\"a\":[],\"id\":\"k\"}}", "{\"device.id\":\"k\"}"})
+  void findsANestedKey(String row) throws IOException {
+    assertThat(readAll(row, "--key-field", "device.id")).containsExactly("1 k " + row);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " "})
+  void refusesAnEmptyKeyField(String key) {
+    assertThatThrownBy(() -> readAll("{\"id\": \"" + key + "\"}", KEY_FIELD))
+        .hasMessage("line 1: key field \"id\" is empty");
+  }
+
+  @Test
+  void namesTheIndexOfABadMessageThatSharesItsLine() {
+    assertThatThrownBy(() -> readAll("[{\"id\": 1}, {\"id\": 2}, {}]", KEY_FIELD))
+        .hasMessage("line 1, message at index 2: missing key field \"id\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE"})
+  void byteOrderMarkSelectsTheEncoding(String encoding) throws IOException {
+    assertThat(readAll("\uFEFFid\tx\nZoë\t1\n".getBytes(Charset.forName(encoding)), KEY_FIELD))
+        .containsExactly("2 Zoë {\"id\":\"Zoë\",\"x\":\"1\"}");
+  }
+
   @Test
   void emptyInputHasNoRows() throws IOException {
     assertThat(readAll("")).isEmpty();
@@ -107,8 +196,8 @@ class InputOptionsTest {
           {"key": "a", "payload_base64": "?"}               | not base64
           {"key": "\\ud800", "payload": 1}                  | invalid text
           {"key": "a", "payload": [1                        | invalid JSON
-          {"key": "a", "payload": 1} {"key": "b"}           | one JSON object per line
-          [1]                                               | one JSON object per line
+          [1]                                               | expected a JSON object
+          [[]]                                              | expected a JSON object
           text                                              | invalid JSON
           """)
   void namesTheLineAndCauseOfBadJson(String line, String cause) {
@@ -127,9 +216,13 @@ class InputOptionsTest {
           id,x~1,2~3         | line 3: found 1 fields
           id,x~1,2,3         | line 2: found 3 fields
           id,x~,2            | line 2: key column "id" is empty
-          id;x~1;2           | --delimiter
+          no;x~1;2           | line 1: no CSV header has the column "id"; this line has "no", "x"
+          id,x~1,2,~3,4      | line 3: found 2 fields, but the rows above have 3
+          id,x~1,2~3,4,      | line 3: found 3 fields, but the rows above have 2
+          id,x~1,2~id,y~3,4  | line 3: this is a second header
+          id,,x~1,2,3        | line 2: column 2 has a value
           id,x,x~1,2,3       | line 1: the header names column "x" twice
-          id,~1,2            | line 2: column 2 has a value
+          id,~1,2            | line 2: found 2 fields, but the header names 1
           id,x~1,"open~2,y~  | line 2
           """)
   void namesTheLineAndCauseOfBadCsv(String lines, String cause) {
@@ -171,7 +264,7 @@ class InputOptionsTest {
   }
 
   private static RowReader open(InputStream input, String... options) throws IOException {
-    return CommandLine.populateCommand(new InputOptions(), options).open(input);
+    return CommandLine.populateCommand(new InputOptions(), options).open(input, false);
   }
 
   private static List<String> readAll(String input, String... options) throws IOException {

@@ -1,0 +1,69 @@
+package dev.pawl.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that grow, are compressed or have several messages on a line, sent under a source. */
+class SendFilesTest extends ClientCommandsTestBase {
+  private static final String FIRST_ROWS = "id,lat,lon\nvan-1,50.10,8.68\n";
+  private static final String FIRST_PAYLOAD =
+      "{\"id\":\"van-1\",\"lat\":\"50.10\",\"lon\":\"8.68\"}";
+  private static final String BOTH_PAYLOADS =
+      FIRST_PAYLOAD + "{\"id\":\"van-1\",\"lat\":\"50.11\",\"lon\":\"8.69\"}";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"van-1,50.11,8", "van-1,50", "van"})
+  void holdsBackALastRowUntilItsLineEnds(String partialRow) throws IOException {
+    send(writeFile("log.csv", FIRST_ROWS + partialRow))
+        .assertFailure("line 3", "held back", "--complete");
+    assertThat(getState("van-1")).isEqualTo(FIRST_PAYLOAD);
+
+    send(writeFile("log.csv", FIRST_ROWS + "van-1,50.11,8.69\n")).assertSuccess();
+    assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void rowThatWasSentAsCompleteIsNotHeldBackLater() throws IOException {
+    Path file = writeFile("log.csv", FIRST_ROWS + "van-1,50.11,8.69");
+    send(file, "--complete").assertSuccess();
+
+    assertThat(send(file).assertSuccess().out()).contains("0 applied, 2 duplicate");
+    assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void decompressesAFile() throws IOException {
+    Path file = directory.resolve("log.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(("Trips\n" + FIRST_ROWS + "van-1,50.11,8.69").getBytes(UTF_8));
+    }
+
+    assertThat(send(file).assertSuccess().err()).contains("above the header");
+    assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void resumesAnArrayThatHasGrown() throws IOException {
+    send(writeFile("log.json", "[{\"id\":1,\"n\":1},{\"id\":1,\"n\":2}]")).assertSuccess();
+    send(writeFile("log.json", "[{\"id\":1,\"n\":1},{\"id\":1,\"n\":2},{\"id\":1,\"n\":3}]"))
+        .assertSuccess();
+
+    assertThat(getState("1")).isEqualTo("{\"id\":1,\"n\":1}{\"id\":1,\"n\":2}{\"id\":1,\"n\":3}");
+  }
+
+  private CommandResult send(Path file, String... options) {
+    String[] arguments = {
+      "send", stream, "--file", file.toString(), "--key-field", "id", "--source", "log"
+    };
+    return run(concatenate(arguments, options));
+  }
+}

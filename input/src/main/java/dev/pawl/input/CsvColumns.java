@@ -1,0 +1,144 @@
+package dev.pawl.input;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that one header names, and how a record below it becomes a message. */
+final class CsvColumns {
+  /** The name of an unnamed first column, wherever it does more than count the rows. */
+  private static final SerializedString FIRST_COLUMN_NAME = new SerializedString("column_1");
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private final KeySource keySource;
+  private final RowBuilder builder;
+  private final Set<String> distinctNames = new HashSet<>();
+
+  /** Up to the last named column. Null stands for a column without a name. */
+  private final List<@Nullable SerializedString> names = new ArrayList<>();
+
+  /** The key column or, if there is none, the first that has a name. */
+  private final int anchorIndex;
+
+  private final String anchorName;
+  private int rowFieldCount;
+  private long rowCount;
+
+  CsvColumns(List<String> header, KeySource keySource, RowBuilder builder) {
+    this.keySource = keySource;
+    this.builder = builder;
+    for (String name : header) {
+      if (!name.isEmpty() && !distinctNames.add(builder.checkText(name))) {
+        throw builder.createError("the header names column \"" + name + "\" twice");
+      }
+      names.add(name.isEmpty() ? null : new SerializedString(name));
+    }
+    while (names.getLast() == null) {
+      names.removeLast();
+    }
+    anchorName = findAnchorName(header, keySource);
+    anchorIndex = header.indexOf(anchorName);
+  }
+
+  private static String findAnchorName(List<String> header, KeySource keySource) {
+    if (!(keySource instanceof KeySource.Field field)) {
+      return header.stream().filter(name -> !name.isEmpty()).findFirst().orElseThrow();
+    }
+    return header.contains(field.name())
+        ? field.name()
+        : header.stream().filter(field.name()::equalsIgnoreCase).findFirst().orElseThrow();
+  }
+
+  /** Returns the fields of a header. One that was joined on may start with a byte order mark. */
+  static List<String> getNames(CsvRecord header) {
+    List<String> fields = new ArrayList<>(header.getFields());
+    if (fields.getFirst().startsWith(BYTE_ORDER_MARK)) {
+      fields.set(0, CsvRecords.strip(fields.getFirst().substring(1)));
+    }
+    fields.replaceAll(String::strip);
+    return fields;
+  }
+
+  /**
+   * Returns whether {@code record} is a header with the same names, in any order, as where two
+   * exports were joined. It fails on a header with other names.
+   */
+  boolean isRepeatedHeader(CsvRecord record) {
+    if (!record.getField(0).startsWith(BYTE_ORDER_MARK)
+        && !record.getFields().contains(anchorName)) {
+      return false;
+    }
+    Set<String> otherNames = new HashSet<>(getNames(record));
+    otherNames.remove("");
+    if (otherNames.equals(distinctNames)) {
+      return true;
+    }
+    otherNames.retainAll(distinctNames);
+    if (otherNames.size() > 1 || getNames(record).indexOf(anchorName) == anchorIndex) {
+      throw builder.createError(
+          "this is a second header, with other columns than the first; send each part by itself");
+    }
+    return false;
+  }
+
+  InputRow createRow(CsvRecord record) throws IOException {
+    checkFieldCount(record);
+    String key =
+        keySource instanceof KeySource.Constant constant
+            ? constant.key()
+            : record.getField(anchorIndex);
+    if (keySource instanceof KeySource.Field && key.isBlank()) {
+      throw builder.createError("key column \"" + anchorName + "\" is empty");
+    }
+    JsonGenerator generator = builder.getGenerator();
+    generator.writeStartObject();
+    for (int index = 0; index < record.getFieldCount(); index++) {
+      String value = record.getField(index);
+      SerializedString name = findName(index, value);
+      if (name != null) {
+        generator.writeFieldName(name);
+        generator.writeString(builder.checkText(value));
+      }
+    }
+    generator.writeEndObject();
+    rowCount++;
+    return builder.finishRow(key, builder.takeJson());
+  }
+
+  /**
+   * Rows may end in delimiters that the header lacks, but only if all do: in a single row, an extra
+   * delimiter may have shifted the values.
+   */
+  private void checkFieldCount(CsvRecord record) {
+    int fieldCount = record.getFieldCount();
+    if (fieldCount < names.size()
+        || (fieldCount > names.size() && !record.getField(fieldCount - 1).isEmpty())) {
+      throw builder.createError(
+          "found %d fields, but the header names %d".formatted(fieldCount, names.size()));
+    } else if (rowCount > 0 && fieldCount != rowFieldCount) {
+      throw builder.createError(
+          "found %d fields, but the rows above have %d".formatted(fieldCount, rowFieldCount));
+    }
+    rowFieldCount = fieldCount;
+  }
+
+  /** Returns the name under which a value is sent, or null if it carries no information. */
+  private @Nullable SerializedString findName(int index, String value) {
+    SerializedString name = index < names.size() ? names.get(index) : null;
+    if (name != null || value.isEmpty()) {
+      return name;
+    } else if (index > 0 || distinctNames.contains(FIRST_COLUMN_NAME.getValue())) {
+      throw builder.createError("column " + (index + 1) + " has a value, but no name");
+    }
+    boolean isRowNumber =
+        value.equals(Long.toString(rowCount)) || value.equals(Long.toString(rowCount + 1));
+    return isRowNumber ? null : FIRST_COLUMN_NAME;
+  }
+}

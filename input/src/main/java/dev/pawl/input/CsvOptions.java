@@ -1,0 +1,17 @@
+package dev.pawl.input;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read CSV.
+ *
+ * @param delimiter null for the one that the header has
+ * @param headerLine the header's line number, or null to find the header
+ * @param allowsTotalRow whether a last row that starts with a label such as "Total" is data
+ * @param mayGrow whether a last row with no line break may be incomplete
+ */
+public record CsvOptions(
+    @Nullable Character delimiter,
+    @Nullable Integer headerLine,
+    boolean allowsTotalRow,
+    boolean mayGrow) {}

@@ -1,0 +1,101 @@
+package dev.pawl.input;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PawlException;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** The records of CSV text that are not blank. Spaces outside quotes are dropped. */
+final class CsvRecords {
+  static final int MAX_RECORD_CHARS = 2 * Limits.MAX_PAYLOAD_BYTES;
+
+  private static final FieldModifier STRIP_UNQUOTED =
+      new FieldModifier() {
+        @Override
+        public String modify(long lineNumber, int fieldIndex, boolean isQuoted, String field) {
+          return isQuoted ? field : strip(field);
+        }
+      };
+
+  /** Remembers how the text ends. The parser asks for more only when it has used all it has. */
+  private static final class EndTracker extends FilterReader {
+    char lastCharacter = '\n';
+    boolean isAtEnd;
+
+    EndTracker(Reader input) {
+      super(input);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = super.read(buffer, offset, length);
+      if (count > 0) {
+        lastCharacter = buffer[offset + count - 1];
+      }
+      isAtEnd |= count < 0;
+      return count;
+    }
+  }
+
+  private final EndTracker tracker;
+  private final Iterator<CsvRecord> records;
+
+  CsvRecords(Reader input, char delimiter, boolean allowsUnclosedQuote) {
+    tracker = new EndTracker(input);
+    records =
+        CsvReader.builder()
+            .fieldSeparator(delimiter)
+            .allowUnclosedQuote(allowsUnclosedQuote)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .maxBufferSize(MAX_RECORD_CHARS)
+            .build(
+                CsvRecordHandler.builder()
+                    .fieldModifier(STRIP_UNQUOTED)
+                    .maxFieldSize(MAX_RECORD_CHARS)
+                    .maxRecordSize(MAX_RECORD_CHARS)
+                    .build(),
+                tracker)
+            .iterator();
+  }
+
+  /** Returns the next record, or null at the end. Spreadsheets save empty rows as delimiters. */
+  @Nullable CsvRecord readRecord() {
+    try {
+      while (records.hasNext()) {
+        CsvRecord record = records.next();
+        if (!record.getField(0).isBlank()
+            || !record.getFields().stream().allMatch(String::isBlank)) {
+          return record;
+        }
+      }
+      return null;
+    } catch (CsvParseException e) {
+      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "invalid CSV: " + e.getMessage() + cause);
+    }
+  }
+
+  /** Drops spaces, and the quotes that they hid from the parser, as in {@code 3, "van-1"}. */
+  static String strip(String field) {
+    String text = field.strip();
+    return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text;
+  }
+
+  /** Returns whether the text ended in the record that was last read, with no line break. */
+  boolean isUnterminated() {
+    return tracker.isAtEnd && tracker.lastCharacter != '\n' && tracker.lastCharacter != '\r';
+  }
+}

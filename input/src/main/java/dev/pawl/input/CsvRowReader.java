@@ -1,0 +1,114 @@
+package dev.pawl.input;
+
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvRecord;
+import dev.pawl.protocol.PawlException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV with a header line. Each row becomes a JSON object whose values are all strings. */
+public final class CsvRowReader implements RowReader {
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("\\s*((grand |sub-?)?totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
+
+  private final BufferedReader input;
+  private final KeySource keySource;
+  private final CsvOptions options;
+  private final RowBuilder builder;
+  private final CsvRecords records;
+  private final Matcher totalLabelMatcher = TOTAL_LABEL.matcher("");
+  private @Nullable CsvColumns columns;
+  private @Nullable CsvRecord peekedRecord;
+  private int titleCount;
+
+  /** {@code keySource} is not an envelope. */
+  public CsvRowReader(BufferedReader input, KeySource keySource, CsvOptions options, Advice advice)
+      throws IOException {
+    this.input = input;
+    this.keySource = keySource;
+    this.options = options;
+    builder = new RowBuilder(advice);
+    CsvHeaderFinder.Candidate header =
+        new CsvHeaderFinder(input, options, keySource, builder).findHeader();
+    records = new CsvRecords(input, header == null ? ',' : header.delimiter(), false);
+    if (header != null) {
+      CsvRecord record = requireNonNull(records.readRecord());
+      for (; record.getStartingLineNumber() < header.lineNumber(); titleCount++) {
+        record = requireNonNull(records.readRecord());
+      }
+      readHeader(record);
+    }
+  }
+
+  /** Returns the number of rows above the header that are not blank. They are not messages. */
+  public int getTitleCount() {
+    return titleCount;
+  }
+
+  /** If the input may grow, this throws {@link IncompleteRowException} at a row that may too. */
+  @Override
+  public @Nullable InputRow readRow() throws IOException {
+    for (CsvRecord record; (record = readRecord()) != null; ) {
+      builder.startRow(record.getStartingLineNumber());
+      if (options.mayGrow() && records.isUnterminated()) {
+        throw new IncompleteRowException(record.getStartingLineNumber(), tryCreateRow(record));
+      } else if (!requireNonNull(columns).isRepeatedHeader(record)) {
+        return createRow(record);
+      }
+      readHeader(record);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    builder.close();
+    input.close();
+  }
+
+  private void readHeader(CsvRecord header) {
+    builder.startRow(header.getStartingLineNumber());
+    columns = new CsvColumns(CsvColumns.getNames(header), keySource, builder);
+  }
+
+  private InputRow createRow(CsvRecord record) throws IOException {
+    if (!options.allowsTotalRow() && hasTotalLabel(record) && isAtEnd()) {
+      throw builder.createError(
+          "the last row is labeled as a spreadsheet's total; delete it and any subtotals, or pass"
+              + " --allow-total-row to send it as a message");
+    }
+    return requireNonNull(columns).createRow(record);
+  }
+
+  private @Nullable InputRow tryCreateRow(CsvRecord record) throws IOException {
+    try {
+      return createRow(record);
+    } catch (PawlException _) {
+      return null;
+    }
+  }
+
+  /** Tests the first field that is not blank, which every record has. */
+  private boolean hasTotalLabel(CsvRecord record) {
+    int index = 0;
+    while (record.getField(index).isBlank()) {
+      index++;
+    }
+    return totalLabelMatcher.reset(record.getField(index)).matches();
+  }
+
+  private boolean isAtEnd() {
+    peekedRecord = records.readRecord();
+    return peekedRecord == null;
+  }
+
+  private @Nullable CsvRecord readRecord() {
+    CsvRecord record = peekedRecord == null ? records.readRecord() : peekedRecord;
+    peekedRecord = null;
+    return record;
+  }
+}

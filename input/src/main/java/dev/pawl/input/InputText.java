@@ -1,0 +1,55 @@
+package dev.pawl.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Turns an input's bytes into text. */
+public final class InputText {
+  /**
+   * Stands for bytes that do not decode, so that the error can name their row. No valid text
+   * contains an unpaired surrogate.
+   */
+  private static final String UNDECODABLE = "\uDFFF";
+
+  private InputText() {}
+
+  /** Decodes as the byte order mark says or, without one, as {@code defaultCharset}. */
+  public static Reader decode(InputStream input, Charset defaultCharset) throws IOException {
+    BOMInputStream stream =
+        BOMInputStream.builder()
+            .setInputStream(input)
+            .setByteOrderMarks(
+                ByteOrderMark.UTF_8,
+                ByteOrderMark.UTF_16LE,
+                ByteOrderMark.UTF_16BE,
+                ByteOrderMark.UTF_32LE,
+                ByteOrderMark.UTF_32BE)
+            .get();
+    Charset charset =
+        stream.hasBOM() ? Charset.forName(stream.getBOMCharsetName()) : defaultCharset;
+    return new InputStreamReader(
+        stream,
+        charset
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith(UNDECODABLE));
+  }
+
+  /** Returns whether {@code text} has no undecodable byte and no unpaired surrogate. */
+  static boolean isValid(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

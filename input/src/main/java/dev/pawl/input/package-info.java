@@ -1,0 +1,5 @@
+/** Reads messages from JSON and CSV, for the command line and for HTTP alike. */
+@NullMarked
+package dev.pawl.input;
+
+import org.jspecify.annotations.NullMarked;
