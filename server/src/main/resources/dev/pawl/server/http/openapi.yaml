@@ -293,7 +293,7 @@ components:
       required: [key]
       properties:
         key: { type: string }
-        payload: { description: "A string is sent as UTF-8, and any other value as its JSON text. Required, unless there is payload_base64." }
+        payload: { description: "A string is sent as UTF-8, and any other value as its JSON text without whitespace. Required, unless there is payload_base64." }
         payload_base64: { type: string, contentEncoding: base64 }
     SendCounts:
       type: object
