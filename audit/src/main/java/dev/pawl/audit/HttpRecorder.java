@@ -222,7 +222,8 @@ final class HttpRecorder implements AutoCloseable {
   }
 
   private void recordProblem(String operation, JsonNode problem) {
-    workload.recordError(operation, problem.path("code").asText(), problem.path("detail").asText());
+    String code = problem.path("cause_code").asText(problem.path("code").asText());
+    workload.recordError(operation, code, problem.path("detail").asText());
   }
 
   private HttpRequest.Builder createRequest(String path) {

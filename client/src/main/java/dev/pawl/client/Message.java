@@ -1,12 +1,11 @@
 package dev.pawl.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Utf8;
 import dev.pawl.protocol.WireWriter;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -24,8 +23,9 @@ public final class Message {
   private int payloadOffset;
   private int payloadLength;
 
+  /** Throws {@link ErrorCode#INVALID_ARGUMENT} if {@code key} has an unpaired surrogate. */
   public static Message of(String key, byte[] payload) {
-    return of(key.getBytes(UTF_8), payload);
+    return of(Utf8.encode(key, "the key"), payload);
   }
 
   /** {@code key} must be UTF-8. */

@@ -175,6 +175,20 @@ class ProducerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void unpairedSurrogatesAreRefusedInsteadOfMerged() {
+    Producer producer = client.createProducer();
+    String text = "van-\ud800";
+    List<Message> batch = createMessages("a");
+
+    assertFails(
+        () -> producer.createSource(1).send(text, Bytes.EMPTY).join(), ErrorCode.INVALID_ARGUMENT);
+    assertFails(() -> producer.openSource(1, text), ErrorCode.INVALID_ARGUMENT);
+    assertFails(() -> producer.sendIdempotent(1, text, batch).join(), ErrorCode.INVALID_ARGUMENT);
+    assertFails(() -> client.findStream("tenant", text), ErrorCode.INVALID_ARGUMENT);
+    assertThat(cluster.getMarkCount()).isZero();
+  }
+
+  @Test
   void namedSourceBlocksLaterSendsUntilTheFailedOneIsRetried() {
     NamedSource source = client.createProducer().openSource(1, "file");
     cluster.refusalsByStreamId.put(1, ErrorCode.QUOTA_EXCEEDED);

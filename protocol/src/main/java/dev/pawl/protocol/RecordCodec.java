@@ -226,6 +226,10 @@ public final class RecordCodec {
     try {
       for (int index = 0; index < values.length; index++) {
         values[index] = accessors.get(index).invoke(record);
+        // Only a request has a caller to refuse. Other text, such as an error's, must get through.
+        if (record instanceof Request<?> && values[index] instanceof String text) {
+          Utf8.requireWellFormed(text, accessors.get(index).getName());
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read a component of " + record.getClass(), e);

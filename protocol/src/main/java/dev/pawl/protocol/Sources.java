@@ -1,6 +1,5 @@
 package dev.pawl.protocol;
 
-import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -28,12 +27,12 @@ public final class Sources {
   private Sources() {}
 
   public static long getNamedId(String name) {
-    return hashName(name) | 1;
+    return hashName(name, "the source name") | 1;
   }
 
   /** Returns the id of an ephemeral source that is found again by name: an idempotency key. */
   public static long getEphemeralId(String name) {
-    return getEphemeralId(hashName(name));
+    return getEphemeralId(hashName(name, "the idempotency key"));
   }
 
   public static long getEphemeralId(long randomBits) {
@@ -61,7 +60,7 @@ public final class Sources {
     }
   }
 
-  private static long hashName(String name) {
-    return Bytes.getLong(createSha256().digest(name.getBytes(StandardCharsets.UTF_8)), 0);
+  private static long hashName(String name, String description) {
+    return Bytes.getLong(createSha256().digest(Utf8.encode(name, description)), 0);
   }
 }

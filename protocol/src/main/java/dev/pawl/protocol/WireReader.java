@@ -1,6 +1,5 @@
 package dev.pawl.protocol;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,7 +104,7 @@ public final class WireReader {
 
   public String readString() {
     int length = readCount();
-    return new String(array, skip(length), length, StandardCharsets.UTF_8);
+    return Utf8.decode(array, skip(length), length);
   }
 
   /** Reads a count, and then that many elements. Each element must take at least one byte. */

@@ -1,5 +1,7 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.Route.Input.BODY;
+import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -59,7 +61,8 @@ final class Api {
     this.metrics = metrics;
     routes =
         List.of(
-            Route.of("POST", STREAM + "/messages", bindClient(SendEndpoint::sendMessages)),
+            Route.of("POST", STREAM + "/messages", bindClient(SendEndpoint::sendMessages))
+                .withInputs(BODY, IDEMPOTENCY_KEY),
             Route.of(
                 "GET",
                 STREAM + "/outputs",
@@ -67,9 +70,10 @@ final class Api {
                 "subscription",
                 "follow"),
             Route.of(
-                "PUT",
-                STREAM + "/subscriptions/{subscription}/cursor",
-                bindClient(OutputEndpoints::commitCursor)),
+                    "PUT",
+                    STREAM + "/subscriptions/{subscription}/cursor",
+                    bindClient(OutputEndpoints::commitCursor))
+                .withInputs(BODY),
             Route.of(
                 "GET",
                 MODULE + "/instances",
@@ -100,7 +104,8 @@ final class Api {
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken)),
             Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
             Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
-            Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state"),
+            Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state")
+                .withInputs(BODY),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
             Route.of("GET", "/healthz", this::checkHealth),
             Route.of("GET", "/readyz", this::checkReadiness),
@@ -137,13 +142,8 @@ final class Api {
         continue;
       }
       if (route.method().equals(exchange.getMethod())) {
-        for (String name : exchange.getQueryParameterNames()) {
-          if (!route.queryParameters().contains(name)) {
-            throw Problems.createInvalidArgument("unknown query parameter '" + name + "'");
-          }
-        }
         exchange.setPathParameters(parameters);
-        route.handler().handle(exchange);
+        runRoute(route, exchange);
         return;
       }
       allowedMethods.add(route.method());
@@ -160,6 +160,22 @@ final class Api {
                 "the path supports " + allowed));
     response.headers().set(HttpHeaderNames.ALLOW, allowed);
     exchange.respond(response);
+  }
+
+  private static void runRoute(Route route, Exchange exchange) throws IOException {
+    route.requireKnownInputs(exchange);
+    String precondition = route.findPrecondition(exchange);
+    if (precondition == null) {
+      route.handler().handle(exchange);
+      return;
+    }
+    exchange.respond(
+        Problems.createResponse(
+            Problems.describeProblem(
+                HttpResponseStatus.PRECONDITION_FAILED,
+                "PRECONDITION_FAILED",
+                "the header %s is not supported; a reset or delete of an instance takes the query parameter if_generation"
+                    .formatted(precondition))));
   }
 
   private static void reportFailure(Exchange exchange, Failure failure) throws IOException {

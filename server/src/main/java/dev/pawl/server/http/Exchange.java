@@ -1,11 +1,14 @@
 package dev.pawl.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Utf8;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -21,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +45,11 @@ final class Exchange implements AutoCloseable {
   private final ConnectionTable connections;
   private final SharedLimit bodyBytes;
   private final HttpRequest request;
+
+  /** Yields one character for each byte, since Netty's own UTF-8 decoding replaces invalid ones. */
   private final QueryStringDecoder uri;
+
+  private final Map<String, String> queryParameters = new HashMap<>();
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
   private long heldBodyBytes;
@@ -57,7 +65,7 @@ final class Exchange implements AutoCloseable {
     this.connections = connections;
     this.bodyBytes = bodyBytes;
     request = connection.readHead(System.nanoTime() + READ_TIMEOUT_NANOS);
-    uri = new QueryStringDecoder(request.uri());
+    uri = new QueryStringDecoder(request.uri(), ISO_8859_1);
     isAwaitingContinue = HttpUtil.is100ContinueExpected(request);
     isReusable = HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
   }
@@ -77,7 +85,9 @@ final class Exchange implements AutoCloseable {
     return request.method().name();
   }
 
-  /** Returns the decoded segments of the path, or throws if the request is malformed. */
+  /**
+   * Decodes the URL and returns the segments of its path, or throws if the request is malformed.
+   */
   List<String> parsePath() {
     if (request.decoderResult().isFailure()) {
       throw Problems.createInvalidArgument(
@@ -87,12 +97,14 @@ final class Exchange implements AutoCloseable {
       throw Problems.createInvalidArgument("the URL must percent-encode characters outside ASCII");
     }
     try {
-      // Decodes the query too, so that its errors are reported here.
-      var _ = uri.parameters();
+      uri.parameters().forEach(this::addQueryParameter);
       return Stream.of(uri.rawPath().split("/", -1))
-          .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+          .map(
+              segment ->
+                  QueryStringDecoder.decodeComponent(segment.replace("+", "%2B"), ISO_8859_1))
+          .map(Exchange::decodeUtf8)
           .toList();
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | MalformedDataException e) {
       throw Problems.createInvalidArgument("malformed URL: " + e.getMessage());
     }
   }
@@ -106,12 +118,11 @@ final class Exchange implements AutoCloseable {
   }
 
   Set<String> getQueryParameterNames() {
-    return uri.parameters().keySet();
+    return queryParameters.keySet();
   }
 
   @Nullable String findQueryParameter(String name) {
-    List<String> values = uri.parameters().get(name);
-    return values == null ? null : values.getLast();
+    return queryParameters.get(name);
   }
 
   boolean getBooleanParameter(String name, boolean defaultValue) {
@@ -123,8 +134,22 @@ final class Exchange implements AutoCloseable {
     };
   }
 
+  /** Returns the value of a header, or throws if the request has different ones. */
   @Nullable String findHeader(String name) {
-    return request.headers().get(name);
+    List<String> values = request.headers().getAll(name);
+    return values.isEmpty() ? null : getOnlyValue(values, "the header " + name);
+  }
+
+  boolean hasHeader(String name) {
+    return request.headers().contains(name);
+  }
+
+  /** Returns whether the body has any byte. For a request whose body will not be read. */
+  boolean hasBody() throws IOException {
+    if (!HttpUtil.isTransferEncodingChunked(request)) {
+      return HttpUtil.getContentLength(request, 0L) > 0;
+    }
+    return isAwaitingContinue || readChunk(System.nanoTime() + READ_TIMEOUT_NANOS).length > 0;
   }
 
   /** Reads the whole body, and reserves memory for it until {@link #close}. */
@@ -204,6 +229,23 @@ final class Exchange implements AutoCloseable {
       connections.endRequest(connection, principal.tenantId());
       principal = null;
     }
+  }
+
+  private void addQueryParameter(String rawName, List<String> rawValues) {
+    String name = decodeUtf8(rawName);
+    queryParameters.put(
+        name, decodeUtf8(getOnlyValue(rawValues, "the query parameter '" + name + "'")));
+  }
+
+  private static String getOnlyValue(List<String> values, String description) {
+    if (values.stream().distinct().count() > 1) {
+      throw Problems.createInvalidArgument(description + " has several values");
+    }
+    return values.getFirst();
+  }
+
+  private static String decodeUtf8(String rawText) {
+    return Utf8.decode(rawText.getBytes(ISO_8859_1), 0, rawText.length());
   }
 
   private byte[] readChunk(long deadlineNanos) throws IOException {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +13,65 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments literals, and parameters in braces
  * @param queryParameters the names that the handler accepts
+ * @param inputs the other optional parts of a request that the handler reads
  */
-record Route(String method, List<String> segments, Set<String> queryParameters, Handler handler) {
+record Route(
+    String method,
+    List<String> segments,
+    Set<String> queryParameters,
+    Set<Input> inputs,
+    Handler handler) {
+  enum Input {
+    BODY,
+    IDEMPOTENCY_KEY
+  }
+
   /** Answers a request, on the connection's virtual thread. */
   interface Handler {
     void handle(Exchange exchange) throws IOException;
   }
 
+  private static final List<String> READ_PRECONDITIONS = List.of("If-Match", "If-Unmodified-Since");
+  private static final List<String> WRITE_PRECONDITIONS =
+      List.of("If-Match", "If-Unmodified-Since", "If-None-Match");
+
   static Route of(String method, String template, Handler handler, String... queryParameters) {
-    return new Route(method, List.of(template.split("/", -1)), Set.of(queryParameters), handler);
+    return new Route(
+        method, List.of(template.split("/", -1)), Set.of(queryParameters), Set.of(), handler);
+  }
+
+  Route withInputs(Input... inputs) {
+    return new Route(method, segments, queryParameters, Set.of(inputs), handler);
+  }
+
+  /** Throws if a request has a query parameter, key or body that the handler would ignore. */
+  void requireKnownInputs(Exchange exchange) throws IOException {
+    for (String name : exchange.getQueryParameterNames()) {
+      if (!queryParameters.contains(name)) {
+        throw Problems.createInvalidArgument(
+            "this operation has no query parameter '%s'; %s"
+                .formatted(name, describeQueryParameters()));
+      }
+    }
+    if (!isRead()
+        && !inputs.contains(Input.IDEMPOTENCY_KEY)
+        && exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)) {
+      throw Problems.createInvalidArgument(
+          "only a send supports the header " + SendEndpoint.IDEMPOTENCY_KEY_HEADER);
+    }
+    if (!inputs.contains(Input.BODY) && exchange.hasBody()) {
+      throw Problems.createInvalidArgument(
+          "this operation takes no request body; " + describeQueryParameters());
+    }
+  }
+
+  /**
+   * Returns the name of a conditional header of the request, or null. No response has a validator,
+   * so none can be met. A read may ignore those that only save a transfer.
+   */
+  @Nullable String findPrecondition(Exchange exchange) {
+    return (isRead() ? READ_PRECONDITIONS : WRITE_PRECONDITIONS)
+        .stream().filter(exchange::hasHeader).findFirst().orElse(null);
   }
 
   /** Returns the values of the path's parameters, or null if the path does not match. */
@@ -38,5 +89,15 @@ record Route(String method, List<String> segments, Set<String> queryParameters, 
       }
     }
     return parameters;
+  }
+
+  private boolean isRead() {
+    return method.equals("GET");
+  }
+
+  private String describeQueryParameters() {
+    return queryParameters.isEmpty()
+        ? "it takes no query parameters"
+        : "its query parameters are " + String.join(", ", new TreeSet<>(queryParameters));
   }
 }

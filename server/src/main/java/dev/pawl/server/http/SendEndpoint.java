@@ -3,48 +3,60 @@ package dev.pawl.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.Message;
 import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.SendStatus;
-import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Sends a request's messages, and answers when each has a result. */
 final class SendEndpoint {
+  static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+  /** A string of RFC 8941, in which a backslash escapes a quote or a backslash. */
+  private static final Pattern QUOTED_KEY = Pattern.compile("\"((?:[^\"\\\\]|\\\\[\"\\\\])*+)\"");
+
   private SendEndpoint() {}
 
   static void sendMessages(Exchange exchange, TokenClient client) throws IOException {
-    String idempotencyKey = exchange.findHeader("Idempotency-Key");
-    if (idempotencyKey != null && idempotencyKey.isEmpty()) {
-      throw Problems.createInvalidArgument("the header Idempotency-Key is empty");
-    }
+    String header = exchange.findHeader(IDEMPOTENCY_KEY_HEADER);
+    String idempotencyKey = header == null ? null : parseIdempotencyKey(header);
     int streamId = client.findStreamId(exchange);
     List<Message> messages = MessageParser.parseMessages(exchange.readBody());
-    exchange.respond(createResponse(sendToStream(client, streamId, idempotencyKey, messages)));
+    Producer producer = client.getProducer();
+    List<SendResult> results =
+        PawlClient.await(
+            idempotencyKey == null
+                ? producer.sendBatch(streamId, messages)
+                : producer.sendIdempotent(streamId, idempotencyKey, messages));
+    exchange.respond(createResponse(results, /* isIdempotent= */ idempotencyKey != null));
   }
 
-  private static List<SendResult> sendToStream(
-      TokenClient client, int streamId, @Nullable String idempotencyKey, List<Message> messages) {
-    if (idempotencyKey != null) {
-      return PawlClient.await(
-          client.getProducer().sendIdempotent(streamId, idempotencyKey, messages));
+  /** Returns the same key for its quoted and its unquoted form. */
+  private static String parseIdempotencyKey(String header) {
+    Matcher quoted = QUOTED_KEY.matcher(header);
+    String key =
+        quoted.matches() ? requireNonNull(quoted.group(1)).replaceAll("\\\\(.)", "$1") : header;
+    if (key.isEmpty() || (header.startsWith("\"") && !quoted.matches())) {
+      throw Problems.createInvalidArgument(
+          "the header " + IDEMPOTENCY_KEY_HEADER + " is empty, or not a valid quoted string");
     }
-    EphemeralSource source = client.getSource(streamId);
-    List<CompletableFuture<SendResult>> futures = messages.stream().map(source::send).toList();
-    // One wake-up for the batch, instead of one for each partition's answer.
-    CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).join();
-    return futures.stream().map(CompletableFuture::join).toList();
+    return key;
   }
 
-  private static FullHttpResponse createResponse(List<SendResult> results) {
+  /**
+   * A problem's code says what effect the request had, and its status whether to repeat it. Generic
+   * clients and proxies repeat requests after 409, 429 and 5xx, but not after 424.
+   */
+  static FullHttpResponse createResponse(List<SendResult> results, boolean isIdempotent) {
     ObjectNode counts =
         Responses.createObject()
             .put("applied", findIndexes(results, SendStatus.APPLIED).size())
@@ -56,8 +68,17 @@ final class SendEndpoint {
     }
     int firstIndex = (unknownIndexes.isEmpty() ? rejectedIndexes : unknownIndexes).getFirst();
     Failure cause = requireNonNull(results.get(firstIndex).failure());
-    ErrorCode code = unknownIndexes.isEmpty() ? cause.code() : ErrorCode.OUTCOME_UNKNOWN;
-    ObjectNode problem = Problems.describeFailure(Failure.of(code, cause.message()));
+    boolean mayHaveEffect = rejectedIndexes.size() < results.size();
+    HttpResponseStatus status =
+        mayHaveEffect && !isIdempotent
+            ? HttpResponseStatus.FAILED_DEPENDENCY
+            : HttpResponseStatus.valueOf(Problems.describeFailure(cause).path("status").intValue());
+    String detail = "message at index " + firstIndex + ": " + cause.message();
+    ObjectNode problem =
+        mayHaveEffect && unknownIndexes.isEmpty()
+            ? Problems.describeProblem(status, "PARTIALLY_APPLIED", detail)
+                .put("cause_code", cause.code().name())
+            : Problems.describeProblem(status, cause.code().name(), detail);
     problem.setAll(counts);
     rejectedIndexes.forEach(problem.putArray("rejected_indexes")::add);
     unknownIndexes.forEach(problem.putArray("unknown_indexes")::add);

@@ -1,12 +1,9 @@
 package dev.pawl.server.http;
 
 import dev.pawl.client.ClientOptions;
-import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The client and the producer of one token, each created on first use. Thread-safe. */
@@ -14,7 +11,6 @@ final class TokenClient implements AutoCloseable {
   private static final long PRODUCER_BUFFER_BYTES = 4L * Exchange.MAX_BODY_BYTES;
 
   private final ClientOptions options;
-  private final Map<Integer, EphemeralSource> sourcesByStreamId = new HashMap<>();
   private @Nullable PawlClient client;
   private @Nullable Producer producer;
 
@@ -41,11 +37,6 @@ final class TokenClient implements AutoCloseable {
     return producer;
   }
 
-  /** Requests share a stream's source, because each source counts against a quota. */
-  synchronized EphemeralSource getSource(int streamId) {
-    return sourcesByStreamId.computeIfAbsent(streamId, getProducer()::createSource);
-  }
-
   /**
    * Looks up the stream that the request's path names. The id is never cached, because a partition
    * may still accept a removed stream's id after another stream has taken its name.
@@ -67,6 +58,5 @@ final class TokenClient implements AutoCloseable {
       client.close();
       client = null;
     }
-    sourcesByStreamId.clear();
   }
 }

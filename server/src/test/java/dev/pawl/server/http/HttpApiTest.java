@@ -8,7 +8,6 @@ import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
-import dev.pawl.protocol.Quotas;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -320,35 +319,6 @@ class HttpApiTest extends HttpTestBase {
         401,
         "UNAUTHENTICATED");
     assertThat(readEventFields(caller, "data", "")).isEmpty();
-  }
-
-  @Test
-  void aQuotaRefusalNamesTheMessagesAndARetryDelay() throws Exception {
-    operator.callSuccessfully("PUT", "/v1/tenants/quota", "");
-    Quotas defaults = Quotas.DEFAULT;
-    try (PawlClient client = cluster.connect()) {
-      client
-          .getAdmin()
-          .setQuotas(
-              "quota",
-              new Quotas(
-                  defaults.messagesPerSecond(),
-                  defaults.fuelPerSecond(),
-                  6,
-                  defaults.stateBytes(),
-                  defaults.timerCount(),
-                  defaults.backlogBytes(),
-                  defaults.sourceCount(),
-                  defaults.moduleBytes()));
-    }
-    Caller caller = createTenant("quota");
-    HttpResponse<String> response = caller.call("POST", "/messages", createBatch(100));
-    assertProblem(response, 429, "QUOTA_EXCEEDED");
-    assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
-    JsonNode problem = JSON.readTree(response.body());
-    int appliedCount = problem.get("applied").intValue();
-    assertThat(problem.get("rejected_indexes")).hasSize(100 - appliedCount);
-    assertThat(readEventFields(caller, "data", "")).hasSize(appliedCount);
   }
 
   @Test

@@ -16,7 +16,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class OpenApiTest {
-  private record Signature(String method, String path, Set<String> queryParameters) {}
+  private record Signature(
+      String method, String path, Set<String> queryParameters, boolean hasBody) {}
 
   @Test
   void theSpecificationIsValid() throws IOException {
@@ -32,14 +33,21 @@ class OpenApiTest {
           .forEach(
               (method, operation) ->
                   specified.add(
-                      new Signature(method.name(), path.getKey(), getQueryParameters(operation))));
+                      new Signature(
+                          method.name(),
+                          path.getKey(),
+                          getQueryParameters(operation),
+                          operation.getRequestBody() != null)));
     }
     // No handler runs, so the API needs no node.
     assertThat(new Api(null, null, null, null).getRoutes())
         .map(
             route ->
                 new Signature(
-                    route.method(), String.join("/", route.segments()), route.queryParameters()))
+                    route.method(),
+                    String.join("/", route.segments()),
+                    route.queryParameters(),
+                    route.inputs().contains(Route.Input.BODY)))
         .containsExactlyInAnyOrderElementsOf(specified);
   }
 
