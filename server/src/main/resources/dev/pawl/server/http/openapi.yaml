@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Pawl
   version: 0.1.0
-  description: Every node serves this API, and forwards requests as needed.
+  description: >-
+    Every node serves this API, and forwards requests as needed. A query parameter, request body or Idempotency-Key that an operation does not
+    list gets status 400. Conditional headers such as If-Match are not supported, and get status 412.
 security:
   - bearerToken: []
 paths:
@@ -14,7 +16,7 @@ paths:
       operationId: sendMessages
       summary: Sends messages, and answers when each is durable or has failed.
       parameters:
-        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key applies once within 10 minutes. Another batch under that key gets status 422, and none of it applies." }
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key, quoted or not, applies once within 10 minutes. Another batch under that key gets status 422, and none of it applies." }
       requestBody:
         required: true
         content:
@@ -22,6 +24,7 @@ paths:
           application/x-ndjson: { schema: { $ref: "#/components/schemas/Message" } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SendCounts" } } } }
+        "424": { description: "Without an Idempotency-Key, some messages failed and others are or may be applied. Send only those in rejected_indexes again.", content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/outputs:
     parameters:
@@ -472,6 +475,7 @@ components:
         status: { type: integer, format: int64 }
         code: { type: string, description: "Stable, such as NOT_FOUND or QUOTA_EXCEEDED." }
         detail: { type: string }
+        cause_code: { type: string, description: "With the code PARTIALLY_APPLIED, why the first rejected message failed." }
         applied: { type: integer, format: int64 }
         duplicates: { type: integer, format: int64 }
         rejected_indexes: { type: array, items: { type: integer, format: int64 } }
