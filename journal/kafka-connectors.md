@@ -37,7 +37,7 @@ is skipped as a duplicate only if it has the mark's epoch, or the log still has 
 
 The consumer's own validation has a gap in the same case. It compares only offsets, so position (epoch 1, offset 100) passes against A, whose
 answer is (epoch 0, offset 100). The source therefore checks its position whenever the epoch of the records changes. Kafka's public API has no
-call for an epoch's end, so `EpochHistory` seeks past the end of the log and reads the answer from the exception. If the position's whole epoch
+call for an epoch's end, so `PartitionLog` seeks past the end of the log and reads the answer from the exception. If the position's whole epoch
 is lost, Kafka gives only an upper bound of the divergence, and the source stops. Keeping each epoch's start in the commit's metadata would
 make that case automatic too; it is not built.
 
@@ -69,7 +69,7 @@ partition can still slow it to their rate.
 | An offset identifies a record | KIP-320; `LogTruncationException` Javadoc | **Wrong**; see above |
 | An epoch below the oldest retained one does not look lost | `LeaderEpochFileCache` source | Holds: the broker answers with the requested epoch and the start of its oldest one |
 | With no reset policy, an offset below the log's start is an exception | KIP-320 | Holds. It was untested, and its message named no remedy |
-| Committed offsets last | KIP-211 | **Wrong** for a group that is empty for `offsets.retention.minutes`. The marks prevent duplicates, but records that retention dropped meanwhile go unreported. Documented, not fixed |
+| Committed offsets last | KIP-211 | **Wrong** for a group that is empty for `offsets.retention.minutes`. The marks prevent duplicates, but records that retention dropped meanwhile go unreported. Documented at first; [fixed later](kafka-continuity.md) |
 
 ## Sink: the Kafka transaction is the authority
 

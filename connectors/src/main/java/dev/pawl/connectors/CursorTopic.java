@@ -1,100 +1,47 @@
 package dev.pawl.connectors;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.client.Cursor;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The compacted topic that holds one sink's cursor. Unlike the metadata of a group's offset, a
- * record there never expires and may exceed 4 KiB.
- */
+/** The compacted topic that holds one sink's progress. */
 final class CursorTopic {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final String KEY = "cursor";
+  private static final String CURSOR_KEY = "cursor";
+  private static final String LAST_RECORDS_KEY = "last-records";
 
-  /** The active segment is never compacted, so its size bounds the read at startup. */
-  private static final int SEGMENT_BYTES = 16 << 20;
+  /** A sink's committed progress. It has no {@code cursor} before its first transaction. */
+  record Progress(@Nullable Cursor cursor, LastRecords lastRecords) {}
 
-  private final KafkaCluster kafka;
-  private final TopicPartition partition;
+  private final CompactedTopic topic;
 
   CursorTopic(KafkaCluster kafka, String sinkName) {
-    this.kafka = kafka;
-    partition = new TopicPartition("pawl-cursor-" + sinkName, 0);
+    topic = new CompactedTopic(kafka, "pawl-cursor-" + sinkName);
   }
 
   /** The cursor has as many replicas as {@code outputTopic}, because its loss repeats outputs. */
   void createIfMissing(Admin admin, String outputTopic) {
     int replicaCount =
         KafkaCluster.describeTopic(admin, outputTopic).partitions().getFirst().replicas().size();
-    NewTopic topic =
-        new NewTopic(partition.topic(), 1, (short) replicaCount)
-            .configs(
-                Map.of(
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_COMPACT,
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    Integer.toString(SEGMENT_BYTES),
-                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                    "false",
-                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                    Integer.toString(replicaCount / 2 + 1)));
-    try {
-      KafkaCluster.await(admin.createTopics(List.of(topic)).all());
-    } catch (TopicExistsException _) {
-      // An earlier run created it.
-    }
+    topic.createIfMissing(admin, replicaCount, /* minInSyncReplicaCount= */ replicaCount / 2 + 1);
   }
 
-  ProducerRecord<byte[], byte[]> createRecord(Cursor cursor) {
-    return new ProducerRecord<>(
-        partition.topic(),
-        partition.partition(),
-        KEY.getBytes(UTF_8),
-        cursor.encode().getBytes(UTF_8));
+  /** Returns the records to write in the transaction of the outputs before {@code cursor}. */
+  List<ProducerRecord<byte[], byte[]>> createRecords(Cursor cursor, LastRecords lastRecords) {
+    return List.of(
+        topic.createRecord(LAST_RECORDS_KEY, lastRecords.encode()),
+        topic.createRecord(CURSOR_KEY, cursor.encode()));
   }
 
-  /** Returns the last committed cursor, if any. Fence the earlier producer first. */
-  @Nullable Cursor readCursor() {
-    long endOffset = fetchHighWatermark();
-    try (Consumer<byte[], byte[]> consumer = createConsumer(IsolationLevel.READ_COMMITTED)) {
-      consumer.seekToBeginning(List.of(partition));
-      byte[] lastValue = null;
-      while (consumer.position(partition) < endOffset) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-          lastValue = record.value();
-        }
-      }
-      return lastValue == null ? null : Cursor.parse(new String(lastValue, UTF_8));
-    }
-  }
-
-  /**
-   * The read_committed end offset would omit a committed record whose marker is still on its way.
-   */
-  private long fetchHighWatermark() {
-    try (Consumer<byte[], byte[]> consumer = createConsumer(IsolationLevel.READ_UNCOMMITTED)) {
-      consumer.seekToEnd(List.of(partition));
-      return consumer.position(partition);
-    }
-  }
-
-  private Consumer<byte[], byte[]> createConsumer(IsolationLevel isolationLevel) {
-    Consumer<byte[], byte[]> consumer = kafka.createConsumer(isolationLevel, Map.of());
-    consumer.assign(List.of(partition));
-    return consumer;
+  /** Fence the earlier producer first. */
+  Progress readProgress() {
+    Map<String, String> values = topic.readValues();
+    String cursor = values.get(CURSOR_KEY);
+    String lastRecords = values.get(LAST_RECORDS_KEY);
+    return new Progress(
+        cursor == null ? null : Cursor.parse(cursor),
+        lastRecords == null ? LastRecords.NONE : LastRecords.parse(lastRecords));
   }
 }

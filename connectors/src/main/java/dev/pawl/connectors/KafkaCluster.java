@@ -1,11 +1,16 @@
 package dev.pawl.connectors;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -17,8 +22,9 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -87,18 +93,44 @@ record KafkaCluster(Map<String, Object> properties) {
 
   /** Fails with {@link ErrorCode#NOT_FOUND} if {@code topic} does not exist. */
   static TopicDescription describeTopic(Admin admin, String topic) {
+    return findTopic(admin, topic)
+        .orElseThrow(
+            () ->
+                new PawlException(
+                    ErrorCode.NOT_FOUND, "Kafka topic '" + topic + "' does not exist"));
+  }
+
+  static Optional<TopicDescription> findTopic(Admin admin, String topic) {
     try {
-      return await(admin.describeTopics(List.of(topic)).allTopicNames()).values().iterator().next();
+      return Optional.ofNullable(
+          await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
     } catch (UnknownTopicOrPartitionException _) {
-      throw new PawlException(ErrorCode.NOT_FOUND, "Kafka topic '" + topic + "' does not exist");
+      return Optional.empty();
     }
   }
 
-  static <T> T await(KafkaFuture<T> future) {
+  static List<TopicPartition> getPartitions(TopicDescription topic) {
+    return IntStream.range(0, topic.partitions().size())
+        .mapToObj(index -> new TopicPartition(topic.name(), index))
+        .toList();
+  }
+
+  static long fetchStartOffset(Consumer<?, ?> consumer, TopicPartition partition) {
+    return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  }
+
+  static long fetchEndOffset(Consumer<?, ?> consumer, TopicPartition partition) {
+    return requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+  }
+
+  /** Returns the result of a Kafka client's {@code future}, or throws its failure. */
+  static <T> T await(Future<T> future) {
     try {
-      return future.toCompletionStage().toCompletableFuture().join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof KafkaException cause ? cause : e;
+      return future.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
     }
   }
 

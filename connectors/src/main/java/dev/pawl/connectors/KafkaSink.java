@@ -1,7 +1,5 @@
 package dev.pawl.connectors;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
@@ -11,20 +9,23 @@ import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes a subscription's outputs to a Kafka topic exactly once, on the calling thread. Each
- * transaction holds outputs and the cursor after them. The subscription only releases retained
- * outputs, so it may lag that cursor, but never passes it.
+ * transaction holds outputs, the cursor after them, and the {@link LastRecords}. The subscription
+ * only releases retained outputs, so it may lag that cursor, but never passes it.
+ *
+ * <p>At the start and after each election in the topic, the sink verifies the last records, and
+ * reads on from the committed cursor.
  */
 final class KafkaSink {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
@@ -35,32 +36,43 @@ final class KafkaSink {
 
   private static final Duration TRANSACTION_POLL_TIMEOUT = Duration.ofMillis(2);
 
-  record Options(String name, String topic, int streamId, String subscription) {}
+  record Options(
+      String name, String topic, int streamId, String subscription, Set<String> acceptedLosses) {}
 
   private final Options options;
   private final CursorTopic cursorTopic;
+  private final OutputTopic outputTopic;
   private final Producer<byte[], byte[]> producer;
+  private @Nullable Cursor committedCursor;
+  private LastRecords committedRecords;
 
-  private KafkaSink(Options options, CursorTopic cursorTopic, Producer<byte[], byte[]> producer) {
+  private KafkaSink(
+      Options options,
+      CursorTopic cursorTopic,
+      OutputTopic outputTopic,
+      Producer<byte[], byte[]> producer) {
     this.options = options;
     this.cursorTopic = cursorTopic;
+    this.outputTopic = outputTopic;
     this.producer = producer;
+    CursorTopic.Progress progress = cursorTopic.readProgress();
+    committedCursor = progress.cursor();
+    committedRecords = outputTopic.verify(progress.lastRecords(), options.acceptedLosses());
   }
 
   /** Runs until {@code isStopping} returns true. */
   static void run(
       PawlClient client, KafkaCluster kafka, Options options, BooleanSupplier isStopping) {
-    CursorTopic cursorTopic = new CursorTopic(kafka, options.name());
-    try (Admin admin = kafka.createAdmin()) {
-      cursorTopic.createIfMissing(admin, options.topic());
-    }
     Producer<byte[], byte[]> producer =
         kafka.createProducer(
             Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pawl-sink-" + options.name()));
-    try {
+    try (Admin admin = kafka.createAdmin()) {
+      CursorTopic cursorTopic = new CursorTopic(kafka, options.name());
+      cursorTopic.createIfMissing(admin, options.topic());
       // This fences an earlier sink of the same name, and ends its open transaction.
       producer.initTransactions();
-      new KafkaSink(options, cursorTopic, producer).copyUntil(client, isStopping);
+      new KafkaSink(options, cursorTopic, new OutputTopic(kafka, admin, options.topic()), producer)
+          .copyUntil(client, isStopping);
     } finally {
       // After a failed send, close() without a timeout blocks. The next run, or the broker's
       // transaction timeout, aborts the open transaction.
@@ -69,55 +81,64 @@ final class KafkaSink {
   }
 
   private void copyUntil(PawlClient client, BooleanSupplier isStopping) {
-    Cursor storedCursor = cursorTopic.readCursor();
-    ConsumerOptions consumerOptions =
-        ConsumerOptions.of(options.streamId())
-            .withSubscription(options.subscription())
-            .withCursor(storedCursor);
-    try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
-      LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
-      CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
-      while (!isStopping.getAsBoolean()) {
-        List<Output> outputs = consumer.poll(POLL_TIMEOUT);
-        if (!outputs.isEmpty()) {
-          storedCursor = writeTransaction(outputs, consumer);
-        }
-        if (storedCursor != null && subscriptionCommit.isDone()) {
-          subscriptionCommit =
-              consumer.commitAsync(storedCursor).whenComplete((_, error) -> logCommitError(error));
-        }
+    LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
+    while (true) {
+      ConsumerOptions consumerOptions =
+          ConsumerOptions.of(options.streamId())
+              .withSubscription(options.subscription())
+              .withCursor(committedCursor);
+      try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
+        copyWhileVerified(consumer, isStopping);
+      }
+      if (isStopping.getAsBoolean()) {
+        return;
+      }
+      committedRecords = outputTopic.verify(committedRecords, Set.of());
+    }
+  }
+
+  private void copyWhileVerified(OutputConsumer consumer, BooleanSupplier isStopping) {
+    CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
+    while (!isStopping.getAsBoolean()) {
+      List<Output> outputs = consumer.poll(POLL_TIMEOUT);
+      if (outputs.isEmpty() ? outputTopic.hasNewLeader() : !tryCommit(outputs, consumer)) {
+        return;
+      }
+      if (committedCursor != null && subscriptionCommit.isDone()) {
+        subscriptionCommit =
+            consumer.commitAsync(committedCursor).whenComplete((_, error) -> logCommitError(error));
       }
     }
   }
 
-  /** Writes {@code firstOutputs} and those that follow at once, and returns the stored cursor. */
+  /**
+   * Writes {@code firstOutputs} and those that follow at once. Returns false, with the transaction
+   * aborted, if the topic must be verified again.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
-  private Cursor writeTransaction(List<Output> firstOutputs, OutputConsumer consumer) {
+  private boolean tryCommit(List<Output> firstOutputs, OutputConsumer consumer) {
     long deadlineNanos = System.nanoTime() + MAX_TRANSACTION_TIME.toNanos();
-    producer.beginTransaction();
+    SinkTransaction transaction = new SinkTransaction(producer, outputTopic, committedRecords);
     List<Output> outputs = firstOutputs;
     while (!outputs.isEmpty()) {
-      outputs.forEach(output -> producer.send(createRecord(output)));
+      outputs.forEach(transaction::write);
       outputs =
           System.nanoTime() - deadlineNanos < 0
               ? consumer.poll(TRANSACTION_POLL_TIMEOUT)
               : List.of();
     }
+    List<LastRecords.Entry> entries = transaction.flush();
+    if (entries == null) {
+      producer.abortTransaction();
+      return false;
+    }
     Cursor cursor = consumer.getCursor();
-    producer.send(cursorTopic.createRecord(cursor));
+    LastRecords lastRecords = committedRecords.withEntries(entries);
+    cursorTopic.createRecords(cursor, lastRecords).forEach(producer::send);
     producer.commitTransaction();
-    return cursor;
-  }
-
-  private ProducerRecord<byte[], byte[]> createRecord(Output output) {
-    ProducerRecord<byte[], byte[]> record =
-        new ProducerRecord<>(options.topic(), output.key().getBytes(UTF_8), output.payload());
-    record
-        .headers()
-        .add("pawl-id", output.getId().getBytes(UTF_8))
-        .add("pawl-stream", new Route(output.tenant(), output.stream()).toString().getBytes(UTF_8))
-        .add("pawl-module", output.module().getBytes(UTF_8));
-    return record;
+    committedCursor = cursor;
+    committedRecords = lastRecords;
+    return true;
   }
 
   private void logCommitError(@Nullable Throwable error) {

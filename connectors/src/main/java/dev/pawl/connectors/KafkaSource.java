@@ -3,36 +3,32 @@ package dev.pawl.connectors;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.PawlException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends a Kafka topic to Pawl exactly once, on the calling thread. The marks of named sources
- * decide what is a duplicate. The group's offsets only say where to resume, so they may lag, but
- * never pass an unacknowledged record.
+ * decide what is a duplicate. The checkpoints only say where to resume, so they may lag, but never
+ * pass an unacknowledged record. The consumer never chooses a position: each comes from a {@link
+ * PartitionProgress}.
  */
 final class KafkaSource implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
@@ -46,27 +42,24 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private final Options options;
   private final SourceContext context;
   private final KafkaCluster kafka;
-  private final Admin admin;
   private final Consumer<byte[], byte[]> consumer;
   private final RereadConsumer rereadConsumer;
-  private final Uuid topicId;
+  private final CheckpointStore checkpoints;
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
   private KafkaSource(
       Options options,
       SourceContext context,
       KafkaCluster kafka,
-      Admin admin,
       Consumer<byte[], byte[]> consumer,
       RereadConsumer rereadConsumer,
-      Uuid topicId) {
+      CheckpointStore checkpoints) {
     this.options = options;
     this.context = context;
     this.kafka = kafka;
-    this.admin = admin;
     this.consumer = consumer;
     this.rereadConsumer = rereadConsumer;
-    this.topicId = topicId;
+    this.checkpoints = checkpoints;
   }
 
   /** Runs one member of the consumer group until {@code isStopping} returns true. */
@@ -78,18 +71,14 @@ final class KafkaSource implements ConsumerRebalanceListener {
     try (Admin admin = kafka.createAdmin();
         DeadLetterWriter deadLetters = new DeadLetterWriter(kafka, options.deadLetterTopic());
         RereadConsumer rereadConsumer = new RereadConsumer(kafka);
-        Consumer<byte[], byte[]> consumer = kafka.createGroupMember(options.name())) {
+        Consumer<byte[], byte[]> consumer = kafka.createGroupMember(options.name());
+        CheckpointStore checkpoints =
+            new CheckpointStore(kafka, admin, consumer, options.name(), options.topic())) {
       KafkaCluster.fetchTopicId(admin, options.deadLetterTopic());
-      Uuid topicId = KafkaCluster.fetchTopicId(admin, options.topic());
       SourceContext context =
           new SourceContext(
-              client,
-              producer,
-              deadLetters,
-              options.router(),
-              new Semaphore(MAX_CONCURRENT_OPENS),
-              /* topicChecksum= */ topicId.toString().hashCode());
-      new KafkaSource(options, context, kafka, admin, consumer, rereadConsumer, topicId)
+              client, producer, deadLetters, options.router(), new Semaphore(MAX_CONCURRENT_OPENS));
+      new KafkaSource(options, context, kafka, consumer, rereadConsumer, checkpoints)
           .consumeUntil(isStopping);
     } finally {
       producer.abort();
@@ -98,97 +87,90 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(Set.copyOf(partitions));
-    for (TopicPartition partition : partitions) {
-      OffsetAndMetadata committed = offsets.get(partition);
-      if (committed == null) {
-        continue;
-      }
-      // An operator's reset of the offsets leaves no metadata.
-      if (!committed.metadata().isEmpty()) {
-        checkTopicId(committed.metadata());
-      }
-      buffers.put(partition, createBuffer(partition, LogPosition.of(committed)));
-    }
+    checkpoints.load(partitions).forEach(this::startPartition);
     LOG.info("Source {} was assigned {}", options.name(), partitions);
+  }
+
+  /** Commits first, or the next owner would take the retention of applied records for a loss. */
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    saveCheckpoints();
+    onPartitionsLost(partitions);
   }
 
   /** The next owner reads from the committed offset, and its open fences the sends in flight. */
   @Override
-  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+  public void onPartitionsLost(Collection<TopicPartition> partitions) {
     partitions.forEach(buffers::remove);
-    rereadConsumer.reset();
+    partitions.forEach(rereadConsumer::remove);
   }
 
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
     long committedAtNanos = System.nanoTime();
-    while (!isStopping.getAsBoolean()) {
-      pollRecords();
-      buffers.forEach(this::advancePartition);
-      context.deadLetters().flush();
-      if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
-        commitOffsets();
-        committedAtNanos = System.nanoTime();
+    try {
+      while (!isStopping.getAsBoolean()) {
+        pollRecords();
+        forEachBuffer(this::advancePartition);
+        context.deadLetters().flush();
+        if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
+          saveCheckpoints();
+          committedAtNanos = System.nanoTime();
+        }
       }
+      saveCheckpoints();
+    } finally {
+      buffers.clear(); // Closing the consumer revokes them, and must not commit after a failure.
     }
-    commitOffsets();
   }
 
   private void pollRecords() {
     try {
-      rereadConsumer.poll(buffers);
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      records
-          .nextOffsets()
-          .forEach((partition, next) -> addRecords(partition, records, LogPosition.of(next)));
-    } catch (NoOffsetForPartitionException e) {
-      // Unlike auto.offset.reset=earliest, this leaves an offset that is out of range an error.
-      consumer.seekToBeginning(e.partitions());
-    } catch (LogTruncationException e) {
-      e.partitions().forEach(this::recoverFromTruncation);
+      ConsumerRecords<byte[], byte[]> reread = rereadConsumer.poll(buffers);
+      forEachBuffer(
+          (partition, buffer) -> buffer.addReread(rereadConsumer.advance(partition, reread)));
+      ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
+      forEachBuffer((_, buffer) -> buffer.addRead(buffer.getProgress().advance(polled)));
     } catch (OffsetOutOfRangeException e) {
-      checkTopicId();
-      throw new PawlException(
-          ErrorCode.CURSOR_EXPIRED,
-          "Kafka does not retain the unacknowledged offsets %s; reset those offsets of group '%s' to accept the loss"
-              .formatted(e.offsetOutOfRangePartitions(), options.name()));
+      // This includes LogTruncationException.
+      e.partitions().forEach(partition -> restartPartition(partition, e.getMessage()));
     }
   }
 
-  private void addRecords(
-      TopicPartition partition, ConsumerRecords<byte[], byte[]> records, long endPosition) {
-    PartitionBuffer buffer = buffers.computeIfAbsent(partition, _ -> createBuffer(partition, 0));
-    // The consumer's own validation misses a lost epoch if the log's earlier one ends no sooner.
-    if (buffer.isContinuedBy(endPosition)) {
-      buffer.addRecords(records.records(partition), endPosition);
-    } else {
-      recoverFromTruncation(partition);
+  /** A restart of one partition does not end the loop, since the others' records are polled. */
+  private void forEachBuffer(BiConsumer<TopicPartition, PartitionBuffer> action) {
+    for (Map.Entry<TopicPartition, PartitionBuffer> entry : buffers.entrySet()) {
+      try {
+        action.accept(entry.getKey(), entry.getValue());
+      } catch (RestartRequiredException e) {
+        restartPartition(entry.getKey(), e.getMessage());
+      }
     }
   }
 
-  /** Continues as after a restart: new sources fence the sends in flight, and return the marks. */
-  private void recoverFromTruncation(TopicPartition partition) {
-    checkTopicId();
-    rereadConsumer.reset();
+  /** Continues as a new process would: new sources fence the sends in flight, and return marks. */
+  private void restartPartition(TopicPartition partition, @Nullable String reason) {
     PartitionBuffer buffer = buffers.get(partition);
     if (buffer == null) {
       return; // The partition was revoked.
     }
-    long position = buffer.getEpochs().findResumePosition(buffer.getCommittablePosition());
+    checkpoints.checkTopicId();
+    Checkpoint checkpoint = buffer.getProgress().findResumeCheckpoint(buffer.createCheckpoint());
     LOG.warn(
-        "Kafka has truncated {} and lost records that Pawl may have applied; source {} resumes at offset {}",
-        partition,
+        "Source {} resumes {} at offset {}: {}",
         options.name(),
-        LogPosition.getOffset(position));
-    consumer.seek(partition, LogPosition.toKafkaOffset(position, ""));
-    buffers.put(partition, createBuffer(partition, position));
+        partition,
+        checkpoint.getOffset(),
+        reason);
+    startPartition(partition, checkpoint);
   }
 
-  private PartitionBuffer createBuffer(TopicPartition partition, long position) {
-    String sourceName =
-        "kafka/%s/%s/%s".formatted(options.name(), options.topic(), partition.partition());
-    return new PartitionBuffer(context, sourceName, new EpochHistory(kafka, partition), position);
+  private void startPartition(TopicPartition partition, Checkpoint checkpoint) {
+    PartitionProgress progress =
+        new PartitionProgress(options.name(), new PartitionLog(kafka, partition), checkpoint);
+    rereadConsumer.remove(partition);
+    consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
+    buffers.put(partition, new PartitionBuffer(context, progress));
   }
 
   private void advancePartition(TopicPartition partition, PartitionBuffer buffer) {
@@ -199,31 +181,17 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
   }
 
-  private void commitOffsets() {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    buffers.forEach(
-        (partition, buffer) ->
-            offsets.put(
-                partition,
-                LogPosition.toKafkaOffset(buffer.getCommittablePosition(), topicId.toString())));
+  private void saveCheckpoints() {
+    if (buffers.isEmpty()) {
+      return;
+    }
+    context.deadLetters().flush();
+    Map<TopicPartition, Checkpoint> latest = new HashMap<>();
+    buffers.forEach((partition, buffer) -> latest.put(partition, buffer.createCheckpoint()));
     try {
-      checkTopicId();
-      consumer.commitSync(offsets);
+      checkpoints.save(latest);
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
       LOG.warn("Source {} will commit its offsets later: {}", options.name(), e.toString());
-    }
-  }
-
-  private void checkTopicId() {
-    checkTopicId(KafkaCluster.fetchTopicId(admin, options.topic()).toString());
-  }
-
-  private void checkTopicId(String otherTopicId) {
-    if (!otherTopicId.equals(topicId.toString())) {
-      throw new PawlException(
-          ErrorCode.SOURCE_MISMATCH,
-          "the topic was recreated: '%s' has had the ids %s and %s; use another --name to read the new topic"
-              .formatted(options.topic(), topicId, otherTopicId));
     }
   }
 }

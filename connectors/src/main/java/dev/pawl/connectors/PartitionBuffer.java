@@ -3,10 +3,10 @@ package dev.pawl.connectors;
 import dev.pawl.connectors.RecordRouter.Destination;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged records of one assigned Kafka partition, queued by stream so that a refused
@@ -15,37 +15,30 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 final class PartitionBuffer {
   private final SourceContext context;
-  private final String sourceName;
-  private final EpochHistory epochs;
+  private final PartitionProgress progress;
   private final Map<String, StreamSender> sendersByStreamName = new HashMap<>();
 
   /** The senders that have records or lag. */
   private final Set<StreamSender> activeSenders = new LinkedHashSet<>();
 
-  private long nextPosition;
   private long bufferedBytes;
   private long rereadPosition = LogPosition.NONE;
 
-  PartitionBuffer(SourceContext context, String sourceName, EpochHistory epochs, long position) {
+  PartitionBuffer(SourceContext context, PartitionProgress progress) {
     this.context = context;
-    this.sourceName = sourceName;
-    this.epochs = epochs;
-    nextPosition = position;
+    this.progress = progress;
   }
 
-  EpochHistory getEpochs() {
-    return epochs;
+  PartitionProgress getProgress() {
+    return progress;
   }
 
-  /** Returns whether a read that ended at {@code endPosition} continues the same log. */
-  boolean isContinuedBy(long endPosition) {
-    return LogPosition.getEpoch(endPosition) == LogPosition.getEpoch(nextPosition)
-        || epochs.hasPosition(nextPosition);
-  }
-
-  /** {@code endPosition} follows the records, and any transaction markers after them. */
-  void addRecords(List<ConsumerRecord<byte[], byte[]>> records, long endPosition) {
-    for (ConsumerRecord<byte[], byte[]> record : records) {
+  /** Queues the records by which {@link #getProgress} has just advanced, if it has. */
+  void addRead(@Nullable LogRead read) {
+    if (read == null) {
+      return;
+    }
+    for (ConsumerRecord<byte[], byte[]> record : read.records()) {
       try {
         Destination destination = context.router().findDestination(record);
         PendingRecord pending = new PendingRecord(record, destination.key());
@@ -59,7 +52,6 @@ final class PartitionBuffer {
         context.deadLetters().write(record, String.valueOf(e.getMessage()));
       }
     }
-    nextPosition = endPosition;
   }
 
   /**
@@ -70,14 +62,19 @@ final class PartitionBuffer {
   }
 
   /** Passes a read from {@link #getRereadPosition} to the streams that are ready for it. */
-  void addRereadRecords(List<ConsumerRecord<byte[], byte[]>> records, long endPosition) {
+  void addReread(@Nullable LogRead read) {
+    if (read == null) {
+      return;
+    }
+    long endPosition = read.endPosition();
+    long nextPosition = progress.getReadPosition();
     Map<String, RecordQueue> queuesByStreamName = new HashMap<>();
     for (StreamSender sender : activeSenders) {
       if (sender.getQueue().getRereadPosition() < endPosition) {
         queuesByStreamName.put(sender.getRoute().toString(), sender.getQueue());
       }
     }
-    for (ConsumerRecord<byte[], byte[]> record : records) {
+    for (ConsumerRecord<byte[], byte[]> record : read.records()) {
       try {
         Destination destination = context.router().findDestination(record);
         RecordQueue queue = queuesByStreamName.get(destination.streamName());
@@ -118,14 +115,15 @@ final class PartitionBuffer {
     return bufferedBytes < capacityBytes;
   }
 
-  /** Returns the position below which each record is acknowledged, or given to the dead letters. */
-  long getCommittablePosition() {
-    return activeSenders.stream()
-        .mapToLong(sender -> sender.getQueue().getFirstPosition())
-        .reduce(nextPosition, Math::min);
+  /** Flush the dead letters before the result is stored. */
+  Checkpoint createCheckpoint() {
+    return progress.createCheckpoint(
+        activeSenders.stream()
+            .mapToLong(sender -> sender.getQueue().getFirstPosition())
+            .reduce(LogPosition.NONE, Math::min));
   }
 
   private StreamSender createSender(String streamName) {
-    return new StreamSender(context, Route.parse(streamName), sourceName, epochs);
+    return new StreamSender(context, Route.parse(streamName), progress);
   }
 }

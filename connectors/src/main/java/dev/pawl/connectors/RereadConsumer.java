@@ -8,6 +8,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of lagging streams a second time, outside the consumer group, so that the first
@@ -15,35 +16,32 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class RereadConsumer implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
-  private final Map<TopicPartition, Long> nextPositions = new HashMap<>();
+  private final Map<TopicPartition, ReadPosition> positions = new HashMap<>();
 
   RereadConsumer(KafkaCluster kafka) {
     consumer = kafka.createConsumer(IsolationLevel.READ_COMMITTED, Map.of());
   }
 
-  /** Passes fetched records to the {@code buffers} that ask for them, without waiting for any. */
-  void poll(Map<TopicPartition, PartitionBuffer> buffers) {
+  /** Returns the fetched records that the {@code buffers} ask for, without waiting for any. */
+  ConsumerRecords<byte[], byte[]> poll(Map<TopicPartition, PartitionBuffer> buffers) {
     consumer.pause(consumer.assignment());
-    buffers.forEach((partition, buffer) -> resumeAt(partition, buffer.getRereadPosition()));
-    if (consumer.paused().size() == nextPositions.size()) {
-      return;
-    }
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ZERO);
-    buffers.forEach(
-        (partition, buffer) -> {
-          var nextOffset = records.nextOffsets().get(partition);
-          if (nextOffset != null) {
-            long endPosition = LogPosition.of(nextOffset);
-            nextPositions.put(partition, endPosition);
-            buffer.addRereadRecords(records.records(partition), endPosition);
-          }
-        });
+    buffers.forEach(this::resumeIfLagging);
+    return consumer.paused().size() == positions.size()
+        ? ConsumerRecords.empty()
+        : consumer.poll(Duration.ZERO);
   }
 
-  /** Discards every position and fetched record. */
-  void reset() {
-    nextPositions.clear();
-    consumer.unsubscribe();
+  /** See {@link ReadPosition#advance}. */
+  @Nullable LogRead advance(TopicPartition partition, ConsumerRecords<byte[], byte[]> polled) {
+    ReadPosition position = positions.get(partition);
+    return position == null ? null : position.advance(polled);
+  }
+
+  /** Discards the position and the fetched records of {@code partition}. */
+  void remove(TopicPartition partition) {
+    if (positions.remove(partition) != null) {
+      consumer.assign(positions.keySet());
+    }
   }
 
   @Override
@@ -51,15 +49,17 @@ final class RereadConsumer implements AutoCloseable {
     consumer.close();
   }
 
-  private void resumeAt(TopicPartition partition, long position) {
+  private void resumeIfLagging(TopicPartition partition, PartitionBuffer buffer) {
+    long position = buffer.getRereadPosition();
     if (position == LogPosition.NONE) {
       return;
     }
-    Long previousPosition = nextPositions.put(partition, position);
-    if (previousPosition == null) {
-      consumer.assign(nextPositions.keySet());
-    }
-    if (previousPosition == null || previousPosition != position) {
+    ReadPosition previous = positions.get(partition);
+    if (previous == null || previous.getPosition() != position) {
+      positions.put(partition, new ReadPosition(buffer.getProgress().getLog(), position));
+      if (previous == null) {
+        consumer.assign(positions.keySet());
+      }
       consumer.seek(partition, LogPosition.toKafkaOffset(position, ""));
     }
     consumer.resume(List.of(partition));

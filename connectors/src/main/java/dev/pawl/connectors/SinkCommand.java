@@ -2,6 +2,8 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -31,10 +33,17 @@ final class SinkCommand extends ConnectorRunner {
       description = "A subscription that only this sink commits (default: ${DEFAULT-VALUE}).")
   private String subscription = "default";
 
+  @Option(
+      names = "--accept-data-loss",
+      paramLabel = "PARTITION:OFFSET",
+      split = ",",
+      description = "Goes on after the loss that an error names, and after no other.")
+  private Set<String> acceptedLosses = new HashSet<>();
+
   @Override
   void runConnector(PawlClient client, KafkaCluster kafka) {
     KafkaSink.Options options =
-        new KafkaSink.Options(name, topic, findStreamId(client), subscription);
+        new KafkaSink.Options(name, topic, findStreamId(client), subscription, acceptedLosses);
     KafkaSink.run(client, kafka, options, this::isStopping);
   }
 

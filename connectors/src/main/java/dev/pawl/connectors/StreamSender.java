@@ -33,7 +33,11 @@ final class StreamSender {
   private static final Set<ErrorCode> UNROUTABLE_CODES =
       EnumSet.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.PERMISSION_DENIED);
   private static final Set<ErrorCode> FATAL_CODES =
-      EnumSet.of(ErrorCode.SOURCE_MISMATCH, ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED);
+      EnumSet.of(
+          ErrorCode.SOURCE_MISMATCH,
+          ErrorCode.CURSOR_EXPIRED,
+          ErrorCode.UNAUTHENTICATED,
+          ErrorCode.PERMISSION_DENIED);
 
   private sealed interface State {}
 
@@ -54,19 +58,17 @@ final class StreamSender {
 
   private final SourceContext context;
   private final Route route;
-  private final String sourceName;
-  private final EpochHistory epochs;
+  private final PartitionProgress progress;
   private final RecordQueue queue = new RecordQueue();
 
   private State state = new Closed(System.nanoTime());
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean hasUnflushedDeadLetters;
 
-  StreamSender(SourceContext context, Route route, String sourceName, EpochHistory epochs) {
+  StreamSender(SourceContext context, Route route, PartitionProgress progress) {
     this.context = context;
     this.route = route;
-    this.sourceName = sourceName;
-    this.epochs = epochs;
+    this.progress = progress;
   }
 
   Route getRoute() {
@@ -147,23 +149,15 @@ final class StreamSender {
         streamId,
         context
             .producer()
-            .openSourceAsync(streamId, sourceName)
+            .openSourceAsync(streamId, progress.getSourceName())
             .whenComplete((_, _) -> context.openPermits().release()));
   }
 
   private State checkMarks(Opening opening) {
     NamedSource source = PawlClient.await(opening.source());
-    long highestMarkPosition = Sources.NO_SEQUENCE;
-    for (SourceMark mark : source.getMarks()) {
-      highestMarkPosition = Math.max(highestMarkPosition, mark.sequence());
-      if (mark.sequence() != Sources.NO_SEQUENCE && mark.checksum() != context.topicChecksum()) {
-        throw new PawlException(
-            ErrorCode.SOURCE_MISMATCH,
-            ("the topic was recreated: stream %s has offset %d of source %s from an earlier topic"
-                    + " of that name; use another --name to read the new topic")
-                .formatted(route, LogPosition.getOffset(mark.sequence()), sourceName));
-      }
-    }
+    progress.checkMarks(route, source.getMarks());
+    long highestMarkPosition =
+        source.getMarks().stream().mapToLong(SourceMark::sequence).max().orElseThrow();
     return new Sending(opening.streamId(), source, highestMarkPosition, new AtomicReference<>());
   }
 
@@ -201,7 +195,8 @@ final class StreamSender {
    * truncation may have removed. A record below the mark was applied if it was in the mark's log.
    */
   private void skipDuplicate(PendingRecord pending, int markEpoch) {
-    if (LogPosition.getEpoch(pending.position) != markEpoch && !epochs.hasEpoch(markEpoch)) {
+    if (LogPosition.getEpoch(pending.position) != markEpoch
+        && !progress.getLog().hasEpoch(markEpoch)) {
       String reason =
           "OUTCOME_UNKNOWN: Pawl has applied records of leader epoch %d, which Kafka has lost, and may or may not have applied this one"
               .formatted(markEpoch);
@@ -226,13 +221,13 @@ final class StreamSender {
         };
     return sending
         .source()
-        .trySend(pending.position, context.topicChecksum(), pending.message, callback, 0);
+        .trySend(pending.position, progress.getTopicChecksum(), pending.message, callback, 0);
   }
 
   private State backOff(PawlException cause) {
     LOG.warn(
         "Source {} retries stream {} in {} ms: {}: {}",
-        sourceName,
+        progress.getSourceName(),
         route,
         backoffMillis,
         cause.getCode(),

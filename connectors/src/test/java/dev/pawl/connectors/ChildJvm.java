@@ -1,11 +1,16 @@
 package dev.pawl.connectors;
 
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** A broker or connector in a process of its own, which exits when the test's JVM does. */
@@ -14,6 +19,12 @@ record ChildJvm(Process process) implements AutoCloseable {
       List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
   private static final String BROKER = "broker";
+
+  /** {@code -DconnectorJar=FILE} runs another build of the connectors under the same tests. */
+  private static final String CLASS_PATH =
+      Stream.of(System.getProperty("connectorJar"), System.getProperty("java.class.path"))
+          .filter(Objects::nonNull)
+          .collect(joining(File.pathSeparator));
 
   static ChildJvm startBroker(Path logFile, Path configFile, List<String> jvmOptions)
       throws IOException {
@@ -32,7 +43,7 @@ record ChildJvm(Process process) implements AutoCloseable {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", CLASS_PATH);
     return new ChildJvm(builder.start());
   }
 
@@ -44,6 +55,11 @@ record ChildJvm(Process process) implements AutoCloseable {
     } else {
       System.exit(new CommandLine(ConnectorCommand.class).execute(arguments));
     }
+  }
+
+  /** {@code signal} is a name such as {@code STOP}. */
+  void sendSignal(String signal) throws IOException {
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().onExit().join();
   }
 
   /** Sends SIGTERM, and waits for the exit. */

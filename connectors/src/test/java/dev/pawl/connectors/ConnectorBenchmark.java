@@ -1,6 +1,6 @@
 package dev.pawl.connectors;
 
-import static dev.pawl.connectors.TestBroker.TIMEOUT;
+import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,18 +50,18 @@ class ConnectorBenchmark {
   private record Sample(double seconds, long recordCount) {}
 
   @TempDir Path directory;
-  private TestBroker broker;
+  private TestKafka kafka;
   private LocalCluster cluster;
 
   @Test
   void measureSourceAndSink() throws Exception {
-    try (TestBroker startedBroker = TestBroker.start(directory, List.of("-Xmx2g"));
+    try (TestKafka startedKafka = TestKafka.start(directory, List.of("-Xmx2g"));
         LocalCluster startedCluster = LocalCluster.startTemporary(LocalClusterSpec.ofNodes(3))) {
-      broker = startedBroker;
+      kafka = startedKafka;
       cluster = startedCluster;
       createTenants();
       for (String topic : List.of("inputs", "outputs", "dead-letters")) {
-        broker.createTopic(topic, PARTITION_COUNT);
+        kafka.createTopic(topic, PARTITION_COUNT);
       }
       int[] expectedCounts = writeInputs();
       String sourceResult =
@@ -74,7 +74,7 @@ class ConnectorBenchmark {
       String sinkResult =
           measureConnector(
               "sink",
-              () -> sumPartitions("outputs", broker::fetchEndOffset),
+              () -> sumPartitions("outputs", kafka::fetchEndOffset),
               "--topic=outputs",
               "--all-tenants",
               "--subscription=kafka");
@@ -116,7 +116,7 @@ class ConnectorBenchmark {
   private int[] writeInputs() {
     int[] counts = new int[KEY_COUNT];
     SplittableRandom random = new SplittableRandom(1);
-    try (Producer<byte[], byte[]> producer = broker.kafka().createProducer(Map.of())) {
+    try (Producer<byte[], byte[]> producer = kafka.getClients().createProducer(Map.of())) {
       for (int index = 0; index < RECORD_COUNT; index++) {
         int key = (int) (KEY_COUNT * Math.pow(random.nextDouble(), 3));
         ProducerRecord<byte[], byte[]> record =
@@ -139,7 +139,7 @@ class ConnectorBenchmark {
   private String measureConnector(String kind, LongSupplier progress, String... options)
       throws Exception {
     List<String> arguments = new ArrayList<>(List.of("run", kind, "--name=" + kind));
-    arguments.add("--bootstrap-servers=" + broker.address());
+    arguments.add("--bootstrap-servers=" + kafka.getBootstrapServers());
     arguments.add("--data-dir=" + cluster.getDirectory());
     arguments.addAll(List.of(options));
     Path logFile = directory.resolve(kind + ".log");
@@ -181,7 +181,7 @@ class ConnectorBenchmark {
   }
 
   private long fetchSourceOffset(TopicPartition partition) {
-    return Math.max(0, broker.fetchCommittedOffset("source", partition));
+    return Math.max(0, kafka.fetchCommittedOffset("source", partition));
   }
 
   private static long sumPartitions(String topic, ToLongFunction<TopicPartition> function) {
@@ -194,8 +194,8 @@ class ConnectorBenchmark {
   /** Returns the number of outputs per key. Output N must hold the count N and payload N. */
   private int[] readOutputCounts() {
     int[] counts = new int[KEY_COUNT];
-    long endOffsetSum = sumPartitions("outputs", broker::fetchEndOffset);
-    try (Consumer<byte[], byte[]> consumer = broker.createConsumer("outputs", PARTITION_COUNT)) {
+    long endOffsetSum = sumPartitions("outputs", kafka::fetchEndOffset);
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer("outputs", PARTITION_COUNT)) {
       while (sumPartitions("outputs", consumer::position) < endOffsetSum) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(SAMPLE_INTERVAL);
         for (ConsumerRecord<byte[], byte[]> record : records) {

@@ -1,7 +1,7 @@
 package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
-import static dev.pawl.connectors.TestBroker.TIMEOUT;
+import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,7 @@ import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.Quotas;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
@@ -39,26 +40,27 @@ abstract class ConnectorTestBase {
   static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   @TempDir static Path directory;
-  static TestBroker broker;
+  static TestKafka kafka;
   static LocalCluster cluster;
   static PawlClient client;
 
   private final List<ChildJvm> connectors = new ArrayList<>();
   @TempDir Path testDirectory;
+  String kafkaProperties = "session.timeout.ms=6000\nheartbeat.interval.ms=300\n";
 
   @BeforeAll
   static void startServers() throws Exception {
-    broker = TestBroker.start(directory, ChildJvm.SMALL_FOOTPRINT);
+    kafka = TestKafka.start(directory, ChildJvm.SMALL_FOOTPRINT);
     cluster =
         LocalCluster.startTemporary(
             LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(12));
     client = PawlClient.connect(cluster.getClientOptions().withTimeout(TIMEOUT));
-    broker.createTopic("dead-letters", 1);
+    kafka.createTopic("dead-letters", 1);
   }
 
   @AfterAll
   static void stopServers() {
-    try (TestBroker _ = broker;
+    try (TestKafka _ = kafka;
         LocalCluster _ = cluster) {
       if (client != null) {
         client.close();
@@ -78,9 +80,41 @@ abstract class ConnectorTestBase {
   }
 
   static Route createStream(String tenant) throws Exception {
+    return createStream(client, tenant);
+  }
+
+  static Route createStream(PawlClient client, String tenant) throws Exception {
     client.getAdmin().createTenant(tenant);
     client.getAdmin().deployModule(tenant, "events", "counter", compileCounterModule(), false);
     return new Route(tenant, "events");
+  }
+
+  static void refuseNewInstances(Route route) {
+    refuseNewInstances(client, route);
+  }
+
+  static void refuseNewInstances(PawlClient client, Route route) {
+    Quotas limits = Quotas.DEFAULT;
+    Quotas quotas =
+        new Quotas(
+            limits.messagesPerSecond(),
+            limits.fuelPerSecond(),
+            /* instanceCount= */ 1,
+            limits.stateBytes(),
+            limits.timerCount(),
+            limits.backlogBytes(),
+            limits.sourceCount(),
+            limits.moduleBytes());
+    client.getAdmin().setQuotas(route.tenant(), quotas);
+  }
+
+  static long countAssignedMembers(String group) {
+    return KafkaCluster.await(kafka.getAdmin().describeConsumerGroups(List.of(group)).all())
+        .get(group)
+        .members()
+        .stream()
+        .filter(member -> !member.assignment().topicPartitions().isEmpty())
+        .count();
   }
 
   ChildJvm startSource(String topic, String routing) throws IOException {
@@ -89,6 +123,11 @@ abstract class ConnectorTestBase {
 
   /** {@code name} is also the consumer group. */
   ChildJvm startNamedSource(String name, String topic, String routing) throws IOException {
+    return startNamedSource(name, topic, routing, SOURCE_THREAD_COUNT);
+  }
+
+  ChildJvm startNamedSource(String name, String topic, String routing, int threadCount)
+      throws IOException {
     return startConnector(
         "source",
         name,
@@ -96,16 +135,16 @@ abstract class ConnectorTestBase {
         routing,
         "--dead-letter-topic=dead-letters",
         "--buffer-mib=1",
-        "--threads=" + SOURCE_THREAD_COUNT);
+        "--threads=" + threadCount);
   }
 
   ChildJvm startConnector(String kind, String name, String topic, String... options)
       throws IOException {
     Path configFile = testDirectory.resolve("kafka-" + connectors.size() + ".properties");
-    Files.writeString(configFile, "session.timeout.ms=6000\nheartbeat.interval.ms=300\n");
+    Files.writeString(configFile, kafkaProperties);
     List<String> arguments =
         new ArrayList<>(List.of("run", kind, "--name", name, "--topic", topic));
-    arguments.add("--bootstrap-servers=" + broker.address());
+    arguments.add("--bootstrap-servers=" + kafka.getBootstrapServers());
     arguments.add("--kafka-config=" + configFile);
     arguments.add("--data-dir=" + cluster.getDirectory());
     arguments.addAll(List.of(options));
@@ -117,11 +156,13 @@ abstract class ConnectorTestBase {
     return testDirectory.resolve("connectors.log");
   }
 
+  String getLogText() throws IOException {
+    return Files.readString(getLogFile());
+  }
+
   void waitUntil(String description, Polling.Condition condition) throws IOException {
     boolean isMet = Polling.waitUntil(TIMEOUT, condition);
-    assertThat(isMet)
-        .as("%s; the connectors logged:%n%s", description, Files.readString(getLogFile()))
-        .isTrue();
+    assertThat(isMet).as("%s; the connectors logged:%n%s", description, getLogText()).isTrue();
   }
 
   int waitForExit(ChildJvm connector) throws IOException {
@@ -129,18 +170,29 @@ abstract class ConnectorTestBase {
     return connector.process().exitValue();
   }
 
+  /** Checks that {@code connector} fails with {@code messageParts}, and clears the log. */
+  void checkFailure(ChildJvm connector, String... messageParts) throws IOException {
+    assertThat(waitForExit(connector)).isEqualTo(1);
+    assertThat(getLogFile()).content().contains(messageParts);
+    Files.writeString(getLogFile(), "");
+  }
+
   void waitForCommitAtEnd(String group, TopicPartition partition) throws IOException {
     waitUntil(
         "the end of " + partition + " is committed",
-        () -> broker.fetchCommittedOffset(group, partition) == broker.fetchEndOffset(partition));
+        () -> kafka.fetchCommittedOffset(group, partition) == kafka.fetchEndOffset(partition));
   }
 
   static List<Output> readUncommittedOutputs(Route route) {
     int streamId = client.findStream(route.tenant(), route.stream()).id();
+    return readUncommittedOutputs(client, streamId, "default");
+  }
+
+  static List<Output> readUncommittedOutputs(PawlClient client, int streamId, String subscription) {
     List<Output> outputs = new ArrayList<>();
     try (OutputConsumer consumer =
         client.createConsumer(
-            ConsumerOptions.of(streamId).withSubscription("default").withStopAtEnd(true))) {
+            ConsumerOptions.of(streamId).withSubscription(subscription).withStopAtEnd(true))) {
       while (!consumer.isAtEnd()) {
         outputs.addAll(consumer.poll(POLL_TIMEOUT));
       }
@@ -151,7 +203,7 @@ abstract class ConnectorTestBase {
   /** Returns the origin and the error of each of the first {@code count} dead letters. */
   List<String> readDeadLetters(int count) throws IOException {
     List<String> letters = new ArrayList<>();
-    try (Consumer<byte[], byte[]> consumer = broker.createConsumer("dead-letters", 1)) {
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer("dead-letters", 1)) {
       waitUntil(
           count + " dead letters are written",
           () -> {
@@ -170,13 +222,27 @@ abstract class ConnectorTestBase {
 
   /** Writes each round's number to every key with each of the {@code keyPrefixes}. */
   static void writeRounds(String topic, List<String> keyPrefixes, int firstRound, int lastRound) {
+    sendRecords(createRounds(topic, null, keyPrefixes, firstRound, lastRound));
+  }
+
+  static void writeRounds(
+      TopicPartition partition, String keyPrefix, int firstRound, int lastRound) {
+    sendRecords(
+        createRounds(
+            partition.topic(), partition.partition(), List.of(keyPrefix), firstRound, lastRound));
+  }
+
+  /** If {@code partition} is null, each key chooses its own. */
+  static List<ProducerRecord<byte[], byte[]>> createRounds(
+      String topic, Integer partition, List<String> keyPrefixes, int firstRound, int lastRound) {
     List<String> keys =
         keyPrefixes.stream().flatMap(prefix -> createKeys(prefix).stream()).toList();
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (int round = firstRound; round <= lastRound; round++) {
-      records.addAll(createRecords(topic, keys, Integer.toString(round).getBytes(UTF_8)));
+      records.addAll(
+          createRecords(topic, partition, keys, Integer.toString(round).getBytes(UTF_8)));
     }
-    sendRecords(records);
+    return records;
   }
 
   /** Checks that every key of {@code route} has applied exactly {@code rounds}, in that order. */
@@ -200,18 +266,18 @@ abstract class ConnectorTestBase {
   }
 
   static void writeRecords(String topic, List<String> keys, byte[] value) {
-    sendRecords(createRecords(topic, keys, value));
+    sendRecords(createRecords(topic, null, keys, value));
   }
 
   private static List<ProducerRecord<byte[], byte[]>> createRecords(
-      String topic, List<String> keys, byte[] value) {
+      String topic, Integer partition, List<String> keys, byte[] value) {
     return keys.stream()
-        .map(key -> new ProducerRecord<>(topic, key.getBytes(UTF_8), value))
+        .map(key -> new ProducerRecord<>(topic, partition, key.getBytes(UTF_8), value))
         .toList();
   }
 
   private static void sendRecords(List<ProducerRecord<byte[], byte[]>> records) {
-    try (Producer<byte[], byte[]> producer = broker.kafka().createProducer(Map.of())) {
+    try (Producer<byte[], byte[]> producer = kafka.getClients().createProducer(Map.of())) {
       records.stream()
           .map(producer::send)
           .toList()

@@ -21,12 +21,12 @@ class CursorTopicTest {
 
   @Test
   void isAsDurableAsTheOutputTopic(@TempDir Path directory) throws IOException {
-    try (TestBroker broker = TestBroker.start(directory, ChildJvm.SMALL_FOOTPRINT);
-        ChildJvm _ = broker.startBroker(2)) {
-      Admin admin = broker.admin();
+    try (TestKafka kafka = TestKafka.start(directory, ChildJvm.SMALL_FOOTPRINT)) {
+      kafka.startNode(2);
+      Admin admin = kafka.getAdmin();
       waitUntil(() -> KafkaCluster.await(admin.describeCluster().nodes()).size() == 2);
-      broker.createTopic(new NewTopic("alerts", 1, (short) 2));
-      CursorTopic cursorTopic = new CursorTopic(broker.kafka(), "sink");
+      kafka.createTopic(new NewTopic("alerts", 1, (short) 2));
+      CursorTopic cursorTopic = new CursorTopic(kafka.getClients(), "sink");
 
       waitUntil(() -> tryWithKnownTopic(() -> cursorTopic.createIfMissing(admin, "alerts")));
 
@@ -55,6 +55,6 @@ class CursorTopicTest {
   }
 
   private static void waitUntil(BooleanSupplier condition) throws IOException {
-    assertThat(Polling.waitUntil(TestBroker.TIMEOUT, condition::getAsBoolean)).isTrue();
+    assertThat(Polling.waitUntil(TestKafka.TIMEOUT, condition::getAsBoolean)).isTrue();
   }
 }

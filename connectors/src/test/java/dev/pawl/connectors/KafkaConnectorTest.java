@@ -1,7 +1,7 @@
 package dev.pawl.connectors;
 
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
-import static dev.pawl.connectors.TestBroker.TIMEOUT;
+import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -38,12 +37,12 @@ class KafkaConnectorTest extends ConnectorTestBase {
     Route route = createStream("fleet");
     int streamId = client.findStream(route.tenant(), route.stream()).id();
     client.getAdmin().createSubscription(streamId, "initial", false);
-    broker.createTopic("inputs", PARTITION_COUNT);
-    broker.createTopic("outputs", PARTITION_COUNT);
+    kafka.createTopic("inputs", PARTITION_COUNT);
+    kafka.createTopic("outputs", PARTITION_COUNT);
     String byHeader = "--route-by-header=" + InputFeeder.ROUTE_HEADER;
     Map<String, Integer> countsByKey = new HashMap<>();
-    try (Consumer<byte[], byte[]> outputs = broker.createConsumer("outputs", PARTITION_COUNT);
-        InputFeeder feeder = new InputFeeder(broker.kafka(), "inputs", route)) {
+    try (Consumer<byte[], byte[]> outputs = kafka.createConsumer("outputs", PARTITION_COUNT);
+        InputFeeder feeder = new InputFeeder(kafka.getClients(), "inputs", route)) {
       ChildJvm source = startSource("inputs", byHeader);
       ChildJvm sink = startSink(route, "initial");
       waitForRound(outputs, countsByKey, feeder.getRoundCount() + ROUNDS_PER_STEP);
@@ -92,10 +91,10 @@ class KafkaConnectorTest extends ConnectorTestBase {
     Route refused = createStream("refused");
     Route healthy = createStream("healthy");
     refuseNewInstances(refused);
-    broker.createTopic("shared", 1);
+    kafka.createTopic("shared", 1);
     TopicPartition partition = new TopicPartition("shared", 0);
     writeRecords("shared", createKeys(refused + "/"), new byte[0]);
-    try (Producer<byte[], byte[]> producer = broker.kafka().createProducer(Map.of())) {
+    try (Producer<byte[], byte[]> producer = kafka.getClients().createProducer(Map.of())) {
       producer.send(new ProducerRecord<>("shared", null, new byte[0])).get();
       producer.send(new ProducerRecord<>("shared", new byte[] {-1}, new byte[0])).get();
     }
@@ -112,8 +111,8 @@ class KafkaConnectorTest extends ConnectorTestBase {
             letter -> assertThat(letter).startsWith("shared/0/52 the key is not of the form"),
             letter -> assertThat(letter).startsWith("shared/0/53 NOT_FOUND"),
             letter -> assertThat(letter).startsWith("shared/0/54 payload has 1048577 bytes"));
-    waitUntil("an offset is committed", () -> broker.fetchCommittedOffset("shared", partition) > 0);
-    assertThat(broker.fetchCommittedOffset("shared", partition)).isLessThan(KEY_COUNT);
+    waitUntil("an offset is committed", () -> kafka.fetchCommittedOffset("shared", partition) > 0);
+    assertThat(kafka.fetchCommittedOffset("shared", partition)).isLessThan(KEY_COUNT);
 
     source.process().destroy();
     waitForExit(source);
@@ -129,7 +128,7 @@ class KafkaConnectorTest extends ConnectorTestBase {
     Route refused = createStream("overflowing");
     Route healthy = createStream("unaffected");
     refuseNewInstances(refused);
-    broker.createTopic("overflow", 1);
+    kafka.createTopic("overflow", 1);
     int roundCount = 400; // About 7 MiB of buffer space per tenant; the source has 1 MiB.
     writeRounds("overflow", List.of(refused + "/", healthy + "/"), 1, roundCount);
 
@@ -145,17 +144,16 @@ class KafkaConnectorTest extends ConnectorTestBase {
   @Test
   void retentionPastTheCommittedOffsetIsAnErrorUntilTheOffsetIsReset() throws Exception {
     Route route = createStream("expired");
-    broker.createTopic("expired", 1);
+    kafka.createTopic("expired", 1);
     TopicPartition partition = new TopicPartition("expired", 0);
     writeRounds("expired", List.of(""), 1, 3);
-    broker.commitOffset("expired", partition, new OffsetAndMetadata(KEY_COUNT));
-    RecordsToDelete twoRounds = RecordsToDelete.beforeOffset(2 * KEY_COUNT);
-    KafkaCluster.await(broker.admin().deleteRecords(Map.of(partition, twoRounds)).all());
+    kafka.commitOffset("expired", partition, new OffsetAndMetadata(KEY_COUNT));
+    kafka.deleteRecordsBefore(partition, 2 * KEY_COUNT);
 
     assertThat(waitForExit(startSource("expired", "--stream=" + route))).isEqualTo(1);
     assertThat(getLogFile()).content().contains("does not retain", "{expired-0=50}");
 
-    broker.commitOffset("expired", partition, new OffsetAndMetadata(2 * KEY_COUNT));
+    kafka.commitOffset("expired", partition, new OffsetAndMetadata(2 * KEY_COUNT));
     startSource("expired", "--stream=" + route);
     waitForRounds(route, 3);
   }
@@ -163,13 +161,13 @@ class KafkaConnectorTest extends ConnectorTestBase {
   @Test
   void recreatedTopicIsAnErrorWhileRunningAndAfterRestart() throws Exception {
     Route route = createStream("recreated");
-    broker.createTopic("recreated", 1);
+    kafka.createTopic("recreated", 1);
     writeRecords("recreated", createKeys(""), new byte[0]);
     ChildJvm source = startSource("recreated", "--stream=" + route);
     waitForOneOutputPerKey(route);
 
-    KafkaCluster.await(broker.admin().deleteTopics(List.of("recreated")).all());
-    broker.createTopic("recreated", 1);
+    KafkaCluster.await(kafka.getAdmin().deleteTopics(List.of("recreated")).all());
+    kafka.createTopic("recreated", 1);
     assertThat(waitForExit(source)).isEqualTo(1);
 
     Files.delete(getLogFile());
@@ -182,8 +180,8 @@ class KafkaConnectorTest extends ConnectorTestBase {
   void sinkForAllTenantsNamesEachOutputsStream() throws Exception {
     List<Route> routes = List.of(createStream("first"), createStream("second"));
     client.getAdmin().createSubscription(PartitionRequest.ALL_STREAMS, "all", false);
-    broker.createTopic("all-inputs", 1);
-    broker.createTopic("all-outputs", 1);
+    kafka.createTopic("all-inputs", 1);
+    kafka.createTopic("all-outputs", 1);
     List<String> expectedKeys =
         routes.stream().flatMap(route -> createKeys(route + "/").stream()).toList();
     writeRecords("all-inputs", expectedKeys, new byte[0]);
@@ -192,7 +190,7 @@ class KafkaConnectorTest extends ConnectorTestBase {
     startConnector("sink", "all-outputs", "all-outputs", "--all-tenants", "--subscription=all");
 
     List<String> keys = new ArrayList<>();
-    try (Consumer<byte[], byte[]> outputs = broker.createConsumer("all-outputs", 1)) {
+    try (Consumer<byte[], byte[]> outputs = kafka.createConsumer("all-outputs", 1)) {
       waitUntil(
           "both tenants' outputs are written",
           () -> {
@@ -208,7 +206,7 @@ class KafkaConnectorTest extends ConnectorTestBase {
   @Test
   void sinkExitsAndCommitsNothingWhenKafkaRefusesAnOutput() throws Exception {
     Route route = createStream("oversized");
-    broker.createTopic(
+    kafka.createTopic(
         new NewTopic("small", 1, (short) 1).configs(Map.of("max.message.bytes", "200")));
     try (var producer = client.createProducer()) {
       int streamId = client.findStream(route.tenant(), route.stream()).id();
@@ -257,29 +255,5 @@ class KafkaConnectorTest extends ConnectorTestBase {
     assertThat(readUncommittedOutputs(route))
         .extracting(Output::key)
         .containsExactlyInAnyOrderElementsOf(createKeys(""));
-  }
-
-  private static long countAssignedMembers(String group) {
-    return KafkaCluster.await(broker.admin().describeConsumerGroups(List.of(group)).all())
-        .get(group)
-        .members()
-        .stream()
-        .filter(member -> !member.assignment().topicPartitions().isEmpty())
-        .count();
-  }
-
-  private static void refuseNewInstances(Route route) {
-    Quotas limits = Quotas.DEFAULT;
-    Quotas quotas =
-        new Quotas(
-            limits.messagesPerSecond(),
-            limits.fuelPerSecond(),
-            /* instanceCount= */ 1,
-            limits.stateBytes(),
-            limits.timerCount(),
-            limits.backlogBytes(),
-            limits.sourceCount(),
-            limits.moduleBytes());
-    client.getAdmin().setQuotas(route.tenant(), quotas);
   }
 }

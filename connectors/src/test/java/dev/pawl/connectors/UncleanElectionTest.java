@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterEach;
+import org.apache.kafka.common.errors.BrokerIdNotRegisteredException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Elects out-of-sync replicas of a real Kafka partition, whose replicas are brokers 2 and 3. */
@@ -21,16 +22,23 @@ class UncleanElectionTest extends ConnectorTestBase {
   private static final String TOPIC = "unclean";
   private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
 
-  private final Map<Integer, ChildJvm> replicasByNodeId = new HashMap<>();
-
-  @AfterEach
-  void killReplicas() {
-    replicasByNodeId.values().forEach(ChildJvm::close);
+  @BeforeEach
+  void startReplicas() throws IOException {
+    // This creates Kafka's internal topics while broker 1, which never stops, is the only broker.
+    kafka.fetchCommit("any", PARTITION);
+    KafkaCluster.await(kafka.getAdmin().fenceProducers(List.of("any")).all());
+    Files.createFile(getLogFile());
+    for (int nodeId : List.of(2, 3)) {
+      if (!fetchBrokerIds().contains(nodeId)) {
+        startReplica(nodeId);
+      }
+    }
+    waitUntil("three brokers are registered", () -> fetchBrokerIds().size() == 3);
   }
 
   @Test
   void recordsAtReusedOffsetsAreAppliedOrReportedButNeverDropped() throws Exception {
-    createReplicatedTopic();
+    createTopic(TOPIC, Map.of(0, List.of(2, 3)));
     // Three sources read the topic. Each has the name of its tenant.
     Route running = createStream("running");
     Route stopped = createStream("stopped");
@@ -40,14 +48,14 @@ class UncleanElectionTest extends ConnectorTestBase {
     List<ChildJvm> otherSources = List.of(startSource(stopped), startSource(uncommitted));
 
     writeRounds(1, 1, routes);
-    OffsetAndMetadata firstCommit = broker.fetchCommit(uncommitted.tenant(), PARTITION);
-    replicasByNodeId.get(3).stop();
+    OffsetAndMetadata firstCommit = kafka.fetchCommit(uncommitted.tenant(), PARTITION);
+    kafka.stopNode(3);
     writeRounds(2, 2, routes);
     otherSources.forEach(ChildJvm::stop);
-    broker.commitOffset(uncommitted.tenant(), PARTITION, firstCommit);
+    kafka.commitOffset(uncommitted.tenant(), PARTITION, firstCommit);
 
     // Broker 3 has only round 1, so round 3 gets the offsets of round 2.
-    replaceLeader(2, 3);
+    replaceLeader(PARTITION, 2, 3);
     writeRounds(3, 4, List.of(running));
     otherSources = List.of(startSource(stopped), startSource(uncommitted));
     for (Route route : routes) {
@@ -58,16 +66,16 @@ class UncleanElectionTest extends ConnectorTestBase {
     // Broker 2 has rounds 1 and 2, and no record of the epoch in which the sources are.
     otherSources.forEach(ChildJvm::stop);
     // At this offset, the consumer's own validation finds no truncation.
-    OffsetAndMetadata lastCommit = broker.fetchCommit(stopped.tenant(), PARTITION);
+    OffsetAndMetadata lastCommit = kafka.fetchCommit(stopped.tenant(), PARTITION);
     OffsetAndMetadata afterRound3 =
         new OffsetAndMetadata(2 * KEY_COUNT, lastCommit.leaderEpoch(), lastCommit.metadata());
-    broker.commitOffset(stopped.tenant(), PARTITION, afterRound3);
-    replaceLeader(3, 2);
+    kafka.commitOffset(stopped.tenant(), PARTITION, afterRound3);
+    replaceLeader(PARTITION, 3, 2);
     writeRounds(5, 5, List.of());
     checkLostEpochError(runningSource);
     checkLostEpochError(startSource(stopped));
 
-    broker.commitOffset(running.tenant(), PARTITION, new OffsetAndMetadata(KEY_COUNT));
+    kafka.commitOffset(running.tenant(), PARTITION, new OffsetAndMetadata(KEY_COUNT));
     startSource(running);
     waitForRounds(running, 1, 2, 3, 4, 5);
     assertThat(readDeadLetters(KEY_COUNT))
@@ -78,17 +86,80 @@ class UncleanElectionTest extends ConnectorTestBase {
                 .toList());
   }
 
-  private void createReplicatedTopic() throws IOException {
-    // This creates the offsets topic while broker 1, which never stops, is the only broker.
-    broker.fetchCommit("any", PARTITION);
-    replicasByNodeId.put(2, broker.startBroker(2));
-    replicasByNodeId.put(3, broker.startBroker(3));
-    Files.createFile(getLogFile());
-    waitUntil(
-        "three brokers are registered",
-        () -> KafkaCluster.await(broker.admin().describeCluster().nodes()).size() == 3);
-    broker.createTopic(
-        new NewTopic(TOPIC, Map.of(0, List.of(2, 3)))
+  @Test
+  void idlePartitionKeepsItsLeaderEpochForAnElectionWhileTheSourceIsDown() throws Exception {
+    Route route = createStream("idle");
+    createStream("busy");
+    TopicPartition idle = new TopicPartition("idle", 0);
+    TopicPartition busy = new TopicPartition("idle", 1);
+    createTopic("idle", Map.of(0, List.of(2, 3), 1, List.of(2, 1)));
+    writeRounds(idle, route + "/", 1, 1);
+    kafka.stopNode(3);
+    writeRounds(idle, route + "/", 2, 2);
+    // The second process's first fetch has records of the busy partition, and none of the idle one.
+    for (int round = 1; round <= 2; round++) {
+      writeRounds(busy, "busy/events/", round, round);
+      ChildJvm source = startNamedSource("idle", "idle", "--route-by-key-prefix", 1);
+      waitForCommitAtEnd("idle", idle);
+      waitForCommitAtEnd("idle", busy);
+      source.stop();
+    }
+
+    replaceLeader(idle, 2, 3);
+    startReplica(2);
+    writeRounds(idle, route + "/", 3, 4);
+    startSource("idle", "--route-by-key-prefix");
+
+    waitForCommitAtEnd("idle", idle);
+    assertThat(readUncommittedOutputs(route)).hasSize(4 * KEY_COUNT);
+    waitForRounds(route, 1, 2, 3, 4);
+  }
+
+  @Test
+  void sinkReportsLostTransactionUntilThatLossIsAccepted() throws Exception {
+    Route route = createStream("sunk");
+    createTopic("sunk-inputs", Map.of(0, List.of(1)));
+    createTopic("pawl-cursor-sunk", Map.of(0, List.of(1)));
+    createTopic("sunk", Map.of(0, List.of(2, 3)));
+    TopicPartition partition = new TopicPartition("sunk", 0);
+    startSource("sunk-inputs", "--stream=" + route);
+    ChildJvm sink = startConnector("sink", "sunk", "sunk", "--stream=" + route);
+    writeRoundThroughSink(route, 1);
+    kafka.stopNode(3);
+    writeRoundThroughSink(route, 2);
+    waitUntil("the marker is written", () -> !hasOpenTransaction(partition));
+    String option = "--accept-data-loss=0:" + (kafka.fetchEndOffset(partition) - 2);
+
+    replaceLeader(partition, 2, 3);
+    checkFailure(sink, "Kafka has lost committed outputs", option);
+
+    // Another producer fills the lost offsets, so the log's end shows nothing.
+    writeRounds(partition, "", 1, 3);
+    checkFailure(
+        startConnector("sink", "sunk", "sunk", "--stream=" + route, "--accept-data-loss=0:1"),
+        option);
+
+    startConnector("sink", "sunk", "sunk", "--stream=" + route, option);
+    writeRoundThroughSink(route, 3);
+  }
+
+  /** Returns once the sink has committed the outputs of {@code round}. */
+  private void writeRoundThroughSink(Route route, int round) throws IOException {
+    writeRounds("sunk-inputs", List.of(""), round, round);
+    waitForCommitAtEnd("sunk-inputs", new TopicPartition("sunk-inputs", 0));
+    waitUntil("the subscription is committed", () -> readUncommittedOutputs(route).isEmpty());
+  }
+
+  private static boolean hasOpenTransaction(TopicPartition partition) {
+    try (Consumer<byte[], byte[]> consumer = kafka.createConsumer(partition.topic(), 1)) {
+      return KafkaCluster.fetchEndOffset(consumer, partition) < kafka.fetchEndOffset(partition);
+    }
+  }
+
+  private static void createTopic(String topic, Map<Integer, List<Integer>> replicaIdsByPartition)
+      throws IOException {
+    kafka.createTopic(
+        new NewTopic(topic, replicaIdsByPartition)
             .configs(Map.of("unclean.leader.election.enable", "true")));
   }
 
@@ -104,26 +175,39 @@ class UncleanElectionTest extends ConnectorTestBase {
     }
   }
 
-  private void replaceLeader(int leaderId, int staleReplicaId) throws IOException {
-    replicasByNodeId.get(leaderId).stop();
-    // Otherwise the controller refuses the new process until the earlier one's session expires.
-    KafkaCluster.await(broker.admin().unregisterBroker(staleReplicaId).all());
-    replicasByNodeId.put(staleReplicaId, broker.startBroker(staleReplicaId));
-    waitUntil("broker " + staleReplicaId + " leads", () -> fetchLeaderId() == staleReplicaId);
+  private void replaceLeader(TopicPartition partition, int leaderId, int staleReplicaId)
+      throws IOException {
+    kafka.stopNode(leaderId);
+    startReplica(staleReplicaId);
+    waitUntil(
+        "broker " + staleReplicaId + " leads", () -> fetchLeaderId(partition) == staleReplicaId);
+  }
+
+  private static void startReplica(int nodeId) throws IOException {
+    try {
+      // Otherwise the controller refuses the new process until the earlier one's session expires.
+      KafkaCluster.await(kafka.getAdmin().unregisterBroker(nodeId).all());
+    } catch (BrokerIdNotRegisteredException _) {
+      // This is its first start.
+    }
+    kafka.startNode(nodeId);
+  }
+
+  private static List<Integer> fetchBrokerIds() {
+    return KafkaCluster.await(kafka.getAdmin().describeCluster().nodes()).stream()
+        .map(Node::id)
+        .toList();
   }
 
   private void checkLostEpochError(ChildJvm source) throws IOException {
-    assertThat(waitForExit(source)).isEqualTo(1);
-    assertThat(getLogFile()).content().contains("has lost leader epoch", "to at most 100");
-    Files.delete(getLogFile());
+    checkFailure(source, "has lost leader epoch", "to at most 100");
   }
 
-  private static int fetchLeaderId() {
+  private static int fetchLeaderId(TopicPartition partition) {
     Node leader =
-        KafkaCluster.await(broker.admin().describeTopics(List.of(TOPIC)).allTopicNames())
-            .get(TOPIC)
+        KafkaCluster.describeTopic(kafka.getAdmin(), partition.topic())
             .partitions()
-            .getFirst()
+            .get(partition.partition())
             .leader();
     return leader == null ? Node.noNode().id() : leader.id();
   }

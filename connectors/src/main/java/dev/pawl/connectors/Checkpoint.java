@@ -1,0 +1,78 @@
+package dev.pawl.connectors;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * The claim that every record of a Kafka partition from {@code firstOffset} up to {@code position}
+ * is acknowledged or is a dead letter, with what it takes to check that the claim still holds. It
+ * is stored as a consumer group's offset, whose metadata has one of these forms:
+ *
+ * <pre>
+ * version 1: TOPIC_ID
+ * version 2: 2 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID
+ * </pre>
+ *
+ * @param position a {@link LogPosition}, whose leader epoch identifies the log
+ * @param firstOffset where the source first started, or where an operator last moved it forward to
+ * @param isFirstOffsetAssumed whether {@code firstOffset} rests on the assumption that the source's
+ *     name was new, which a mark in Pawl can refute
+ * @param historyId identifies the history of Pawl in which the records were acknowledged
+ */
+record Checkpoint(
+    String topicId, long position, long firstOffset, boolean isFirstOffsetAssumed, long historyId) {
+  private static final Pattern VERSION_1 = Pattern.compile("[\\w-]{22}");
+  private static final Pattern VERSION_2 =
+      Pattern.compile("2 [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}");
+
+  /** Returns whether a source wrote {@code offset}. An operator's reset leaves no metadata. */
+  static boolean isCheckpoint(OffsetAndMetadata offset) {
+    return !offset.metadata().isEmpty();
+  }
+
+  static Checkpoint parse(OffsetAndMetadata offset) {
+    long position = LogPosition.of(offset);
+    if (VERSION_1.matcher(offset.metadata()).matches()) {
+      return new Checkpoint(offset.metadata(), position, 0, false, 0);
+    }
+    if (!VERSION_2.matcher(offset.metadata()).matches()) {
+      throw new PawlException(
+          ErrorCode.SOURCE_MISMATCH,
+          "the group's offset has the metadata '%s', which this version of Pawl did not write; use a --name that no other consumer uses"
+              .formatted(offset.metadata()));
+    }
+    String[] fields = offset.metadata().split(" ", -1);
+    return new Checkpoint(
+        fields[1],
+        position,
+        Long.parseLong(fields[2]),
+        Boolean.parseBoolean(fields[3]),
+        Long.parseLong(fields[4]));
+  }
+
+  OffsetAndMetadata toKafkaOffset() {
+    return LogPosition.toKafkaOffset(
+        position, "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId));
+  }
+
+  long getOffset() {
+    return LogPosition.getOffset(position);
+  }
+
+  Checkpoint withPosition(long newPosition) {
+    return new Checkpoint(topicId, newPosition, firstOffset, isFirstOffsetAssumed, historyId);
+  }
+
+  Checkpoint withHistoryId(long newHistoryId) {
+    return new Checkpoint(topicId, position, firstOffset, isFirstOffsetAssumed, newHistoryId);
+  }
+
+  /** Returns the checkpoint after an operator's reset, which skips records if it moves forward. */
+  Checkpoint resetTo(long newPosition) {
+    long offset = LogPosition.getOffset(newPosition);
+    long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
+    return new Checkpoint(topicId, newPosition, newFirstOffset, false, historyId);
+  }
+}

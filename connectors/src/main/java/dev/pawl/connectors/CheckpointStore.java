@@ -1,0 +1,227 @@
+package dev.pawl.connectors;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a source's checkpoints as the offsets of its consumer group. Kafka expires those, and an
+ * operator's reset erases their metadata, so a compacted topic keeps copies. A copy may lag, which
+ * can only report a loss that did not happen. The source's thread calls it.
+ *
+ * <pre>
+ * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
+ * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
+ * </pre>
+ */
+final class CheckpointStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
+  private static final int MAX_REPLICA_COUNT = 3;
+  private static final int MAX_NAME_LENGTH = 200;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final KafkaCluster kafka;
+  private final Admin admin;
+  private final Consumer<byte[], byte[]> member;
+  private final String group;
+  private final String topic;
+  private final String topicId;
+  private final CompactedTopic copyTopic;
+  private final Producer<byte[], byte[]> producer;
+
+  /** The copies that Kafka has or is being sent. The producer's thread removes one that fails. */
+  private final Map<TopicPartition, Checkpoint> sentCopies = new ConcurrentHashMap<>();
+
+  CheckpointStore(
+      KafkaCluster kafka,
+      Admin admin,
+      Consumer<byte[], byte[]> member,
+      String group,
+      String topic) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.member = member;
+    this.group = group;
+    this.topic = topic;
+    topicId = KafkaCluster.fetchTopicId(admin, topic).toString();
+    // A group's name is not restricted as a topic's is. The keys separate names that collide here.
+    String suffix = group.replaceAll("[^a-zA-Z0-9_-]", "-");
+    copyTopic =
+        new CompactedTopic(
+            kafka,
+            "pawl-offsets-" + suffix.substring(0, Math.min(suffix.length(), MAX_NAME_LENGTH)));
+    int brokerCount = KafkaCluster.await(admin.describeCluster().nodes()).size();
+    copyTopic.createIfMissing(
+        admin, Math.min(MAX_REPLICA_COUNT, brokerCount), /* minInSyncReplicaCount= */ 1);
+    producer = kafka.createProducer(Map.of());
+  }
+
+  /** Returns where to read each partition from, or fails if a record before that may be unread. */
+  Map<TopicPartition, Checkpoint> load(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = member.committed(Set.copyOf(partitions));
+    Map<TopicPartition, Checkpoint> checkpoints = new HashMap<>();
+    Map<String, String> copies = null;
+    for (TopicPartition partition : partitions) {
+      sentCopies.remove(partition);
+      OffsetAndMetadata offset = offsets.get(partition);
+      Checkpoint checkpoint;
+      if (offset != null && Checkpoint.isCheckpoint(offset)) {
+        checkpoint = Checkpoint.parse(offset);
+      } else {
+        copies = copies == null ? readCopies() : copies;
+        checkpoint = restoreCheckpoint(partition, offset, copies);
+      }
+      checkTopicId(checkpoint.topicId());
+      checkpoints.put(partition, checkpoint);
+    }
+    return checkpoints;
+  }
+
+  /** Waits for the group's commit, but not for the copies. */
+  void save(Map<TopicPartition, Checkpoint> checkpoints) {
+    checkTopicId();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    checkpoints.forEach(
+        (partition, checkpoint) -> {
+          offsets.put(partition, checkpoint.toKafkaOffset());
+          sendCopy(partition, checkpoint);
+        });
+    member.commitSync(offsets);
+  }
+
+  /** Fails if the topic has been deleted, or created again. */
+  void checkTopicId() {
+    checkTopicId(KafkaCluster.fetchTopicId(admin, topic).toString());
+  }
+
+  @Override
+  public void close() {
+    producer.close(CLOSE_TIMEOUT);
+  }
+
+  /** {@code resetOffset} is the group's offset that an operator has set, if it has one. */
+  private Checkpoint restoreCheckpoint(
+      TopicPartition partition,
+      @Nullable OffsetAndMetadata resetOffset,
+      Map<String, String> copies) {
+    String copy = copies.get(createKey(partition.partition()));
+    Checkpoint last =
+        copy == null
+            ? parseStart(requireNonNull(copies.get(createKey("start"))), partition)
+            : parseCopy(copy);
+    checkTopicId(last.topicId());
+    if (resetOffset != null) {
+      return last.resetTo(LogPosition.of(resetOffset));
+    }
+    long startOffset = new PartitionLog(kafka, partition).fetchStartOffset();
+    if (last.getOffset() < startOffset) {
+      throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
+    }
+    // The marks decide what is a duplicate, so deleting the group still fills a new stream.
+    long offset = Math.clamp(last.firstOffset(), startOffset, last.getOffset());
+    return offset == last.getOffset()
+        ? last
+        : last.withPosition(LogPosition.of(LogPosition.NO_EPOCH, offset));
+  }
+
+  /** Returns the copies, after it has recorded the first start if this is it. */
+  private Map<String, String> readCopies() {
+    // In this order, since a member that starts at the same time records it before its commit.
+    boolean hasRun = hasCommittedCheckpoint();
+    Map<String, String> copies = copyTopic.readValues();
+    String key = createKey("start");
+    if (!copies.containsKey(key)) {
+      // If the source has run, a partition without a checkpoint is unread from offset 0.
+      String start = hasRun || hasCopy(copies) ? topicId : topicId + " " + fetchStartOffsets();
+      KafkaCluster.await(producer.send(copyTopic.createRecord(key, start)));
+      copies.put(key, start);
+    }
+    return copies;
+  }
+
+  private boolean hasCommittedCheckpoint() {
+    return member.committed(Set.copyOf(fetchPartitions())).values().stream()
+        .filter(Objects::nonNull)
+        .anyMatch(Checkpoint::isCheckpoint);
+  }
+
+  private boolean hasCopy(Map<String, String> copies) {
+    return copies.keySet().stream().anyMatch(key -> key.startsWith(createKey("")));
+  }
+
+  private String fetchStartOffsets() {
+    List<TopicPartition> partitions = fetchPartitions();
+    Map<TopicPartition, Long> startOffsets = member.beginningOffsets(partitions);
+    return partitions.stream()
+        .map(partition -> requireNonNull(startOffsets.get(partition)).toString())
+        .collect(joining(" "));
+  }
+
+  private List<TopicPartition> fetchPartitions() {
+    return KafkaCluster.getPartitions(KafkaCluster.describeTopic(admin, topic));
+  }
+
+  /** A partition that was added after the first start begins at offset 0. */
+  private static Checkpoint parseStart(String text, TopicPartition partition) {
+    String[] fields = text.split(" ", -1);
+    int index = partition.partition() + 1;
+    long offset = index < fields.length ? Long.parseLong(fields[index]) : 0;
+    return new Checkpoint(
+        fields[0], LogPosition.of(LogPosition.NO_EPOCH, offset), offset, offset > 0, 0);
+  }
+
+  private static Checkpoint parseCopy(String text) {
+    String[] fields = text.split(" ", 2);
+    return Checkpoint.parse(LogPosition.toKafkaOffset(Long.parseLong(fields[0]), fields[1]));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The next save repeats a copy that has failed.
+  private void sendCopy(TopicPartition partition, Checkpoint checkpoint) {
+    if (checkpoint.equals(sentCopies.put(partition, checkpoint))) {
+      return;
+    }
+    String text = checkpoint.position() + " " + checkpoint.toKafkaOffset().metadata();
+    producer.send(
+        copyTopic.createRecord(createKey(partition.partition()), text),
+        (_, error) -> {
+          if (error != null && sentCopies.remove(partition, checkpoint)) {
+            LOG.warn(
+                "Source {} will copy its offset of {} later: {}",
+                group,
+                partition,
+                error.toString());
+          }
+        });
+  }
+
+  private String createKey(Object suffix) {
+    return group + "/" + topic + "/" + suffix;
+  }
+
+  private void checkTopicId(String otherTopicId) {
+    if (!otherTopicId.equals(topicId)) {
+      throw new PawlException(
+          ErrorCode.SOURCE_MISMATCH,
+          "the topic was recreated: '%s' has had the ids %s and %s; use another --name to read the new topic"
+              .formatted(topic, topicId, otherTopicId));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.pawl.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TopicExistsException;
+
+/**
+ * A topic of one partition that holds a connector's progress as text, by key. Unlike a group's
+ * offset, a record there never expires and may exceed 4 KiB.
+ */
+final class CompactedTopic {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  /** The active segment is never compacted, so its size bounds a read of the topic. */
+  private static final int SEGMENT_BYTES = 16 << 20;
+
+  private final KafkaCluster kafka;
+  private final TopicPartition partition;
+
+  CompactedTopic(KafkaCluster kafka, String name) {
+    this.kafka = kafka;
+    partition = new TopicPartition(name, 0);
+  }
+
+  /** Needs no permission to create topics if the topic exists. */
+  void createIfMissing(Admin admin, int replicaCount, int minInSyncReplicaCount) {
+    if (KafkaCluster.findTopic(admin, partition.topic()).isPresent()) {
+      return;
+    }
+    NewTopic topic =
+        new NewTopic(partition.topic(), 1, (short) replicaCount)
+            .configs(
+                Map.of(
+                    TopicConfig.CLEANUP_POLICY_CONFIG,
+                    TopicConfig.CLEANUP_POLICY_COMPACT,
+                    TopicConfig.SEGMENT_BYTES_CONFIG,
+                    Integer.toString(SEGMENT_BYTES),
+                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                    "false",
+                    TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                    Integer.toString(minInSyncReplicaCount)));
+    try {
+      KafkaCluster.await(admin.createTopics(List.of(topic)).all());
+    } catch (TopicExistsException _) {
+      // Another process has created it.
+    }
+  }
+
+  ProducerRecord<byte[], byte[]> createRecord(String key, String value) {
+    return new ProducerRecord<>(
+        partition.topic(), partition.partition(), key.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  /** Returns the last committed value of each key. */
+  Map<String, String> readValues() {
+    // The read_committed end offset would omit a committed record whose marker is on its way.
+    long endOffset = new PartitionLog(kafka, partition).fetchEndOffset();
+    Map<String, String> valuesByKey = new HashMap<>();
+    try (Consumer<byte[], byte[]> consumer =
+        kafka.createConsumer(IsolationLevel.READ_COMMITTED, Map.of())) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      while (consumer.position(partition) < endOffset) {
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+          valuesByKey.compute(
+              new String(record.key(), UTF_8),
+              (_, _) -> record.value() == null ? null : new String(record.value(), UTF_8));
+        }
+      }
+    }
+    return valuesByKey;
+  }
+}
