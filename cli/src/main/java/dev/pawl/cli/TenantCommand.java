@@ -1,14 +1,16 @@
 package dev.pawl.cli;
 
-import static java.util.Objects.requireNonNullElse;
-
+import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
-import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Quotas.Kind;
+import dev.pawl.protocol.Quotas.Limit;
 import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -67,56 +69,50 @@ final class TenantCommand {
 
   @Command(name = "quota", description = "Shows a tenant's quotas, and changes those given.")
   static final class Quota extends OneTenant {
-    private record Limit(OptionSpec option, ToLongFunction<Quotas> getter) {
-      static Limit create(String name, String description, ToLongFunction<Quotas> getter) {
-        return new Limit(
-            OptionSpec.builder(name)
-                .paramLabel("N")
-                .type(Long.class)
-                .description(description)
-                .build(),
-            getter);
-      }
-
-      long getValue(Quotas current) {
-        return requireNonNullElse(option.<Long>getValue(), getter.applyAsLong(current));
-      }
-    }
-
-    /** In the order of the components of {@link Quotas}. */
-    private final List<Limit> limits =
-        List.of(
-            Limit.create("--messages-per-second", "On each event loop.", Quotas::messagesPerSecond),
-            Limit.create("--fuel-per-second", "On each event loop.", Quotas::fuelPerSecond),
-            Limit.create("--instance-count", "Over all partitions.", Quotas::instanceCount),
-            Limit.create("--state-bytes", "Over all partitions.", Quotas::stateBytes),
-            Limit.create("--timer-count", "Over all partitions.", Quotas::timerCount),
-            Limit.create("--backlog-bytes", "Of uncommitted outputs.", Quotas::backlogBytes),
-            Limit.create("--source-count", "In each partition.", Quotas::sourceCount),
-            Limit.create("--module-bytes", "Of all module versions.", Quotas::moduleBytes));
+    private final Map<Kind, OptionSpec> optionsByKind = new EnumMap<>(Kind.class);
 
     @Spec
     void addOptions(CommandSpec spec) {
-      limits.forEach(limit -> spec.addOption(limit.option()));
+      for (Kind kind : Kind.values()) {
+        OptionSpec option =
+            OptionSpec.builder("--" + kind.getFieldName().replace('_', '-'))
+                .paramLabel("N")
+                .type(Long.class)
+                .description(describeScope(kind))
+                .build();
+        optionsByKind.put(kind, option);
+        spec.addOption(option);
+      }
     }
 
     @Override
     void run(PawlClient client, Printer printer) {
-      Quotas current = client.getAdmin().getTenant(tenant).quotas();
-      long[] values = limits.stream().mapToLong(limit -> limit.getValue(current)).toArray();
-      Quotas quotas =
-          new Quotas(
-              values[0], values[1], values[2], values[3], values[4], values[5], values[6],
-              values[7]);
-      if (!quotas.equals(current)) {
-        client.getAdmin().setQuotas(tenant, quotas);
-      }
+      List<Limit> limits = new ArrayList<>();
+      optionsByKind.forEach(
+          (kind, option) -> {
+            if (option.getValue() instanceof Long value) {
+              limits.add(new Limit(kind, value));
+            }
+          });
+      Admin admin = client.getAdmin();
+      Tenant result =
+          limits.isEmpty() ? admin.getTenant(tenant) : admin.changeQuotas(tenant, limits);
       Row row = new Row();
-      for (Limit limit : limits) {
-        String name = limit.option().longestName().substring("--".length()).replace('-', '_');
-        row.add(name, limit.getValue(quotas));
-      }
+      result
+          .quotas()
+          .toLimits()
+          .forEach(limit -> row.add(limit.kind().getFieldName(), limit.value()));
       printer.printRecord(row);
+    }
+
+    private static String describeScope(Kind kind) {
+      return switch (kind) {
+        case MESSAGES_PER_SECOND, FUEL_PER_SECOND -> "On each event loop.";
+        case INSTANCE_COUNT, STATE_BYTES, TIMER_COUNT -> "Over all partitions.";
+        case BACKLOG_BYTES -> "Of uncommitted outputs.";
+        case SOURCE_COUNT -> "In each partition.";
+        case MODULE_BYTES -> "Of all module versions.";
+      };
     }
   }
 

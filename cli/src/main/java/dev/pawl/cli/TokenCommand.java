@@ -41,8 +41,8 @@ final class TokenCommand {
     @Option(
         names = "--role",
         required = true,
-        paramLabel = "send|read|admin",
-        description = "What it may do.")
+        paramLabel = "send|read|consume|admin",
+        description = "What it may do. A consumer reads, and also commits cursors.")
     private Principal.Role role;
 
     @Override

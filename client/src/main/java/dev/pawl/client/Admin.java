@@ -42,9 +42,9 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
-import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.protocol.TokenSecrets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Administration and inspection, by name. Thread-safe. Each method blocks, retries across leader
  * changes until the client's timeout, and fails with a {@link PawlException}.
+ *
+ * <p>A change applies at most once. If its method returns, it is in force on every partition. If it
+ * fails with any code but {@link ErrorCode#OUTCOME_UNKNOWN}, it had no effect.
  */
 public final class Admin {
   /** Some instances of a module. {@code nextPageToken} is null after the last page. */
@@ -89,16 +92,23 @@ public final class Admin {
 
   /** Removes a tenant with its streams, instances, outputs and tokens. */
   public void removeTenant(String tenant) {
-    callRemoval(Frames.CATALOG_GROUP, new RemoveTenant(tenant));
+    callCatalog(new RemoveTenant(tenant));
   }
 
+  /** Replaces all of a tenant's quotas. */
   public Tenant setQuotas(String tenant, Quotas quotas) {
-    return callCatalog(new SetQuotas(tenant, quotas));
+    return changeQuotas(tenant, quotas.toLimits());
+  }
+
+  /** Sets the quotas that {@code limits} names, and keeps the others. */
+  public Tenant changeQuotas(String tenant, List<Quotas.Limit> limits) {
+    return callCatalog(new SetQuotas(tenant, limits));
   }
 
   /** Creates a token for one tenant or, with a null tenant, for the cluster. */
   public IssuedToken createToken(@Nullable String tenant, Principal.Role role) {
-    return callCatalog(new CreateToken(tenant, role));
+    String secret = TokenSecrets.generateSecret(RandomIds::createLong);
+    return new IssuedToken(callCatalog(new CreateToken(tenant, role, secret)), secret);
   }
 
   public List<Token> listTokens(@Nullable String tenant) {
@@ -106,19 +116,18 @@ public final class Admin {
   }
 
   public void revokeToken(String tokenId) {
-    callRemoval(Frames.CATALOG_GROUP, new RevokeToken(tokenId));
+    callCatalog(new RevokeToken(tokenId));
   }
 
   /** Deploys or replaces a module, and creates its stream if needed. */
   public ModuleDefinition deployModule(
       String tenant, String stream, String module, byte[] wasm, boolean resetState) {
-    return callCatalog(
-        new DeployModule(tenant, stream, module, wasm, resetState, RandomIds.createLong()));
+    return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState));
   }
 
   /** Deploys an earlier version's binary as a new version; 0 means the one before the current. */
   public ModuleDefinition rollBackModule(String tenant, String stream, String module, int version) {
-    return callCatalog(new RollBackModule(tenant, stream, module, version, RandomIds.createLong()));
+    return callCatalog(new RollBackModule(tenant, stream, module, version));
   }
 
   public ModuleDefinition getModule(String tenant, String stream, String module) {
@@ -129,7 +138,7 @@ public final class Admin {
   }
 
   public void removeModule(String tenant, String stream, String module) {
-    callRemoval(Frames.CATALOG_GROUP, new RemoveModule(tenant, stream, module));
+    callCatalog(new RemoveModule(tenant, stream, module));
   }
 
   public StreamDefinition describeStream(String tenant, String stream) {
@@ -142,7 +151,7 @@ public final class Admin {
   }
 
   public void removeStream(String tenant, String stream) {
-    callRemoval(Frames.CATALOG_GROUP, new RemoveStream(tenant, stream));
+    callCatalog(new RemoveStream(tenant, stream));
   }
 
   /** See {@link CreateSubscription}. */
@@ -155,7 +164,7 @@ public final class Admin {
   }
 
   public void deleteSubscription(int streamId, String name) {
-    callRemoval(Frames.CATALOG_GROUP, new DeleteSubscription(streamId, name));
+    callCatalog(new DeleteSubscription(streamId, name));
   }
 
   /** Reads an instance linearizably, or fails with {@link ErrorCode#NOT_FOUND}. */
@@ -182,7 +191,7 @@ public final class Admin {
 
   /**
    * Resets, deletes or evicts an instance. A reset or delete is always conditional on a generation,
-   * so that a retry cannot wipe the messages that followed an unanswered attempt.
+   * so that a delayed attempt cannot wipe a later lifetime of the instance.
    *
    * @param ifGeneration the generation that the caller read, or null for the current one
    */
@@ -202,7 +211,7 @@ public final class Admin {
         generation = call(partition, new GetInstance(streamId, module, key)).generation();
       }
       try {
-        callRemoval(partition, new ChangeInstance(streamId, module, key, change, generation));
+        call(partition, new ChangeInstance(streamId, module, key, change, generation));
         return;
       } catch (PawlException e) {
         if (!readsGeneration || e.getCode() != ErrorCode.GENERATION_MISMATCH) {
@@ -287,22 +296,9 @@ public final class Admin {
     }
     int separator = id.indexOf('-');
     long sequence = Long.parseLong(id.substring(separator + 1));
-    callRemoval(
+    call(
         Integer.parseInt(id.substring(0, separator)),
         new ResubmitDeadLetter(streamId, sequence, isDiscarded));
-  }
-
-  /** Calls a request that has succeeded if its target is gone after an unanswered attempt. */
-  private void callRemoval(int groupId, Request<Done> request) {
-    try {
-      call(groupId, request);
-    } catch (PawlException e) {
-      boolean isGone =
-          e.getCause() instanceof PawlException retry && retry.getCode() == ErrorCode.NOT_FOUND;
-      if (!isGone) {
-        throw e;
-      }
-    }
   }
 
   private <R extends Record> R callCatalog(CatalogRequest<R> request) {

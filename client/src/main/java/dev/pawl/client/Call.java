@@ -2,15 +2,12 @@ package dev.pawl.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
-import dev.pawl.protocol.CatalogRequest.RemoveModule;
-import dev.pawl.protocol.CatalogRequest.RemoveStream;
-import dev.pawl.protocol.CatalogRequest.RemoveTenant;
-import dev.pawl.protocol.CatalogRequest.RevokeToken;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.Operation.Effect;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
@@ -19,24 +16,20 @@ import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.WireWriter;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request, attempted until it has a final answer or its deadline passes. Thread-safe. */
+/**
+ * One request, attempted until it has a final answer or its deadline passes. Thread-safe.
+ *
+ * <p>A change first obtains a {@link ChangeId} from its group, and every attempt carries it. The
+ * call reports that it had no effect only if every attempt was refused, or the refusal is final.
+ */
 final class Call<R extends Record> {
-  /** Requests whose retry fails if an earlier attempt took effect. */
-  private static final Set<Class<?>> CONSUMING_REQUESTS =
-      Set.of(
-          ChangeInstance.class,
-          ResubmitDeadLetter.class,
-          RemoveTenant.class,
-          RemoveStream.class,
-          RemoveModule.class,
-          RevokeToken.class,
-          DeleteSubscription.class);
+  /** The frame's header, and a change id. */
+  private static final int MAX_OVERHEAD_BYTES = 64;
 
   private final Router router;
   private final Scheduler scheduler;
@@ -48,8 +41,12 @@ final class Call<R extends Record> {
 
   private int failureCount;
   private @Nullable Failure lastFailure;
-  private boolean isInFlight;
-  private boolean mayHaveTakenEffect;
+  private @Nullable ChangeId changeId;
+  private boolean isEffectInFlight;
+
+  /** Why an attempt may have taken effect, if one may have. */
+  private @Nullable Failure indefiniteFailure;
+
   private boolean isEnded;
 
   Call(
@@ -67,8 +64,12 @@ final class Call<R extends Record> {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   CompletableFuture<R> start(Duration timeout) {
-    RecordCodec.write(body, Request.class, request);
-    if (body.getSize() > Limits.MAX_CLIENT_FRAME_BYTES - Frames.HEADER_BYTES) {
+    try {
+      RecordCodec.write(body, Request.class, request);
+    } catch (PawlException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    if (body.getSize() > Limits.MAX_CLIENT_FRAME_BYTES - MAX_OVERHEAD_BYTES) {
       String message =
           "request has %d bytes, but the limit is %d"
               .formatted(body.getSize(), Limits.MAX_CLIENT_FRAME_BYTES);
@@ -83,13 +84,15 @@ final class Call<R extends Record> {
   /** Ends this call without an answer. */
   synchronized void abort(Failure cause) {
     fail(
-        isInFlight || mayHaveTakenEffect
+        isEffectInFlight || indefiniteFailure != null
             ? new PawlException(ErrorCode.OUTCOME_UNKNOWN, cause.message())
             : cause.toException());
   }
 
   private synchronized void expire(Duration timeout) {
-    abort(Retries.createTimeoutFailure(timeout, lastFailure));
+    abort(
+        Retries.createTimeoutFailure(
+            timeout, indefiniteFailure == null ? lastFailure : indefiniteFailure));
   }
 
   private void attempt() {
@@ -106,12 +109,34 @@ final class Call<R extends Record> {
     Connection connection = route.connection();
     if (connection == null) {
       retryOrFail(requireNonNull(route.failure()));
-    } else if (connection.enqueue(Frames.CALL, groupId, body, new Attempt(route.nodeId()))) {
-      isInFlight = true;
+      return;
+    }
+    boolean isBegin = request.isChange() && changeId == null;
+    int frameType = changeId == null ? Frames.CALL : Frames.CHANGE;
+    if (connection.enqueue(
+        frameType, groupId, encodeBody(isBegin), new Attempt(route.nodeId(), isBegin))) {
+      isEffectInFlight = !isBegin && request.getOperation().effect() != Effect.NONE;
       connection.flush();
     } else {
       retryOrFail(Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"));
     }
+  }
+
+  private WireWriter encodeBody(boolean isBegin) {
+    if (!request.isChange()) {
+      return body;
+    }
+    WireWriter writer = new WireWriter();
+    RecordCodec.write(writer, Request.class, isBegin ? request.createBeginRequest() : request);
+    if (changeId != null) {
+      RecordCodec.write(writer, ChangeId.class, changeId);
+    }
+    return writer;
+  }
+
+  private synchronized void onBegun(ChangeId issued) {
+    changeId = issued;
+    scheduler.executeAfter(this::attempt, 0);
   }
 
   private void onFailure(int nodeId, Failure failure) {
@@ -119,21 +144,28 @@ final class Call<R extends Record> {
       router.onFailure(groupId, nodeId, failure);
     }
     synchronized (this) {
-      isInFlight = false;
-      mayHaveTakenEffect |= failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+      if (failure.isFinal()) {
+        indefiniteFailure = null;
+      } else if (isEffectInFlight && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        indefiniteFailure = failure;
+      }
+      isEffectInFlight = false;
       retryOrFail(failure);
     }
   }
 
   private void retryOrFail(Failure failure) {
     lastFailure = failure;
-    if (!Retries.isRetriable(failure.code())) {
+    if (failure.code() == ErrorCode.CHANGE_EXPIRED && indefiniteFailure == null) {
+      changeId = null;
+    } else if (!Retries.isRetriable(failure.code())) {
       fail(createFinalException(failure));
-    } else if (mayHaveTakenEffect && !isRepeatable()) {
+      return;
+    } else if (indefiniteFailure != null && !isRepeatable()) {
       abort(failure);
-    } else {
-      scheduler.executeAfter(this::attempt, Retries.getDelayMillis(++failureCount));
+      return;
     }
+    scheduler.executeAfter(this::attempt, Retries.getDelayMillis(++failureCount));
   }
 
   /** A second unconditional reset or delete would wipe the messages that followed the first. */
@@ -144,13 +176,16 @@ final class Call<R extends Record> {
   }
 
   private PawlException createFinalException(Failure failure) {
-    if (!mayHaveTakenEffect || !CONSUMING_REQUESTS.contains(request.getClass())) {
+    boolean isConsuming =
+        request instanceof ChangeInstance || request instanceof ResubmitDeadLetter;
+    if (indefiniteFailure == null || !(request.isChange() || isConsuming)) {
       return failure.toException();
     }
     PawlException exception =
         new PawlException(
             ErrorCode.OUTCOME_UNKNOWN,
-            "an unanswered attempt may have taken effect; the retry failed: " + failure.message());
+            "an earlier attempt may take effect (%s); the retry failed: %s"
+                .formatted(indefiniteFailure.message(), failure.message()));
     exception.initCause(failure.toException());
     return exception;
   }
@@ -164,15 +199,19 @@ final class Call<R extends Record> {
 
   private final class Attempt implements Connection.Handler {
     private final int nodeId;
+    private final boolean isBegin;
 
-    Attempt(int nodeId) {
+    Attempt(int nodeId, boolean isBegin) {
       this.nodeId = nodeId;
+      this.isBegin = isBegin;
     }
 
     @Override
     public boolean onFrame(byte[] frame) {
       if (Frames.getType(frame) == Frames.FAILURE) {
         onFailure(nodeId, Frames.decodeFailure(frame));
+      } else if (isBegin) {
+        onBegun(Frames.decodeReply(frame, request.createBeginRequest()));
       } else {
         R reply = Frames.decodeReply(frame, request);
         scheduler.executeCallback(() -> result.complete(reply));

@@ -1,21 +1,24 @@
 package dev.pawl.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -48,31 +51,63 @@ class AdminTest extends FakeClusterTestBase {
   }
 
   @Test
-  void removalWithALostAnswerSucceedsButASecondOneFails() {
-    AtomicBoolean exists = new AtomicBoolean(true);
-    cluster.script =
-        request -> {
-          if (!exists.getAndSet(false)) {
-            throw new PawlException(ErrorCode.NOT_FOUND, "no such tenant");
-          }
-          return null;
-        };
+  void everyAttemptOfAChangeCarriesOneId() {
+    cluster.script = request -> cluster.receivedChangeIds.size() < 3 ? null : new Done();
 
     client.getAdmin().removeTenant("tenant");
-    assertFails(() -> client.getAdmin().removeTenant("tenant"), ErrorCode.NOT_FOUND);
+    client.getAdmin().removeTenant("tenant");
+
+    assertThat(cluster.receivedChangeIds).hasSize(4);
+    assertThat(Set.copyOf(cluster.receivedChangeIds.subList(0, 3))).hasSize(1);
+    assertThat(Set.copyOf(cluster.receivedChangeIds)).hasSize(2);
   }
 
   @Test
-  void deployRetriesCarryTheSameChangeId() {
-    List<Long> changeIds = new CopyOnWriteArrayList<>();
+  void refusalAfterAnUnansweredAttemptMeansNoEffectOnlyIfItIsFinal() {
+    AtomicInteger attemptCount = new AtomicInteger();
     cluster.script =
         request -> {
-          changeIds.add(((DeployModule) request).changeId());
-          return changeIds.size() < 3 ? null : new ModuleDefinition(1, "module", List.of());
+          if (attemptCount.incrementAndGet() % 2 == 0) {
+            throw new PawlException(ErrorCode.QUOTA_EXCEEDED, "too many changes");
+          }
+          return null;
         };
+    Runnable deploy = () -> client.getAdmin().deployModule("tenant", "s", "m", Bytes.EMPTY, true);
 
-    client.getAdmin().deployModule("tenant", "stream", "module", Bytes.EMPTY, false);
-    assertThat(changeIds).hasSize(3).containsOnly(changeIds.get(0));
+    assertFails(deploy, ErrorCode.OUTCOME_UNKNOWN);
+    cluster.areRefusalsFinal = true;
+    assertFails(deploy, ErrorCode.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void expiredChangeBeginsAgainUnlessAnAttemptWasUnanswered() {
+    cluster.script =
+        request ->
+            switch (cluster.receivedChangeIds.size()) {
+              case 2 -> new Done();
+              case 3 -> null;
+              default -> throw new PawlException(ErrorCode.CHANGE_EXPIRED, "too old");
+            };
+
+    client.getAdmin().removeTenant("tenant");
+    assertThat(Set.copyOf(cluster.receivedChangeIds)).hasSize(2);
+    assertFails(() -> client.getAdmin().removeTenant("tenant"), ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.receivedChangeIds).hasSize(4);
+  }
+
+  @Test
+  void timeoutOfAChangeNamesWhatLagsAndThatOfAReadHadNoEffect() {
+    cluster.script =
+        request -> {
+          throw new PawlException(ErrorCode.OUTCOME_UNKNOWN, "partition 3 lags");
+        };
+    Duration timeout = Duration.ofSeconds(1);
+
+    assertThatThrownBy(() -> PawlClient.await(client.call(0, new RemoveTenant("tenant"), timeout)))
+        .hasMessageContaining("partition 3 lags")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    assertFails(
+        () -> PawlClient.await(client.call(0, new ListTenants(), timeout)), ErrorCode.UNAVAILABLE);
   }
 
   @Test

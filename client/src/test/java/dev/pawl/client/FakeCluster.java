@@ -2,7 +2,9 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -79,9 +81,12 @@ final class FakeCluster implements AutoCloseable {
   final AtomicInteger sendFrameCount = new AtomicInteger();
   final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
 
+  final List<ChangeId> receivedChangeIds = Collections.synchronizedList(new ArrayList<>());
+
   /** Answers requests that have no built-in answer; null closes the connection instead. */
   volatile Function<Request<?>, Record> script;
 
+  volatile boolean areRefusalsFinal;
   volatile double faultProbability;
 
   private final Random random;
@@ -174,7 +179,11 @@ final class FakeCluster implements AutoCloseable {
       } else if (Frames.getType(frame) == Frames.SEND) {
         handleSend(session, frame);
       } else {
-        Record reply = handleCall(nodeId, group, Frames.decodeCall(frame));
+        Frames.Call call = Frames.decodeRequest(frame);
+        if (call.changeId() != null) {
+          receivedChangeIds.add(call.changeId());
+        }
+        Record reply = handleCall(nodeId, group, call.request());
         if (reply == null || drawFault()) {
           session.close();
         } else {
@@ -182,7 +191,8 @@ final class FakeCluster implements AutoCloseable {
         }
       }
     } catch (PawlException e) {
-      session.send(Frames.encodeFailure(requestId, group, e.toFailure()));
+      Failure failure = areRefusalsFinal ? e.toFailure().asFinal() : e.toFailure();
+      session.send(Frames.encodeFailure(requestId, group, failure));
     }
   }
 
@@ -282,6 +292,8 @@ final class FakeCluster implements AutoCloseable {
         throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
       }
       return new Welcome(nodeId, System.currentTimeMillis(), Principal.OPERATOR);
+    } else if (request instanceof BeginCatalogChange) {
+      return new ChangeId(random.nextLong(), 0, 0, 0);
     } else if (request instanceof Ping) {
       return new Done();
     } else if (request instanceof GetRouting) {

@@ -1,31 +1,91 @@
 package dev.pawl.protocol;
 
+import static dev.pawl.protocol.Operation.Effect.CHANGE;
+import static dev.pawl.protocol.Operation.Effect.NONE;
+import static dev.pawl.protocol.Principal.Role.ADMIN;
+import static dev.pawl.protocol.Principal.Role.READ;
+import static dev.pawl.protocol.Principal.Role.SEND;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the leader of the catalog. */
 public sealed interface CatalogRequest<R extends Record> extends Request<R> {
+  /** Returns what the request counts against its tenant's rate of changes. */
+  default int getCost() {
+    return isChange() ? 1 : 0;
+  }
+
+  /** A change to the tenant that had this name when the change began. */
+  interface TenantChange {
+    @Nullable String tenant();
+  }
+
+  /** A change to the stream that had this name when the change began. */
+  interface StreamChange extends TenantChange {
+    @Override
+    String tenant();
+
+    String stream();
+  }
+
+  /** A change to the module that had this name when the change began. */
+  interface ModuleChange extends StreamChange {
+    String module();
+  }
+
+  /** Issues the id for one change. */
+  @Operation(roles = READ, effect = NONE)
+  record BeginCatalogChange() implements CatalogRequest<ChangeId> {}
+
   /** Succeeds, with no change, if the tenant exists. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
   record CreateTenant(String tenant) implements CatalogRequest<Tenant> {}
 
   /** Removes a tenant with its streams, instances, outputs and tokens. */
-  record RemoveTenant(String tenant) implements CatalogRequest<Done> {}
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record RemoveTenant(String tenant) implements CatalogRequest<Done>, TenantChange {}
 
   /** Lists the tenants that the token can reach. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record ListTenants() implements CatalogRequest<Tenants> {}
 
-  record SetQuotas(String tenant, Quotas quotas) implements CatalogRequest<Tenant> {}
+  /** Sets the quotas that {@code limits} names, and keeps the others. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record SetQuotas(String tenant, List<Quotas.Limit> limits)
+      implements CatalogRequest<Tenant>, TenantChange {}
 
   record Tenant(int id, String name, Quotas quotas) {}
 
   record Tenants(List<Tenant> tenants) {}
 
-  /** Creates a token for one tenant or, with a null tenant, for the cluster. */
-  record CreateToken(@Nullable String tenant, Principal.Role role)
-      implements CatalogRequest<IssuedToken> {}
+  /**
+   * Creates a token for one tenant or, with a null tenant, for the cluster.
+   *
+   * @param secret from {@link TokenSecrets}. The catalog keeps only its hash, so it could not give
+   *     a secret of its own to a retry
+   */
+  @Operation(roles = ADMIN, effect = CHANGE, awaitsEarlierChanges = false)
+  record CreateToken(@Nullable String tenant, Principal.Role role, String secret)
+      implements CatalogRequest<Token>, TenantChange {
+    @Override
+    public String toString() {
+      return "CreateToken[tenant=" + tenant + ", role=" + role + "]";
+    }
+  }
 
-  record RevokeToken(String tokenId) implements CatalogRequest<Done> {}
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record RevokeToken(String tokenId) implements CatalogRequest<Done> {
+    /** It is free, so that a stolen token cannot prevent its own revocation. */
+    @Override
+    public int getCost() {
+      return 0;
+    }
+  }
 
+  @Operation(roles = ADMIN, effect = NONE)
   record ListTokens(@Nullable String tenant) implements CatalogRequest<Tokens> {}
 
   /** Only a hash of {@code secret} is stored, so it is shown once. */
@@ -35,64 +95,100 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record Tokens(List<Token> tokens) {}
 
-  /**
-   * Deploys a module, and creates its stream if needed.
-   *
-   * @param changeId random, and the same in each retry, so that a retry deploys nothing twice
-   */
-  record DeployModule(
-      String tenant, String stream, String module, byte[] wasm, boolean resetState, long changeId)
-      implements CatalogRequest<ModuleDefinition> {}
+  /** Deploys a module, and creates its stream if needed. */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record DeployModule(String tenant, String stream, String module, byte[] wasm, boolean resetState)
+      implements CatalogRequest<ModuleDefinition>, ModuleChange {
+    private static final int BYTES_PER_CHANGE = 128 << 10;
+
+    /** Every node compiles the module, so a large one costs more. */
+    @Override
+    public int getCost() {
+      return 1 + wasm.length / BYTES_PER_CHANGE;
+    }
+  }
 
   /** Deploys an earlier version's binary as a new version; 0 means the one before the current. */
-  record RollBackModule(String tenant, String stream, String module, int version, long changeId)
-      implements CatalogRequest<ModuleDefinition> {}
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record RollBackModule(String tenant, String stream, String module, int version)
+      implements CatalogRequest<ModuleDefinition>, ModuleChange {}
 
+  @Operation(roles = ADMIN, effect = CHANGE)
   record RemoveModule(String tenant, String stream, String module)
-      implements CatalogRequest<Done> {}
+      implements CatalogRequest<Done>, ModuleChange {}
 
-  record RemoveStream(String tenant, String stream) implements CatalogRequest<Done> {}
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record RemoveStream(String tenant, String stream) implements CatalogRequest<Done>, StreamChange {}
 
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record DescribeStream(String tenant, String stream) implements CatalogRequest<StreamDefinition> {}
 
   /** Lists the streams of a tenant or, with a null tenant, all that the token can reach. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record ListStreams(@Nullable String tenant) implements CatalogRequest<Streams> {}
 
   record Streams(List<StreamDefinition> streams) {}
 
   /**
    * Creates a subscription that starts at the oldest retained output, or returns the existing one.
+   * Only an administrator's request can create one.
    *
    * @param streamId a stream, or {@link PartitionRequest#ALL_STREAMS}
    * @param replacesDefault also deletes the {@code default} subscription of every stream in scope,
    *     and for all streams, gives none to later streams while this subscription exists
    */
+  @Operation(roles = READ, effect = CHANGE)
   record CreateSubscription(int streamId, String name, boolean replacesDefault)
       implements CatalogRequest<Subscription> {}
 
+  /** Deletes the subscription that had this name when the change began. */
+  @Operation(roles = ADMIN, effect = CHANGE)
   record DeleteSubscription(int streamId, String name) implements CatalogRequest<Done> {}
 
+  @Operation(roles = READ, effect = NONE)
   record ListSubscriptions(int streamId) implements CatalogRequest<Subscriptions> {}
 
   record Subscriptions(List<Subscription> subscriptions) {}
 
-  /** Adds a running node that has no cluster. Succeeds, with no change, if it was added before. */
-  record AddNode(NodeSpec node) implements CatalogRequest<Done> {}
+  /** Adds running nodes that have no cluster, all or none. One that was added before is skipped. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
+  record AddNodes(List<NodeSpec> nodes) implements CatalogRequest<Done> {}
 
   /**
-   * Starts to move every replica off a node or, if not {@code isDraining}, lets it take replicas
-   * again. It returns at once; {@link ClusterStatus.Member#assignedReplicaCount} shows the
-   * progress.
+   * Starts to move every replica off some nodes or, if not {@code isDraining}, lets them take
+   * replicas again. It returns at once; {@link ListNodes} shows the progress.
    */
-  record DrainNode(int nodeId, boolean isDraining) implements CatalogRequest<Done> {}
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
+  record DrainNodes(List<Integer> nodeIds, boolean isDraining) implements CatalogRequest<Done> {}
 
   /**
-   * Drains a node, and then deletes it from the cluster. It returns at once; the node is removed
-   * when {@link ClusterStatus#members} no longer lists it. Its id cannot be used again.
+   * Drains nodes, and then deletes them from the cluster. It returns at once; a node is removed
+   * when {@link ListNodes} no longer has it. Its id cannot be used again.
    */
-  record RemoveNode(int nodeId) implements CatalogRequest<Done> {}
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
+  record RemoveNodes(List<Integer> nodeIds) implements CatalogRequest<Done> {}
+
+  /** Reads the placement linearizably, so it can decide whether a node's data may be deleted. */
+  @Operation(roles = READ, isClusterWide = true, effect = NONE)
+  record ListNodes() implements CatalogRequest<Nodes> {}
+
+  record Nodes(List<NodePlacement> nodes, int movingPartitionCount) {}
+
+  /**
+   * What the catalog requires of one node.
+   *
+   * @param isDraining also true while it {@code isLeaving}
+   * @param replicaCount the partitions of which it must keep a replica
+   */
+  record NodePlacement(
+      int id, boolean isDraining, boolean isLeaving, boolean isCatalogVoter, int replicaCount) {}
 
   /** Returns the number of committed changes, which a node's copy has once it is current. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record GetCatalogVersion() implements CatalogRequest<CatalogVersion> {}
 
   record CatalogVersion(long version) {}

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable view of the committed catalog: what partitions need of it. Thread-safe. */
 public interface Definitions {
-  /** Returns a number that rises when, and only when, another answer of this interface changes. */
+  /** Returns a number that rises when another answer here changes, or a token is revoked. */
   long getRevision();
 
   Partitioner getPartitioner();

@@ -36,5 +36,7 @@ public enum ErrorCode {
   /** A resubmitted callback trapped again, so its dead letter remains under a new id. */
   CALLBACK_TRAPPED,
   /** The request would discard data, and must say that it may. It had no effect. */
-  CONFIRMATION_REQUIRED
+  CONFIRMATION_REQUIRED,
+  /** The change is too old for its group to apply safely. It had no effect; begin it again. */
+  CHANGE_EXPIRED
 }

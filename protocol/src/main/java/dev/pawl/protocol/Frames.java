@@ -2,6 +2,7 @@ package dev.pawl.protocol;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames of a client connection. On the socket, each follows its length as a little-endian u32.
@@ -12,8 +13,9 @@ import java.lang.reflect.Type;
  * SEND         messages until the end of the frame; see {@link MessageCursor}
  * SEND_RESULT  outcomes of some of those messages; see {@link SendResults}
  * CALL         a {@link Request}
+ * CHANGE       a request that is a {@linkplain Operation.Effect#CHANGE change}, and its {@link ChangeId}
  * REPLY        the request's result
- * FAILURE      a {@link Failure} that answers a CALL, or all unanswered messages of a SEND
+ * FAILURE      a {@link Failure} that answers a request, or all unanswered messages of a SEND
  * </pre>
  *
  * <p>The first frame is a CALL of {@link NodeRequest.Hello}, which carries the protocol version.
@@ -26,6 +28,7 @@ public final class Frames {
   public static final int CALL = 3;
   public static final int REPLY = 4;
   public static final int FAILURE = 5;
+  public static final int CHANGE = 6;
 
   /** The group id of a {@link NodeRequest}. */
   public static final int NO_GROUP = -1;
@@ -46,6 +49,9 @@ public final class Frames {
           return (Class<?>) ((ParameterizedType) family).getActualTypeArguments()[0];
         }
       };
+
+  /** The body of a CALL or CHANGE frame. Only a change has a {@code changeId}. */
+  public record Call(Request<?> request, @Nullable ChangeId changeId) {}
 
   private Frames() {}
 
@@ -73,8 +79,28 @@ public final class Frames {
     return encode(CALL, requestId, groupId, Request.class, request);
   }
 
+  public static byte[] encodeChange(
+      long requestId, int groupId, Request<?> request, ChangeId changeId) {
+    WireWriter writer = writeHeader(new WireWriter(), CHANGE, requestId, groupId);
+    RecordCodec.write(writer, Request.class, request);
+    RecordCodec.write(writer, ChangeId.class, changeId);
+    return writer.toByteArray();
+  }
+
   public static Request<?> decodeCall(byte[] frame) {
     return RecordCodec.read(readBody(frame), Request.class);
+  }
+
+  /** Decodes a CALL or CHANGE frame, and checks that its type is the one that its request needs. */
+  public static Call decodeRequest(byte[] frame) {
+    WireReader reader = readBody(frame);
+    Request<?> request = RecordCodec.read(reader, Request.class);
+    if (getType(frame) != (request.isChange() ? CHANGE : CALL)) {
+      throw new MalformedDataException(
+          "a frame of type %d cannot carry %s"
+              .formatted(getType(frame), request.getClass().getSimpleName()));
+    }
+    return new Call(request, request.isChange() ? RecordCodec.read(reader, ChangeId.class) : null);
   }
 
   public static byte[] encodeReply(long requestId, int groupId, Record result) {

@@ -1,25 +1,43 @@
 package dev.pawl.protocol;
 
+import static dev.pawl.protocol.Operation.Effect.IDEMPOTENT;
+import static dev.pawl.protocol.Operation.Effect.NONE;
+import static dev.pawl.protocol.Principal.Role.ADMIN;
+import static dev.pawl.protocol.Principal.Role.READ;
+import static dev.pawl.protocol.Principal.Role.SEND;
+
 import java.util.List;
 
 /** A request that any node answers by itself, from its copy of the catalog. */
 public sealed interface NodeRequest<R extends Record> extends Request<R> {
   /** Opens a connection. The client sends nothing else until the reply. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record Hello(int protocolVersion, String token) implements NodeRequest<Welcome> {}
 
   /** The reply to {@link Hello}. Clients take source epochs from {@code timeMillis}. */
   record Welcome(int nodeId, long timeMillis, Principal principal) {}
 
   /** Shows that the node is alive. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record Ping() implements NodeRequest<Done> {}
 
   /** Fails with {@link ErrorCode#NOT_INITIALIZED} until the node has a catalog. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record GetRouting() implements NodeRequest<Routing> {}
 
   /**
    * Finds a stream's id while the catalog has no leader. The answer may be stale, so clients ask
    * {@link CatalogRequest.DescribeStream} first.
    */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
   record FindStream(String tenant, String stream) implements NodeRequest<StreamDefinition> {}
 
   /**
@@ -28,18 +46,22 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    * {@link ErrorCode#ALREADY_EXISTS} if one of the nodes belongs to a cluster, as it may on a
    * retry.
    */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record InitCluster(List<NodeSpec> nodes, int partitionCount) implements NodeRequest<Done> {
     public static final int DEFAULT_PARTITION_COUNT = 240;
     public static final int MAX_PARTITION_COUNT = 4096;
   }
 
   /** Describes this node, for operators only. It is answered before the node has a cluster too. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record GetNodeStatus() implements NodeRequest<NodeStatus> {}
 
   /** Polls every node, for cluster-wide tokens that may read. It needs no catalog leader. */
+  @Operation(roles = READ, isClusterWide = true, effect = NONE)
   record GetClusterStatus() implements NodeRequest<ClusterStatus> {}
 
   /** Reads this node's counters of the tenants that the token may read. */
+  @Operation(roles = READ, effect = NONE)
   record GetTraffic() implements NodeRequest<Traffic> {}
 
   /**
@@ -59,5 +81,6 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    * @param isLost whether groups that lost nodes leave with no majority continue with their
    *     surviving replicas, and so lose the messages that no survivor holds
    */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record ProceedWithout(int downNodeId, boolean isLost) implements NodeRequest<Done> {}
 }

@@ -1,5 +1,12 @@
 package dev.pawl.protocol;
 
+import static dev.pawl.protocol.Operation.Effect.IDEMPOTENT;
+import static dev.pawl.protocol.Operation.Effect.NONE;
+import static dev.pawl.protocol.Principal.Role.ADMIN;
+import static dev.pawl.protocol.Principal.Role.CONSUME;
+import static dev.pawl.protocol.Principal.Role.READ;
+import static dev.pawl.protocol.Principal.Role.SEND;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +22,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * Opens a named source, unless it has a higher epoch already. The mark's epoch tells which.
    * Repeating an open changes nothing.
    */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
   record OpenSource(int streamId, long sourceId, long epoch)
       implements PartitionRequest<SourceMark> {}
 
@@ -27,12 +35,14 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param keyId from {@link Sources#getEphemeralId(String)}
    */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
   record ClaimIdempotencyKey(int streamId, long keyId, long digest)
       implements PartitionRequest<Claim> {}
 
   /** {@code timeMillis} is when the key was first claimed; a repeat does not renew it. */
   record Claim(long timeMillis) {}
 
+  @Operation(roles = READ, effect = NONE)
   record GetInstance(int streamId, String module, String key)
       implements PartitionRequest<Instance> {}
 
@@ -42,6 +52,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record Timer(int id, long deadlineMillis) {}
 
   /** Lists a page of instances in key order. {@code pageToken} is empty for the first page. */
+  @Operation(roles = READ, effect = NONE)
   record ListInstances(int streamId, String module, byte[] pageToken)
       implements PartitionRequest<InstancePage> {}
 
@@ -54,6 +65,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param ifGeneration unless null, the request fails with {@link ErrorCode#GENERATION_MISMATCH}
    *     if the instance was created, reset or converted after that generation
    */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record ChangeInstance(
       int streamId, String module, String key, Change change, @Nullable Long ifGeneration)
       implements PartitionRequest<Done> {}
@@ -66,6 +78,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   }
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */
+  @Operation(roles = READ, effect = NONE)
   record ReplayInstance(int streamId, String module, String key)
       implements PartitionRequest<Replay> {}
 
@@ -105,6 +118,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param waitMillis how long to wait if there is none; with 0, or from the stored cursor, the
    *     read does not wait and is linearizable
    */
+  @Operation(roles = READ, effect = NONE)
   record ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis)
       implements PartitionRequest<OutputPage> {}
 
@@ -116,10 +130,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record OutputPage(List<Output> outputs, long nextCursor, long lastSequence) {}
 
   /** Declares that a subscription has processed all outputs up to {@code cursor}. */
+  @Operation(roles = CONSUME, effect = IDEMPOTENT)
   record CommitCursor(int streamId, String subscription, long cursor)
       implements PartitionRequest<Done> {}
 
   /** Lists the dead letters that follow the sequence {@code cursor}; the last page is empty. */
+  @Operation(roles = READ, effect = NONE)
   record ListDeadLetters(int streamId, long cursor) implements PartitionRequest<DeadLetters> {}
 
   record DeadLetters(List<DeadLetter> deadLetters) {}
@@ -128,10 +144,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * Removes a dead letter and, unless {@code isDiscarded}, runs its callback again on its module,
    * atomically. If that traps too, there is a new dead letter.
    */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)
       implements PartitionRequest<Done> {}
 
   /** Reads the recent guest log lines that this leader holds in memory. */
+  @Operation(roles = READ, effect = NONE)
   record ReadLogs(int streamId) implements PartitionRequest<LogLines> {}
 
   record LogLines(List<LogLine> lines) {}
@@ -139,6 +157,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record LogLine(long timeMillis, String module, String key, String text) {}
 
   /** Reports what one stream, or each of {@link #ALL_STREAMS}, holds in this partition. */
+  @Operation(roles = READ, effect = NONE)
   record GetUsage(int streamId) implements PartitionRequest<Usage> {}
 
   record Usage(List<StreamUsage> streams) {}
@@ -157,5 +176,6 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * The prepare phase of a catalog change, for operators only: once it is answered, this and every
    * later leader of the partition works with {@link Definitions} of at least {@code revision}.
    */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record AwaitRevision(long revision) implements PartitionRequest<Done> {}
 }

@@ -15,10 +15,12 @@ public record Principal(int tenantId, Role role) {
   public enum Role {
     /** Sends messages. */
     SEND,
-    /** Reads outputs, instances, dead letters and logs, and commits cursors. */
+    /** Reads outputs, instances, dead letters and logs. */
     READ,
-    /** Does both, and changes modules, instances, subscriptions and tokens. */
-    ADMIN
+    /** Does all that the others do, and changes modules, instances, subscriptions and tokens. */
+    ADMIN,
+    /** Reads, and commits cursors, which releases the outputs before them. */
+    CONSUME
   }
 
   public boolean canReach(int otherTenantId) {
@@ -26,7 +28,9 @@ public record Principal(int tenantId, Role role) {
   }
 
   public boolean hasRole(Role required) {
-    return role == Role.ADMIN || role == required;
+    return role == Role.ADMIN
+        || role == required
+        || (role == Role.CONSUME && required == Role.READ);
   }
 
   /** Throws {@link ErrorCode#PERMISSION_DENIED} unless this principal has the role and scope. */

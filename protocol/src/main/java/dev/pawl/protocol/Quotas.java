@@ -1,5 +1,10 @@
 package dev.pawl.protocol;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
 /**
  * A tenant's limits.
  *
@@ -22,4 +27,46 @@ public record Quotas(
   public static final Quotas DEFAULT =
       new Quotas(
           1_000_000, 500_000_000, 20_000_000, 32L << 30, 5_000_000, 1L << 30, 50_000, 64L << 20);
+
+  /** One quota. The constants are in the order of the components. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  public enum Kind {
+    MESSAGES_PER_SECOND(Quotas::messagesPerSecond),
+    FUEL_PER_SECOND(Quotas::fuelPerSecond),
+    INSTANCE_COUNT(Quotas::instanceCount),
+    STATE_BYTES(Quotas::stateBytes),
+    TIMER_COUNT(Quotas::timerCount),
+    BACKLOG_BYTES(Quotas::backlogBytes),
+    SOURCE_COUNT(Quotas::sourceCount),
+    MODULE_BYTES(Quotas::moduleBytes);
+
+    private final ToLongFunction<Quotas> getter;
+
+    Kind(ToLongFunction<Quotas> getter) {
+      this.getter = getter;
+    }
+
+    /** Returns the quota's name in JSON. */
+    public String getFieldName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The value of one quota. */
+  public record Limit(Kind kind, long value) {}
+
+  public List<Limit> toLimits() {
+    return Arrays.stream(Kind.values())
+        .map(kind -> new Limit(kind, kind.getter.applyAsLong(this)))
+        .toList();
+  }
+
+  /** Returns these quotas, with those that {@code changed} names replaced. */
+  @SuppressWarnings("EnumOrdinal")
+  public Quotas withLimits(List<Limit> changed) {
+    long[] values = toLimits().stream().mapToLong(Limit::value).toArray();
+    changed.forEach(limit -> values[limit.kind().ordinal()] = limit.value());
+    return new Quotas(
+        values[0], values[1], values[2], values[3], values[4], values[5], values[6], values[7]);
+  }
 }

@@ -1,7 +1,12 @@
 package dev.pawl.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.Principal.Role;
+import java.util.Arrays;
+
 /**
- * The body of a CALL frame.
+ * The body of a CALL or CHANGE frame. Each kind is a record with an {@link Operation} annotation.
  *
  * @param <R> the result that a REPLY frame carries
  */
@@ -9,4 +14,26 @@ public sealed interface Request<R extends Record>
     permits NodeRequest, CatalogRequest, PartitionRequest {
   /** The result of a request that only succeeds or fails. */
   record Done() {}
+
+  default Operation getOperation() {
+    return requireNonNull(getClass().getAnnotation(Operation.class));
+  }
+
+  default boolean isChange() {
+    return getOperation().effect() == Operation.Effect.CHANGE;
+  }
+
+  /** Returns the request with which the same group issues a {@link ChangeId} for this one. */
+  default Request<ChangeId> createBeginRequest() {
+    return new CatalogRequest.BeginCatalogChange();
+  }
+
+  /** Throws {@link ErrorCode#PERMISSION_DENIED} unless the operation admits {@code principal}. */
+  default void authorize(Principal principal) {
+    Operation operation = getOperation();
+    Role[] roles = operation.roles();
+    principal.require(
+        Arrays.stream(roles).filter(principal::hasRole).findAny().orElse(roles[0]),
+        operation.isClusterWide() ? Principal.ALL_TENANTS : principal.tenantId());
+  }
 }

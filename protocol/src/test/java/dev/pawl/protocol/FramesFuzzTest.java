@@ -29,8 +29,8 @@ class FramesFuzzTest {
     for (Request<?> request :
         List.<Request<?>>of(
             new NodeRequest.Hello(1, "token"),
-            new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT),
-            new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true, -1),
+            new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT.toLimits()),
+            new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true),
             new PartitionRequest.ChangeInstance(1, "m", "key", Change.EVICT, 7L))) {
       seeds.add(encodeRequest(request));
     }

@@ -17,9 +17,9 @@ class RecordCodecTest {
   private static final List<Request<?>> REQUESTS =
       List.of(
           new NodeRequest.Hello(1, "tökén"),
-          new CatalogRequest.CreateToken(null, Role.READ),
-          new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT),
-          new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true, Long.MIN_VALUE),
+          new CatalogRequest.CreateToken(null, Role.READ, "secret"),
+          new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT.toLimits()),
+          new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true),
           new ChangeInstance(-1, "m", "", Change.EVICT, 7L));
 
   @Test

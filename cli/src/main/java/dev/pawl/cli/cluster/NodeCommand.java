@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.cli.Progress;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
-import dev.pawl.protocol.ClusterStatus;
-import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
+import dev.pawl.protocol.CatalogRequest.NodePlacement;
+import dev.pawl.protocol.CatalogRequest.Nodes;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.NodeMain;
@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -102,8 +101,8 @@ public final class NodeCommand {
       throws IOException {
     submitAndWait(
         options,
-        nodeId -> new DrainNode(nodeId, !isCancelled),
-        (member, status) -> isCancelled || isDrained(member, status));
+        new DrainNodes(options.nodeIds, !isCancelled),
+        (node, placement) -> isCancelled || isDrained(node, placement));
     for (int nodeId : options.nodeIds) {
       getCommandLine()
           .getOut()
@@ -113,7 +112,7 @@ public final class NodeCommand {
 
   @Command(name = "remove", description = "Drains nodes, up or down, and removes them permanently.")
   void removeNodes(@Mixin EvacuationOptions options) throws IOException {
-    submitAndWait(options, RemoveNode::new, (_, _) -> false);
+    submitAndWait(options, new RemoveNodes(options.nodeIds), (node, _) -> isRemoved(node));
     for (int nodeId : options.nodeIds) {
       getCommandLine()
           .getOut()
@@ -122,35 +121,32 @@ public final class NodeCommand {
   }
 
   /**
-   * Sends all requests first, so that no replica moves to a node that is leaving too. Then it polls
-   * until each node is finished, or is no longer a member.
+   * Makes the change, and polls until each node is finished or is no longer a member. Only the
+   * catalog's leader is asked: another node's view may lack a member that still holds replicas.
    */
   private void submitAndWait(
       EvacuationOptions options,
-      IntFunction<CatalogRequest<?>> createRequest,
-      BiPredicate<Member, ClusterStatus> isFinished)
+      CatalogRequest<?> change,
+      BiPredicate<NodePlacement, Nodes> isFinished)
       throws IOException {
     AtomicReference<String> progress = new AtomicReference<>("Waiting for the catalog...");
     try (PawlClient client = options.cluster.connect();
         Progress _ = Progress.start(getCommandLine().getErr(), progress::get)) {
-      for (int nodeId : options.nodeIds) {
-        PawlClient.await(client.call(Frames.CATALOG_GROUP, createRequest.apply(nodeId)));
-      }
+      PawlClient.await(client.call(Frames.CATALOG_GROUP, change));
       Polling.Condition isDone =
           () -> {
-            ClusterStatus status = PawlClient.await(client.callAnyNode(new GetClusterStatus()));
-            Optional<Member> unfinished =
-                status.members().stream()
-                    .filter(member -> options.nodeIds.contains(member.spec().id()))
-                    .filter(member -> !isFinished.test(member, status))
+            Nodes placement = readPlacement(client);
+            Optional<NodePlacement> unfinished =
+                placement.nodes().stream()
+                    .filter(node -> options.nodeIds.contains(node.id()))
+                    .filter(node -> !isFinished.test(node, placement))
                     .findFirst();
-            unfinished.ifPresent(member -> progress.set(describeProgress(member, status)));
+            unfinished.ifPresent(node -> progress.set(describeProgress(node, placement)));
             return unfinished.isEmpty();
           };
       if (!Polling.waitUntil(options.timeout, isDone)) {
-        throw new PawlException(
-            ErrorCode.UNAVAILABLE,
-            "still draining after %d s. %s 'pawl cluster status' shows the progress"
+        throw createUnfinished(
+            "it has not finished after %d s. %s"
                 .formatted(options.timeout.toSeconds(), progress.get()));
       }
     }
@@ -160,16 +156,41 @@ public final class NodeCommand {
     return requireNonNull(command).commandLine();
   }
 
-  private static boolean isDrained(Member member, ClusterStatus status) {
-    return member.isDraining()
-        && member.assignedReplicaCount() == 0
-        && !member.isCatalogVoter()
-        && status.movingPartitionCount() == 0;
+  private static Nodes readPlacement(PawlClient client) {
+    try {
+      return PawlClient.await(client.call(Frames.CATALOG_GROUP, new ListNodes()));
+    } catch (PawlException e) {
+      throw createUnfinished("the catalog does not answer: " + e.getMessage() + ".");
+    }
   }
 
-  private static String describeProgress(Member member, ClusterStatus status) {
+  private static boolean isDrained(NodePlacement node, Nodes placement) {
+    if (!node.isDraining()) {
+      throw createUnfinished("another command has cancelled the drain of node " + node.id() + ".");
+    }
+    return node.replicaCount() == 0
+        && !node.isCatalogVoter()
+        && placement.movingPartitionCount() == 0;
+  }
+
+  /** A node that is still listed is never removed, but its removal may have been cancelled. */
+  private static boolean isRemoved(NodePlacement node) {
+    if (!node.isLeaving()) {
+      throw createUnfinished(
+          "another command has cancelled the removal of node " + node.id() + ".");
+    }
+    return false;
+  }
+
+  private static PawlException createUnfinished(String reason) {
+    return new PawlException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the change was accepted, but %s Keep the nodes' data; 'pawl cluster status' shows the progress"
+            .formatted(reason));
+  }
+
+  private static String describeProgress(NodePlacement node, Nodes placement) {
     return "Node %d has %d replicas left; %d partitions are moving..."
-        .formatted(
-            member.spec().id(), member.assignedReplicaCount(), status.movingPartitionCount());
+        .formatted(node.id(), node.replicaCount(), placement.movingPartitionCount());
   }
 }

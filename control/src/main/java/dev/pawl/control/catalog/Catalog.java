@@ -3,10 +3,13 @@ package dev.pawl.control.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
+import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -49,6 +52,9 @@ public final class Catalog implements Definitions {
   private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
   private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
+  private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
+  private EnforcementRow enforcement = new EnforcementRow(0, 0);
+  private RecentChanges recentChanges = RecentChanges.EMPTY;
 
   private Catalog() {}
 
@@ -65,6 +71,9 @@ public final class Catalog implements Definitions {
     binaries = base.binaries;
     binaryReferenceCounts = base.binaryReferenceCounts;
     subscriptions = base.subscriptions;
+    replacedDefaults = base.replacedDefaults;
+    enforcement = base.enforcement;
+    recentChanges = base.recentChanges;
   }
 
   /** Returns the catalog that results from {@code mutations}. */
@@ -98,6 +107,14 @@ public final class Catalog implements Definitions {
     return counters;
   }
 
+  public EnforcementRow getEnforcement() {
+    return enforcement;
+  }
+
+  public RecentChanges getRecentChanges() {
+    return recentChanges;
+  }
+
   public ClusterRow getCluster() {
     return cluster;
   }
@@ -125,6 +142,15 @@ public final class Catalog implements Definitions {
     return requireNonNull(assignments.get(groupId));
   }
 
+  /** Counts the started partitions whose replicas are not yet the assigned ones. */
+  public int countMovingPartitions() {
+    return (int)
+        assignments.values().stream()
+            .skip(1)
+            .filter(assignment -> !assignment.isNew() && !assignment.isSettled())
+            .count();
+  }
+
   public Routing createRouting() {
     return new Routing(
         counters.routingRevision(),
@@ -145,7 +171,7 @@ public final class Catalog implements Definitions {
 
   /** Returns every stream, ordered by tenant and name. */
   public Collection<StreamRow> getStreams() {
-    return streamsByPath.values();
+    return streamsByPath.values().stream().map(this::omitReplacedDefault).toList();
   }
 
   public List<StreamRow> getStreams(TenantRow tenant) {
@@ -154,17 +180,19 @@ public final class Catalog implements Definitions {
     for (var entry = streamsByPath.ceilingEntry(prefix);
         entry != null && entry.getKey().startsWith(prefix);
         entry = streamsByPath.higherEntry(entry.getKey())) {
-      result.add(entry.getValue());
+      result.add(omitReplacedDefault(entry.getValue()));
     }
     return result;
   }
 
   public @Nullable StreamRow findStreamRow(String tenant, String stream) {
-    return streamsByPath.get(getPath(tenant, stream));
+    StreamRow row = streamsByPath.get(getPath(tenant, stream));
+    return row == null ? null : omitReplacedDefault(row);
   }
 
   public @Nullable StreamRow findStreamRow(int streamId) {
-    return streams.get(streamId);
+    StreamRow row = streams.get(streamId);
+    return row == null ? null : omitReplacedDefault(row);
   }
 
   public Collection<TokenRow> getTokens() {
@@ -203,7 +231,7 @@ public final class Catalog implements Definitions {
 
   @Override
   public @Nullable StreamDefinition findStream(int streamId) {
-    StreamRow stream = streams.get(streamId);
+    StreamRow stream = findStreamRow(streamId);
     return stream == null ? null : stream.definition();
   }
 
@@ -225,14 +253,15 @@ public final class Catalog implements Definitions {
 
   Stream<Row> streamRows() {
     return Stream.<Collection<? extends Row>>of(
-            List.of(cluster, counters),
+            List.of(cluster, counters, replacedDefaults, enforcement),
             nodes.values(),
             assignments.values(),
             tenants.values(),
             streams.values(),
             tokens.values(),
             binaries.values(),
-            subscriptions.values())
+            subscriptions.values(),
+            recentChanges.getRows())
         .flatMap(Collection::stream);
   }
 
@@ -240,6 +269,11 @@ public final class Catalog implements Definitions {
     switch (mutation.row()) {
       case ClusterRow row -> cluster = row;
       case CountersRow row -> counters = row;
+      case ReplacedDefaultsRow row -> replacedDefaults = row;
+      case EnforcementRow row -> enforcement = row;
+      case ChangeRow row ->
+          recentChanges =
+              mutation.isDeletion() ? recentChanges.minus(row) : recentChanges.plus(row);
       case NodeRow row -> nodes = update(nodes, row.getId(), row, mutation);
       case Assignment row -> assignments = update(assignments, row.groupId(), row, mutation);
       case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
@@ -259,6 +293,18 @@ public final class Catalog implements Definitions {
             update(streamsByPath, getPath(stream.tenant(), stream.name()), row, mutation);
       }
     }
+  }
+
+  private StreamRow omitReplacedDefault(StreamRow stream) {
+    List<Subscription> stored = stream.definition().subscriptions();
+    return stored.stream().noneMatch(this::isReplaced)
+        ? stream
+        : stream.withSubscriptions(stored.stream().filter(other -> !isReplaced(other)).toList());
+  }
+
+  private boolean isReplaced(Subscription subscription) {
+    return subscription.id() <= replacedDefaults.lastSubscriptionId()
+        && subscription.name().equals(Subscription.DEFAULT_NAME);
   }
 
   private void addBinaryReferences(@Nullable StreamRow stream, int delta) {

@@ -34,6 +34,10 @@ final class CatalogFormat {
     return encode(Entry.class, new Entry(mutations));
   }
 
+  static int computeSizeBytes(Mutation mutation) {
+    return encode(Mutation.class, mutation).length;
+  }
+
   static List<Mutation> decodeEntry(byte[] payload) {
     WireReader reader = new WireReader(payload);
     return isFormat1(reader)

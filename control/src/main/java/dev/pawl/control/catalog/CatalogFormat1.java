@@ -1,6 +1,5 @@
 package dev.pawl.control.catalog;
 
-import dev.pawl.control.catalog.Row.AppliedChange;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.CountersRow;
@@ -30,7 +29,9 @@ public final class CatalogFormat1 {
   private static final NodeState[] NODE_STATES = {
     NodeState.ACTIVE, NodeState.DRAINING, NodeState.LEAVING, NodeState.REMOVED
   };
-  private static final Role[] ROLES = {Role.SEND, Role.READ, Role.ADMIN};
+
+  /** In this version, the role {@code read} could commit cursors. */
+  private static final Role[] ROLES = {Role.SEND, Role.CONSUME, Role.ADMIN};
 
   private CatalogFormat1() {}
 
@@ -48,8 +49,7 @@ public final class CatalogFormat1 {
       case "NodeRow" -> new NodeRow(readNodeSpec(in), in.readEnum(NODE_STATES));
       case "Assignment" -> readAssignment(in);
       case "TenantRow" -> new TenantRow(in.readCount(), in.readString(), readQuotas(in));
-      case "StreamRow" ->
-          new StreamRow(readStream(in), in.readList(CatalogFormat1::readAppliedChange));
+      case "StreamRow" -> readStreamRow(in);
       case "TokenRow" -> new TokenRow(readToken(in), in.readCount(), in.readString());
       case "BinaryRow" -> new BinaryRow(in.readString(), in.readSized());
       case "SubscriptionRow" -> new SubscriptionRow(readSubscription(in), in.readBoolean());
@@ -108,8 +108,15 @@ public final class CatalogFormat1 {
         in.readCount(), in.readString(), in.readCount(), in.readVarint());
   }
 
-  private static AppliedChange readAppliedChange(WireReader in) {
-    return new AppliedChange(in.readVarint(), in.readString(), in.readCount());
+  /** Skips the ids of recent deployments, which only a client of this version could retry. */
+  private static StreamRow readStreamRow(WireReader in) {
+    StreamDefinition stream = readStream(in);
+    for (int remaining = in.readCount(); remaining > 0; remaining--) {
+      in.readVarint();
+      in.readString();
+      in.readCount();
+    }
+    return new StreamRow(stream);
   }
 
   private static Subscription readSubscription(WireReader in) {

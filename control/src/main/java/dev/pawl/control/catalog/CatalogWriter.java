@@ -41,38 +41,28 @@ public final class CatalogWriter {
     propose(transaction);
   }
 
-  /** Runs a request's command, and answers through the commit gate. */
-  public void execute(Responder responder, Function<Transaction, Record> command) {
-    execute(responder, command, responder::reply);
-  }
-
-  /**
-   * Runs a request's command, and passes its result to {@code onCommitted}. A command that throws a
-   * {@link PawlException} changes nothing, and the request fails with it.
-   */
-  public void execute(
-      Responder responder, Function<Transaction, Record> command, Consumer<Record> onCommitted) {
-    if (!isOpen) {
-      failAsNotLeader(responder);
-      return;
-    }
-    Catalog before = getCatalog();
+  /** Answers a request that changes nothing, once a majority has confirmed this leader. */
+  public void answerQuery(Responder responder, Function<Transaction, Record> query) {
     Runnable answer;
     try {
-      Transaction transaction = new Transaction(before);
-      Record result = command.apply(transaction);
-      propose(transaction);
-      answer = () -> onCommitted.accept(result);
+      Record result = query.apply(new Transaction(getCatalog()));
+      answer = () -> responder.reply(result);
     } catch (PawlException e) {
       answer = () -> responder.fail(e.toFailure());
     }
-    if (getCatalog().getVersion() == before.getVersion()) {
-      replica.afterConfirmedCommit(createAction(answer, () -> failAsNotLeader(responder)));
-    } else {
-      String reason = "the catalog's leader changed before the commit; retry the request";
-      replica.afterCommit(
-          createAction(answer, () -> responder.fail(ErrorCode.OUTCOME_UNKNOWN, reason)));
-    }
+    answerAfterConfirmation(responder, answer);
+  }
+
+  /** Runs {@code answer} once a majority has confirmed this leader, or else fails the request. */
+  public void answerAfterConfirmation(Responder responder, Runnable answer) {
+    replica.afterConfirmedCommit(createAction(answer, () -> failAsNotLeader(responder)));
+  }
+
+  /** Runs {@code answer} once every change so far is committed, or else fails the request. */
+  public void answerAfterCommit(Responder responder, Runnable answer) {
+    String reason = "the catalog's leader changed before the commit";
+    replica.afterCommit(
+        createAction(answer, () -> responder.fail(ErrorCode.OUTCOME_UNKNOWN, reason)));
   }
 
   /** Runs {@code action} once every change so far is committed, unless the term ends first. */
@@ -85,15 +75,16 @@ public final class CatalogWriter {
     responder.fail(ErrorCode.NOT_LEADER, "this node no longer leads the catalog");
   }
 
-  void close() {
-    isOpen = false;
-  }
-
-  private void propose(Transaction transaction) {
+  /** Proposes a transaction that began with {@link #getCatalog}, with no other since. */
+  public void propose(Transaction transaction) {
     if (!isOpen) {
       throw new IllegalStateException("version " + transaction.getVersion() + " has no leader");
     }
     machine.propose(transaction);
+  }
+
+  void close() {
+    isOpen = false;
   }
 
   private static GatedAction createAction(Runnable onCommitted, Runnable onOutcomeUnknown) {

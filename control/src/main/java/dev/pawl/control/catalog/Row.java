@@ -1,7 +1,9 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.Partitioner;
@@ -9,6 +11,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The unit in which the catalog is changed, replicated and stored. */
 public sealed interface Row
@@ -20,7 +23,10 @@ public sealed interface Row
         Row.StreamRow,
         Row.TokenRow,
         Row.BinaryRow,
-        Row.SubscriptionRow {
+        Row.SubscriptionRow,
+        Row.ReplacedDefaultsRow,
+        Row.ChangeRow,
+        Row.EnforcementRow {
   /** Returns the row's key in the state store. */
   default String getKey() {
     return switch (this) {
@@ -33,6 +39,20 @@ public sealed interface Row
       case TokenRow token -> "token/" + token.token().id();
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
+      case ReplacedDefaultsRow _ -> "replaced-defaults";
+      case ChangeRow change -> "change/" + change.version();
+      case EnforcementRow _ -> "enforcement";
+    };
+  }
+
+  /** Returns the row without the bulk that its deletion does not need. */
+  default Row toTombstone() {
+    return switch (this) {
+      case StreamRow stream -> stream.withModules(List.of()).withSubscriptions(List.of());
+      case BinaryRow binary -> new BinaryRow(binary.sha256(), Bytes.EMPTY);
+      case ChangeRow change ->
+          new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0);
+      default -> this;
     };
   }
 
@@ -71,8 +91,7 @@ public sealed interface Row
 
   record TenantRow(int id, String name, Quotas quotas) implements Row {}
 
-  /** A stream, with its latest deployments, by which a retry is recognized. */
-  record StreamRow(StreamDefinition definition, List<AppliedChange> recentChanges) implements Row {
+  record StreamRow(StreamDefinition definition) implements Row {
     public StreamRow withModules(List<ModuleDefinition> modules) {
       return with(definition.isHeld(), modules, definition.subscriptions());
     }
@@ -100,12 +119,9 @@ public sealed interface Row
               definition.name(),
               isHeld,
               List.copyOf(modules),
-              List.copyOf(subscriptions)),
-          recentChanges);
+              List.copyOf(subscriptions)));
     }
   }
-
-  record AppliedChange(long changeId, String module, int version) {}
 
   record TokenRow(Token token, int tenantId, String secretSha256) implements Row {}
 
@@ -114,4 +130,46 @@ public sealed interface Row
 
   /** A subscription to every stream of every tenant. */
   record SubscriptionRow(Subscription subscription, boolean replacesDefault) implements Row {}
+
+  /**
+   * Deletes, in one row for any number of streams, each {@code default} subscription of a stream
+   * whose id is at most {@code lastSubscriptionId}.
+   */
+  record ReplacedDefaultsRow(int lastSubscriptionId) implements Row {}
+
+  /**
+   * The first result of a recent change.
+   *
+   * @param version the transaction that decided the change
+   * @param reply the encoded result, unless there is a {@code failure}
+   * @param awaitedVersion the version that must be in force before the change is answered
+   * @param forgottenVersion the newest change whose row was deleted, as of {@code version}
+   */
+  record ChangeRow(
+      long version,
+      long nonce,
+      byte[] reply,
+      @Nullable Failure failure,
+      long awaitedVersion,
+      long forgottenVersion)
+      implements Row {
+    private static final int OVERHEAD_BYTES = 256;
+
+    /** Estimates the memory that the row takes in a catalog. */
+    public int getSizeBytes() {
+      return OVERHEAD_BYTES + reply.length + (failure == null ? 0 : failure.message().length());
+    }
+  }
+
+  /**
+   * How far the cluster has followed the catalog, so that any leader can finish a change.
+   *
+   * @param requiredVersion the last version that a stale copy of the catalog would contradict
+   * @param enforcedVersion a version that every partition and reachable node has confirmed
+   */
+  record EnforcementRow(long requiredVersion, long enforcedVersion) implements Row {
+    public boolean isPending() {
+      return enforcedVersion < requiredVersion;
+    }
+  }
 }

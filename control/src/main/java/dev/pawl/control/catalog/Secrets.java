@@ -4,26 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.random.RandomGenerator;
 
-/** Generates and hashes the secrets of tokens. They are random, so an unsalted hash is enough. */
+/** Hashes the secrets of tokens. They are random, so an unsalted hash is enough. */
 public final class Secrets {
-  private static final String PREFIX = "pawl_";
-  private static final int SECRET_BYTES = 24;
   private static final int TOKEN_ID_LENGTH = 16;
 
   private Secrets() {}
-
-  public static String generateSecret(RandomGenerator random) {
-    byte[] bytes = new byte[SECRET_BYTES];
-    random.nextBytes(bytes);
-    return PREFIX + HexFormat.of().formatHex(bytes);
-  }
-
-  /** Returns whether {@code text} has the form of a generated secret. */
-  public static boolean isWellFormed(String text) {
-    return text.startsWith(PREFIX) && text.length() == PREFIX.length() + 2 * SECRET_BYTES;
-  }
 
   public static String getTokenId(String secretSha256) {
     return secretSha256.substring(0, TOKEN_ID_LENGTH);

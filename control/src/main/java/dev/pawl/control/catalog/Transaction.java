@@ -1,9 +1,12 @@
 package dev.pawl.control.catalog;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -17,14 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to the catalog that become one log entry. One that is not finished has no effect. */
 public final class Transaction {
+  /**
+   * The bound on what one request or one step of the controller writes. It is a quarter of the
+   * WAL's limit on an entry, which leaves room for the remembered result.
+   */
+  public static final int MAX_BYTES = 16 << 20;
+
+  private final Catalog before;
   private final CountersRow base;
   private final List<Mutation> mutations = new ArrayList<>();
   private Catalog catalog;
   private int lastStreamId;
   private int lastObjectId;
+  private long sizeBytes;
 
   public Transaction(Catalog catalog) {
     this.catalog = catalog;
+    before = catalog;
     base = catalog.getCounters();
     lastStreamId = base.lastStreamId();
     lastObjectId = base.lastObjectId();
@@ -38,6 +50,16 @@ public final class Transaction {
   /** Returns the version that this transaction creates. */
   public long getVersion() {
     return base.version() + 1;
+  }
+
+  /** Returns the size of the mutations so far, as the log entry encodes them. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns whether a node that lacks these mutations would give answers that they contradict. */
+  public boolean needsEnforcement() {
+    return mutations.stream().anyMatch(this::needsEnforcement);
   }
 
   public int allocateStreamId() {
@@ -55,7 +77,7 @@ public final class Transaction {
   }
 
   public void delete(Row row) {
-    add(new Mutation(row, true));
+    add(new Mutation(row.toTombstone(), true));
   }
 
   /** Advances the counters if anything changed, and returns every mutation. */
@@ -67,10 +89,12 @@ public final class Transaction {
     boolean hasRouting = false;
     for (Mutation mutation : mutations) {
       switch (mutation.row()) {
-        case ClusterRow _, StreamRow _, SubscriptionRow _ -> hasDefinitions = true;
+        case ClusterRow _, StreamRow _, SubscriptionRow _, ReplacedDefaultsRow _ ->
+            hasDefinitions = true;
+        case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _ -> hasRouting = true;
-        case CountersRow _, TokenRow _, BinaryRow _ -> {}
+        case CountersRow _, BinaryRow _, ChangeRow _, EnforcementRow _ -> {}
       }
     }
     put(
@@ -83,6 +107,18 @@ public final class Transaction {
     return List.copyOf(mutations);
   }
 
+  /** A node that meets an unknown stream or token waits for the catalog, so new ones need none. */
+  private boolean needsEnforcement(Mutation mutation) {
+    return switch (mutation.row()) {
+      case StreamRow stream -> stream.definition().id() <= base.lastStreamId();
+      case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
+      case TokenRow _ -> mutation.isDeletion();
+      case SubscriptionRow _, ReplacedDefaultsRow _ -> true;
+      case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
+      case BinaryRow _, ChangeRow _, EnforcementRow _ -> false;
+    };
+  }
+
   /** A tenant that does not exist has the default quotas. */
   private boolean changesQuotas(TenantRow tenant, Mutation mutation) {
     boolean isCreatedOrDeleted = tenant.id() > base.lastObjectId() || mutation.isDeletion();
@@ -90,11 +126,12 @@ public final class Transaction {
   }
 
   private void add(Mutation mutation) {
-    Catalog before = catalog;
+    Catalog previous = catalog;
     mutations.add(mutation);
+    sizeBytes += CatalogFormat.computeSizeBytes(mutation);
     catalog = catalog.apply(List.of(mutation));
     if (mutation.row() instanceof StreamRow stream) {
-      deleteUnreferencedBinaries(before.findStreamRow(stream.definition().id()));
+      deleteUnreferencedBinaries(previous.findStreamRow(stream.definition().id()));
     }
   }
 

@@ -41,17 +41,12 @@ final class StatusSummary {
         catalog.getNodes().stream().map(summary::describeMember).toList();
     List<Integer> leaderIds = summary.findLeaders();
     List<ClusterStatus.Blocker> blockers = summary.findBlockers();
-    long movingCount =
-        catalog.getAssignments().stream()
-            .skip(1)
-            .filter(assignment -> !assignment.isNew() && !assignment.isSettled())
-            .count();
     return new ClusterStatus(
         catalog.getCluster().clusterId(),
         members,
         leaderIds,
         summary.isEveryReplicaNormal,
-        (int) movingCount,
+        catalog.countMovingPartitions(),
         summary.problems,
         blockers);
   }

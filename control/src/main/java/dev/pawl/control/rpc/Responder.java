@@ -5,6 +5,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.WireWriter;
 
 /** The address of one call's answer. */
 public record Responder(ClientSession session, long requestId, int groupId) {
@@ -28,6 +29,12 @@ public record Responder(ClientSession session, long requestId, int groupId) {
 
   public void reply(Record result) {
     session.send(Frames.encodeReply(requestId, groupId, result));
+  }
+
+  /** Replies with a result that {@link dev.pawl.protocol.RecordCodec} has encoded. */
+  public void replyEncoded(byte[] result) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.REPLY, requestId, groupId);
+    session.send(frame.writeRaw(result, 0, result.length).toByteArray());
   }
 
   public void fail(Failure failure) {

@@ -1,16 +1,19 @@
 package dev.pawl.control.service;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TenantRow;
-import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.control.service.ChangeExecutor.Attempt;
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.CatalogVersion;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -18,35 +21,42 @@ import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.Quotas;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Answers {@link CatalogRequest}s during one term of leadership, on the control loop. */
+/**
+ * Answers {@link CatalogRequest}s during one term of leadership, on the control loop. A command
+ * only reads and writes a {@link Transaction}; deduplication and enforcement are the same for all.
+ */
 public final class CatalogService {
-  /** Checks that a node runs, and can join this cluster. */
+  /** Checks that nodes run, and can join this cluster. */
   public interface NodeProbe {
-    void probe(NodeSpec node, Runnable onJoinable, Consumer<Failure> onFailure);
+    void probe(List<NodeSpec> nodes, Runnable onJoinable, Consumer<Failure> onFailure);
   }
 
   private final CatalogWriter writer;
@@ -55,6 +65,8 @@ public final class CatalogService {
   private final ModuleValidator validator;
   private final NodeProbe nodeProbe;
   private final RevisionRounds rounds;
+  private final Enforcer enforcer;
+  private final ChangeExecutor changes;
   private final ChangeLimiter limiter;
 
   public CatalogService(
@@ -70,50 +82,68 @@ public final class CatalogService {
     this.random = random;
     this.validator = validator;
     this.nodeProbe = nodeProbe;
-    this.rounds = new RevisionRounds(writer, new RevisionBarrier(writer, timers, peers));
-    this.limiter = new ChangeLimiter(clock);
+    RevisionBarrier barrier = new RevisionBarrier(writer, timers, peers);
+    rounds = new RevisionRounds(writer, barrier);
+    enforcer = new Enforcer(writer, timers, barrier);
+    changes = new ChangeExecutor(writer, enforcer);
+    limiter = new ChangeLimiter(clock);
   }
 
-  public void onRequest(Responder responder, CatalogRequest<?> request) {
-    Failure refusal = limiter.tryCharge(responder.getPrincipal(), request);
-    if (refusal != null) {
-      responder.fail(refusal);
-      return;
-    }
-    Function<Transaction, Record> command =
-        transaction -> execute(transaction, responder.getPrincipal(), request);
-    switch (request) {
-      case DeployModule deploy -> deployModule(responder, deploy);
-      case RollBackModule rollBack -> changeModule(responder, getTarget(rollBack), command);
-      case AddNode add -> addNode(responder, add.node(), command);
-      case CreateSubscription _ -> createSubscription(responder, command);
-      case SetQuotas set when !hasStreams(set.tenant()) -> writer.execute(responder, command);
-      case SetQuotas _, RemoveTenant _, RemoveStream _, RemoveModule _, DeleteSubscription _ ->
-          executeAndPropagate(responder, command);
-      default -> writer.execute(responder, command);
+  /** Serves an authorized request. Only a change has a {@code changeId}. */
+  public void onRequest(
+      Responder responder, CatalogRequest<?> request, @Nullable ChangeId changeId) {
+    Principal principal = responder.getPrincipal();
+    // Only an administrator changes anything, or uses up the tenant's rate of changes.
+    if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
+      writer.answerQuery(responder, transaction -> execute(transaction, principal, request));
+    } else {
+      onChange(new Attempt(responder, request, changeId));
     }
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
   public void close() {
     rounds.close();
+    enforcer.close();
+  }
+
+  private void onChange(Attempt attempt) {
+    if (changes.answerIfDecided(attempt)) {
+      return;
+    }
+    Principal principal = attempt.responder().getPrincipal();
+    Failure refusal = limiter.tryCharge(principal, attempt.request().getCost());
+    if (refusal != null) {
+      attempt.responder().fail(refusal);
+      return;
+    }
+    Function<Transaction, Record> command =
+        excludeNamesakes(
+            attempt, transaction -> execute(transaction, principal, attempt.request()));
+    switch (attempt.request()) {
+      case DeployModule deploy -> deployModule(attempt, deploy);
+      case RollBackModule rollBack -> changeModule(attempt, rollBack, command);
+      case AddNodes add -> addNodes(attempt, add.nodes(), command);
+      default -> changes.execute(attempt, command);
+    }
   }
 
   private Record execute(Transaction transaction, Principal principal, CatalogRequest<?> request) {
     TenantCommands tenants = new TenantCommands(transaction, principal);
     ModuleCommands modules = new ModuleCommands(transaction, principal);
+    NodeCommands nodes = new NodeCommands(transaction);
     return switch (request) {
+      case BeginCatalogChange _ -> issueChangeId(transaction.getCatalog().getCounters());
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
       case RemoveTenant(String tenant) -> tenants.removeTenant(tenant);
       case ListTenants _ -> tenants.listTenants();
-      case SetQuotas(String tenant, Quotas quotas) -> tenants.setQuotas(tenant, quotas);
-      case CreateToken create ->
-          tenants.createToken(create, Secrets.generateSecret(random), clock.getEpochMillis());
+      case SetQuotas set -> tenants.setQuotas(set.tenant(), set.limits());
+      case CreateToken create -> tenants.createToken(create, clock.getEpochMillis());
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
       case ListTokens list -> tenants.listTokens(list.tenant());
       case DeployModule _ -> throw new IllegalArgumentException("the module is not validated");
       case RollBackModule rollBack ->
-          modules.rollBack(getTarget(rollBack), rollBack.version(), clock.getEpochMillis());
+          modules.rollBack(rollBack, rollBack.version(), clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
       case RemoveStream(String tenant, String stream) -> modules.removeStream(tenant, stream);
       case DescribeStream(String tenant, String stream) -> modules.describeStream(tenant, stream);
@@ -124,102 +154,85 @@ public final class CatalogService {
           new SubscriptionCommands(transaction, principal, streamId).delete(name);
       case ListSubscriptions(int streamId) ->
           new SubscriptionCommands(transaction, principal, streamId).list();
-      case AddNode(NodeSpec node) -> new NodeCommands(transaction, principal).addNode(node);
-      case DrainNode(int nodeId, boolean isDraining) ->
-          new NodeCommands(transaction, principal)
-              .setState(nodeId, isDraining ? NodeState.DRAINING : NodeState.ACTIVE);
-      case RemoveNode(int nodeId) ->
-          new NodeCommands(transaction, principal).setState(nodeId, NodeState.LEAVING);
-      case GetCatalogVersion _ -> {
-        Checks.requireOperator(principal);
-        yield new CatalogVersion(transaction.getCatalog().getVersion());
-      }
+      case AddNodes add -> nodes.addNodes(add.nodes());
+      case DrainNodes drain ->
+          nodes.setStates(
+              drain.nodeIds(), drain.isDraining() ? NodeState.DRAINING : NodeState.ACTIVE);
+      case RemoveNodes remove -> nodes.setStates(remove.nodeIds(), NodeState.LEAVING);
+      case ListNodes _ -> nodes.listNodes();
+      case GetCatalogVersion _ -> new CatalogVersion(transaction.getCatalog().getVersion());
     };
   }
 
-  private void deployModule(Responder responder, DeployModule request) {
-    Principal principal = responder.getPrincipal();
-    var target =
-        new ModuleCommands.Target(
-            request.tenant(), request.stream(), request.module(), request.changeId());
+  private ChangeId issueChangeId(CountersRow counters) {
+    return new ChangeId(
+        random.nextLong(), counters.version(), counters.lastStreamId(), counters.lastObjectId());
+  }
+
+  private void deployModule(Attempt attempt, DeployModule request) {
+    Principal principal = attempt.responder().getPrincipal();
     TenantRow tenant;
     try {
       tenant =
-          new ModuleCommands(new Transaction(writer.getCatalog()), principal).authorize(target);
+          new ModuleCommands(new Transaction(writer.getCatalog()), principal).authorize(request);
     } catch (PawlException refusal) {
-      writer.execute(
-          responder,
-          _ -> {
-            throw refusal;
-          });
+      changes.refuse(attempt, refusal.toFailure());
       return;
     }
     validator.validate(
         tenant.id(),
         request.wasm(),
-        responder,
+        attempt.responder(),
         (binary, observed) ->
             changeModule(
-                observed,
-                target,
-                transaction ->
-                    new ModuleCommands(transaction, principal)
-                        .deploy(target, binary, request.resetState(), clock.getEpochMillis())));
+                new Attempt(observed, request, attempt.changeId()),
+                request,
+                excludeNamesakes(
+                    attempt,
+                    transaction ->
+                        new ModuleCommands(transaction, principal)
+                            .deploy(
+                                request, binary, request.resetState(), clock.getEpochMillis()))));
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */
   private void changeModule(
-      Responder responder, ModuleCommands.Target target, Function<Transaction, Record> command) {
+      Attempt attempt, ModuleChange target, Function<Transaction, Record> command) {
+    if (changes.answerIfDecided(attempt)) {
+      return;
+    }
     StreamRow stream = writer.getCatalog().findStreamRow(target.tenant(), target.stream());
-    if (writer.isOpen() && !writer.hasCapacity()) {
-      responder.fail(ErrorCode.UNAVAILABLE, "the catalog is busy, or its volume is full");
+    if (!writer.hasCapacity()) {
+      attempt.responder().fail(ErrorCode.UNAVAILABLE, "the catalog is busy, or its volume is full");
     } else if (stream == null || !wouldChange(command)) {
-      writer.execute(responder, command);
+      changes.execute(attempt, command);
     } else {
       int streamId = stream.definition().id();
-      rounds.changeWhileHeld(
-          streamId,
-          responder,
+      Function<Transaction, Record> heldCommand =
           transaction -> {
+            Record result = command.apply(transaction);
             if (transaction.getCatalog().findStream(streamId) == null) {
               throw new PawlException(
-                  ErrorCode.NOT_FOUND, "the stream was removed during the change");
+                  ErrorCode.CHANGE_EXPIRED, "the stream was removed during the change");
             }
-            return command.apply(transaction);
-          });
+            return result;
+          };
+      rounds.changeWhileHeld(
+          streamId, attempt.responder(), () -> changes.executeWhileHeld(attempt, heldCommand));
     }
   }
 
-  private void addNode(Responder responder, NodeSpec node, Function<Transaction, Record> command) {
+  private void addNodes(
+      Attempt attempt, List<NodeSpec> nodes, Function<Transaction, Record> command) {
     if (wouldChange(command)) {
-      nodeProbe.probe(node, () -> writer.execute(responder, command), responder::fail);
+      Catalog catalog = writer.getCatalog();
+      nodeProbe.probe(
+          nodes.stream().filter(node -> catalog.findNode(node.id()) == null).toList(),
+          () -> changes.execute(attempt, command),
+          attempt.responder()::fail);
     } else {
-      writer.execute(responder, command);
+      changes.execute(attempt, command);
     }
-  }
-
-  /** A partition that has not seen a subscription may drop its outputs, so that is a failure. */
-  private void createSubscription(Responder responder, Function<Transaction, Record> command) {
-    writer.execute(
-        responder,
-        command,
-        result ->
-            rounds.awaitPartitions(
-                () -> responder.reply(result),
-                reason ->
-                    responder.fail(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "the subscription exists, but may not yet retain outputs everywhere: "
-                            + reason)));
-  }
-
-  /** The change stands even if a partition is unavailable; that one applies it when it returns. */
-  private void executeAndPropagate(Responder responder, Function<Transaction, Record> command) {
-    writer.execute(
-        responder,
-        command,
-        result ->
-            rounds.awaitPartitions(() -> responder.reply(result), _ -> responder.reply(result)));
   }
 
   /** Runs a command without effect, so that one that is refused or repeated costs nothing more. */
@@ -230,16 +243,17 @@ public final class CatalogService {
     } catch (PawlException _) {
       return false;
     }
-    return writer.isOpen() && !trial.finish().isEmpty();
+    return !trial.finish().isEmpty();
   }
 
-  private boolean hasStreams(String tenantName) {
-    TenantRow tenant = writer.getCatalog().findTenant(tenantName);
-    return tenant != null && !writer.getCatalog().getStreams(tenant).isEmpty();
-  }
-
-  private static ModuleCommands.Target getTarget(RollBackModule request) {
-    return new ModuleCommands.Target(
-        request.tenant(), request.stream(), request.module(), request.changeId());
+  /** The command runs first, because it checks the token's scope. */
+  private static Function<Transaction, Record> excludeNamesakes(
+      Attempt attempt, Function<Transaction, Record> command) {
+    return transaction -> {
+      Catalog before = transaction.getCatalog();
+      Record result = command.apply(transaction);
+      Namesakes.requireOriginals(before, attempt.request(), attempt.changeId());
+      return result;
+    };
   }
 }

@@ -15,10 +15,6 @@ public final class Checks {
 
   private Checks() {}
 
-  public static void requireOperator(Principal principal) {
-    principal.require(Principal.Role.ADMIN, Principal.ALL_TENANTS);
-  }
-
   /** Checks the name of a {@code kind} of object. An invalid one is not echoed. */
   public static void requireName(String kind, String name) {
     if (name.length() > MAX_NAME_LENGTH || !NAME.matcher(name).matches()) {
@@ -62,11 +58,6 @@ public final class Checks {
           "tenant %s does not exist; create it with 'pawl tenant create %s'".formatted(name, name));
     }
     return tenant;
-  }
-
-  /** Checks the role alone, for a request whose scope is checked by its lookups. */
-  static void requireRole(Principal principal, Principal.Role role) {
-    principal.require(role, principal.tenantId());
   }
 
   /** Refuses to add one to {@code count} objects, if there may be only {@code limit}. */

@@ -3,12 +3,12 @@ package dev.pawl.control.service;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.catalog.Row.AppliedChange;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.Streams;
 import dev.pawl.protocol.ErrorCode;
@@ -31,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class ModuleCommands {
   private static final int MAX_STREAMS_PER_TENANT = 1_000;
   private static final int MAX_VERSIONS_PER_MODULE = 1_000;
-  private static final int RECENT_CHANGE_COUNT = 64;
-
-  /** The module that a deployment or a rollback changes, and the id of that change. */
-  record Target(String tenant, String stream, String module, long changeId) {}
 
   private final Transaction transaction;
   private final Catalog catalog;
@@ -47,23 +43,19 @@ final class ModuleCommands {
   }
 
   /** Checks what can be checked before a module is validated, and returns its tenant. */
-  TenantRow authorize(Target target) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
+  TenantRow authorize(ModuleChange target) {
     TenantRow tenant = Checks.getTenant(catalog, principal, target.tenant());
     Checks.requireName("stream", target.stream());
     Checks.requireName("module", target.module());
     return tenant;
   }
 
-  ModuleDefinition deploy(Target target, BinaryRow binary, boolean resetState, long nowMillis) {
+  ModuleDefinition deploy(
+      ModuleChange target, BinaryRow binary, boolean resetState, long nowMillis) {
     TenantRow tenant = authorize(target);
     StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
     if (stream == null) {
       stream = createStream(tenant, target.stream());
-    }
-    ModuleDefinition applied = findAppliedChange(stream, target);
-    if (applied != null) {
-      return applied;
     }
     ModuleDefinition previous = findModule(stream, target.module());
     int number = previous == null ? 1 : previous.getCurrentVersion().number() + 1;
@@ -87,25 +79,18 @@ final class ModuleCommands {
     } else {
       modules.set(modules.indexOf(previous), module);
     }
-    List<AppliedChange> changes =
-        append(stream.recentChanges(), new AppliedChange(target.changeId(), module.name(), number));
-    changes = changes.subList(Math.max(0, changes.size() - RECENT_CHANGE_COUNT), changes.size());
     if (catalog.findBinary(binary.sha256()) == null) {
       transaction.put(binary);
     }
-    transaction.put(new StreamRow(stream.withModules(modules).definition(), List.copyOf(changes)));
+    transaction.put(stream.withModules(modules));
     requireModuleQuota(tenant);
     return module;
   }
 
   /** Deploys version {@code number} again; 0 means the one before the current. */
-  ModuleDefinition rollBack(Target target, int number, long nowMillis) {
+  ModuleDefinition rollBack(ModuleChange target, int number, long nowMillis) {
     authorize(target);
     StreamRow stream = Checks.getStream(catalog, principal, target.tenant(), target.stream());
-    ModuleDefinition applied = findAppliedChange(stream, target);
-    if (applied != null) {
-      return applied;
-    }
     ModuleDefinition module = getModule(stream, target.module());
     int first = module.versions().getFirst().number();
     int current = module.getCurrentVersion().number();
@@ -121,7 +106,6 @@ final class ModuleCommands {
   }
 
   Done removeModule(RemoveModule request) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
     StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
     List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
     modules.remove(getModule(stream, request.module()));
@@ -130,7 +114,6 @@ final class ModuleCommands {
   }
 
   Done removeStream(String tenant, String stream) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
     transaction.delete(Checks.getStream(catalog, principal, tenant, stream));
     return new Done();
   }
@@ -166,8 +149,7 @@ final class ModuleCommands {
             name,
             false,
             List.of(),
-            subscriptions),
-        List.of());
+            subscriptions));
   }
 
   /** Counts a binary once, however many of the tenant's versions have it. */
@@ -186,23 +168,6 @@ final class ModuleCommands {
                   + " module, reset its state to drop its old versions, or raise the quota")
               .formatted(tenant.name(), totalBytes, tenant.quotas().moduleBytes()));
     }
-  }
-
-  /** Returns the module as an earlier attempt of the same change left it, if there was one. */
-  private static @Nullable ModuleDefinition findAppliedChange(StreamRow stream, Target target) {
-    for (AppliedChange change : stream.recentChanges()) {
-      if (change.changeId() == target.changeId() && change.module().equals(target.module())) {
-        ModuleDefinition module = getModule(stream, target.module());
-        List<ModuleDefinition.Version> versions =
-            module.versions().stream()
-                .filter(version -> version.number() <= change.version())
-                .toList();
-        return versions.isEmpty()
-            ? module
-            : new ModuleDefinition(module.id(), module.name(), versions);
-      }
-    }
-    return null;
   }
 
   private static ModuleDefinition getModule(StreamRow stream, String name) {

@@ -5,13 +5,18 @@ import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.ReplicaPlanner;
+import dev.pawl.protocol.CatalogRequest.NodePlacement;
+import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The requests that change the cluster's nodes. The controller then moves the replicas. */
 public final class NodeCommands {
@@ -19,12 +24,9 @@ public final class NodeCommands {
   private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]+:\\d{1,5}");
 
   private final Transaction transaction;
-  private final Catalog catalog;
 
-  NodeCommands(Transaction transaction, Principal principal) {
-    Checks.requireOperator(principal);
+  NodeCommands(Transaction transaction) {
     this.transaction = transaction;
-    this.catalog = transaction.getCatalog();
   }
 
   /** Checks the form of {@code node}, and that no other has its id or address. */
@@ -51,7 +53,48 @@ public final class NodeCommands {
     }
   }
 
-  Done addNode(NodeSpec node) {
+  Done addNodes(List<NodeSpec> nodes) {
+    nodes.forEach(this::addNode);
+    return new Done();
+  }
+
+  Done setStates(List<Integer> nodeIds, NodeState state) {
+    long countBefore = countActiveNodes();
+    nodeIds.forEach(nodeId -> setState(nodeId, state));
+    long count = countActiveNodes();
+    if (count < countBefore && count < ReplicaPlanner.REPLICA_COUNT) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "without nodes %s, %d would remain for %d replicas of each partition; add a node first"
+              .formatted(nodeIds, count, ReplicaPlanner.REPLICA_COUNT));
+    }
+    return new Done();
+  }
+
+  Nodes listNodes() {
+    Catalog catalog = transaction.getCatalog();
+    List<Integer> voterIds = catalog.getAssignment(Frames.CATALOG_GROUP).getHostIds();
+    Map<Integer, Long> replicaCountsByNode =
+        catalog.getAssignments().stream()
+            .filter(assignment -> assignment.groupId() != Frames.CATALOG_GROUP)
+            .flatMap(assignment -> assignment.getHostIds().stream())
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    return new Nodes(
+        catalog.getNodes().stream()
+            .map(
+                node ->
+                    new NodePlacement(
+                        node.getId(),
+                        !node.isActive(),
+                        node.state() == NodeState.LEAVING,
+                        voterIds.contains(node.getId()),
+                        replicaCountsByNode.getOrDefault(node.getId(), 0L).intValue()))
+            .toList(),
+        catalog.countMovingPartitions());
+  }
+
+  private void addNode(NodeSpec node) {
+    Catalog catalog = transaction.getCatalog();
     NodeRow existing = catalog.findNode(node.id());
     if (existing != null && existing.state() == NodeState.REMOVED) {
       throw new PawlException(
@@ -62,29 +105,22 @@ public final class NodeCommands {
       requireNewNode(node, catalog.getNodes().stream().map(NodeRow::spec).toList());
       transaction.put(new NodeRow(node, NodeState.ACTIVE));
     }
-    return new Done();
   }
 
-  Done setState(int nodeId, NodeState state) {
-    NodeRow node = catalog.findNode(nodeId);
+  private void setState(int nodeId, NodeState state) {
+    NodeRow node = transaction.getCatalog().findNode(nodeId);
     if (node != null && node.state() == NodeState.REMOVED && state == NodeState.LEAVING) {
-      return new Done();
+      return;
     }
     if (node == null || node.state() == NodeState.REMOVED) {
       throw new PawlException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not in the cluster");
     }
-    long activeCount = catalog.getNodes().stream().filter(NodeRow::isActive).count();
-    if (node.isActive()
-        && state != NodeState.ACTIVE
-        && activeCount <= ReplicaPlanner.REPLICA_COUNT) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "without node %d, %d nodes would remain for %d replicas of each partition; add a node first"
-              .formatted(nodeId, activeCount - 1, ReplicaPlanner.REPLICA_COUNT));
-    }
     if (node.state() != state) {
       transaction.put(new NodeRow(node.spec(), state));
     }
-    return new Done();
+  }
+
+  private long countActiveNodes() {
+    return transaction.getCatalog().getNodes().stream().filter(NodeRow::isActive).count();
   }
 }

@@ -19,6 +19,8 @@ final class RevisionBarrier {
   /** After this time, every replica is asked, so that a dead leader does not prolong the hold. */
   private static final long HEDGE_INTERVAL_MILLIS = 40;
 
+  private static final int MAX_NAMED_PARTITIONS = 8;
+
   private record Call(int partition, int nodeId) {}
 
   private final CatalogWriter writer;
@@ -47,6 +49,14 @@ final class RevisionBarrier {
     }
     timers.repeatWhile(HEDGE_INTERVAL_MILLIS, attempt::isRunning, attempt::askEveryHost);
     timers.schedule(TIMEOUT_MILLIS, attempt::finish);
+  }
+
+  static String describeLag(Set<Integer> partitions) {
+    return "%d partitions, among them %s, did not answer within %d ms; see 'pawl cluster status'"
+        .formatted(
+            partitions.size(),
+            partitions.stream().limit(MAX_NAMED_PARTITIONS).toList(),
+            TIMEOUT_MILLIS);
   }
 
   private List<Integer> getHostIds(int partition) {

@@ -8,8 +8,6 @@ import dev.pawl.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,24 +23,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The changes are only in this leader's memory, so the next leader aborts by releasing.
  */
 final class RevisionRounds {
-  private static final int MAX_NAMED_PARTITIONS = 8;
-
-  private record HeldChange(
-      int streamId, Responder responder, Function<Transaction, Record> command) {}
-
-  private record Waiter(Runnable onConfirmed, Consumer<String> onUnconfirmed) {}
-
-  private record Round(List<HeldChange> changes, List<Waiter> waiters) {
-    Round() {
-      this(new ArrayList<>(), new ArrayList<>());
-    }
-  }
+  private record HeldChange(int streamId, Responder responder, Runnable onHeld) {}
 
   private final CatalogWriter writer;
   private final RevisionBarrier barrier;
-  private Round next = new Round();
-  private @Nullable Round running;
-  private long confirmedRevision;
+  private List<HeldChange> next = new ArrayList<>();
+  private @Nullable List<HeldChange> running;
 
   RevisionRounds(CatalogWriter writer, RevisionBarrier barrier) {
     this.writer = writer;
@@ -52,73 +38,42 @@ final class RevisionRounds {
         false);
   }
 
-  /**
-   * Runs {@code command} and answers, once no partition can work on the stream without its result.
-   */
-  void changeWhileHeld(int streamId, Responder responder, Function<Transaction, Record> command) {
-    next.changes().add(new HeldChange(streamId, responder, command));
+  /** Runs {@code onHeld} while no partition can work on the stream, or else fails the request. */
+  void changeWhileHeld(int streamId, Responder responder, Runnable onHeld) {
+    next.add(new HeldChange(streamId, responder, onHeld));
     startRound();
-  }
-
-  /**
-   * Waits until every partition has seen the changes so far, and holds nothing.
-   *
-   * @param onUnconfirmed receives the reason if they have not
-   */
-  void awaitPartitions(Runnable onConfirmed, Consumer<String> onUnconfirmed) {
-    if (confirmedRevision == writer.getCatalog().getRevision()) {
-      onConfirmed.run();
-    } else {
-      next.waiters().add(new Waiter(onConfirmed, onUnconfirmed));
-      startRound();
-    }
   }
 
   /** Answers every request that is still waiting, when the term has ended. */
   void close() {
-    for (Round round : running == null ? List.of(next) : List.of(running, next)) {
-      round.changes().forEach(change -> CatalogWriter.failAsNotLeader(change.responder()));
-      round
-          .waiters()
-          .forEach(waiter -> waiter.onUnconfirmed().accept("the catalog's leader changed"));
+    if (running != null) {
+      next.addAll(running);
     }
+    next.forEach(change -> CatalogWriter.failAsNotLeader(change.responder()));
   }
 
   private void startRound() {
-    if (running != null || (next.changes().isEmpty() && next.waiters().isEmpty())) {
+    if (running != null || next.isEmpty()) {
       return;
     }
-    Round round = next;
+    List<HeldChange> round = next;
     running = round;
-    next = new Round();
+    next = new ArrayList<>();
     setHold(getStreamIds(round), true);
     long revision = writer.getCatalog().getRevision();
-    writer.afterCommit(
-        () -> barrier.await(revision, missing -> decideRound(round, revision, missing)));
+    writer.afterCommit(() -> barrier.await(revision, lagging -> decideRound(round, lagging)));
   }
 
-  private void decideRound(Round round, long revision, Set<Integer> missingPartitions) {
-    if (missingPartitions.isEmpty()) {
-      confirmedRevision = revision;
-      round.changes().forEach(change -> writer.execute(change.responder(), change.command()));
-      round.waiters().forEach(waiter -> waiter.onConfirmed().run());
+  private void decideRound(List<HeldChange> round, Set<Integer> laggingPartitions) {
+    if (laggingPartitions.isEmpty()) {
+      round.forEach(change -> change.onHeld().run());
     } else {
-      String reason =
-          "%d partitions, among them %s, did not answer within %d ms; see 'pawl cluster status'"
-              .formatted(
-                  missingPartitions.size(),
-                  missingPartitions.stream().limit(MAX_NAMED_PARTITIONS).toList(),
-                  RevisionBarrier.TIMEOUT_MILLIS);
-      round
-          .changes()
-          .forEach(
-              change ->
-                  change.responder().fail(ErrorCode.UNAVAILABLE, "nothing was changed: " + reason));
-      round.waiters().forEach(waiter -> waiter.onUnconfirmed().accept(reason));
+      String reason = "nothing was changed: " + RevisionBarrier.describeLag(laggingPartitions);
+      round.forEach(change -> change.responder().fail(ErrorCode.UNAVAILABLE, reason));
     }
     setHold(getStreamIds(round), false);
     // The next round waits for the release to commit, so that partitions see it.
-    running = new Round();
+    running = List.of();
     writer.afterCommit(
         () -> {
           running = null;
@@ -126,19 +81,23 @@ final class RevisionRounds {
         });
   }
 
+  /** Uses as many transactions as the size of the streams' rows requires. */
   private void setHold(List<Integer> streamIds, boolean isHeld) {
-    writer.update(
-        transaction -> {
-          for (int streamId : streamIds) {
-            StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
-            if (stream != null && stream.definition().isHeld() != isHeld) {
-              transaction.put(stream.withHold(isHeld));
-            }
-          }
-        });
+    Transaction transaction = new Transaction(writer.getCatalog());
+    for (int streamId : streamIds) {
+      StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
+      if (stream != null && stream.definition().isHeld() != isHeld) {
+        transaction.put(stream.withHold(isHeld));
+      }
+      if (transaction.getSizeBytes() > Transaction.MAX_BYTES / 2) {
+        writer.propose(transaction);
+        transaction = new Transaction(writer.getCatalog());
+      }
+    }
+    writer.propose(transaction);
   }
 
-  private static List<Integer> getStreamIds(Round round) {
-    return round.changes().stream().map(HeldChange::streamId).toList();
+  private static List<Integer> getStreamIds(List<HeldChange> round) {
+    return round.stream().map(HeldChange::streamId).toList();
   }
 }

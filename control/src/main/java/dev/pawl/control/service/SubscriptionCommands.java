@@ -1,6 +1,7 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Transaction;
@@ -35,7 +36,7 @@ final class SubscriptionCommands {
     if (subscription != null && !replacesDefault) {
       return subscription;
     }
-    Checks.requireRole(principal, Principal.Role.ADMIN);
+    principal.require(Principal.Role.ADMIN, principal.tenantId());
     if (replacesDefault && name.equals(Subscription.DEFAULT_NAME)) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "a subscription that replaces 'default' needs another name");
@@ -53,7 +54,6 @@ final class SubscriptionCommands {
   }
 
   Done delete(String name) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
     Subscription subscription = findSubscription(name);
     if (subscription == null) {
       throw new PawlException(ErrorCode.NOT_FOUND, "subscription " + name + " does not exist");
@@ -71,7 +71,6 @@ final class SubscriptionCommands {
       principal.require(Principal.Role.READ, Principal.ALL_TENANTS);
       return new Subscriptions(transaction.getCatalog().getClusterSubscriptions());
     }
-    Checks.requireRole(principal, Principal.Role.READ);
     return new Subscriptions(getStream().definition().subscriptions());
   }
 
@@ -81,7 +80,7 @@ final class SubscriptionCommands {
       transaction.put(row);
     }
     if (row.replacesDefault()) {
-      catalog.getStreams().forEach(stream -> removeFromStream(stream, Subscription.DEFAULT_NAME));
+      transaction.put(new ReplacedDefaultsRow(catalog.getCounters().lastObjectId()));
     }
   }
 

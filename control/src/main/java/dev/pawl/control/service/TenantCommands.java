@@ -6,7 +6,6 @@ import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
-import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Tenants;
 import dev.pawl.protocol.CatalogRequest.Token;
@@ -16,9 +15,9 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.TokenSecrets;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests for tenants and their tokens. */
@@ -36,7 +35,6 @@ final class TenantCommands {
   }
 
   Tenant createTenant(String name) {
-    Checks.requireOperator(principal);
     Checks.requireName("tenant", name);
     TenantRow tenant = catalog.findTenant(name);
     if (tenant == null) {
@@ -47,7 +45,6 @@ final class TenantCommands {
   }
 
   Done removeTenant(String name) {
-    Checks.requireOperator(principal);
     TenantRow tenant = Checks.getTenant(catalog, principal, name);
     catalog.getStreams(tenant).forEach(transaction::delete);
     getTokens(tenant.id()).forEach(transaction::delete);
@@ -63,41 +60,37 @@ final class TenantCommands {
             .toList());
   }
 
-  Tenant setQuotas(String name, Quotas quotas) {
-    Checks.requireOperator(principal);
+  Tenant setQuotas(String name, List<Quotas.Limit> limits) {
     TenantRow tenant = Checks.getTenant(catalog, principal, name);
-    if (LongStream.of(
-            quotas.messagesPerSecond(),
-            quotas.fuelPerSecond(),
-            quotas.instanceCount(),
-            quotas.stateBytes(),
-            quotas.timerCount(),
-            quotas.backlogBytes(),
-            quotas.sourceCount(),
-            quotas.moduleBytes())
-        .anyMatch(limit -> limit < 0)) {
-      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "a quota is negative in " + quotas);
+    for (Quotas.Limit limit : limits) {
+      if (limit.value() < 0) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT,
+            "quota %s is negative: %d".formatted(limit.kind().getFieldName(), limit.value()));
+      }
     }
-    TenantRow changed = new TenantRow(tenant.id(), name, quotas);
+    TenantRow changed = new TenantRow(tenant.id(), name, tenant.quotas().withLimits(limits));
     if (!changed.equals(tenant)) {
       transaction.put(changed);
     }
     return describe(changed);
   }
 
-  IssuedToken createToken(CreateToken request, String secret, long nowMillis) {
+  Token createToken(CreateToken request, long nowMillis) {
     int tenantId = getTenantId(request.tenant());
     principal.require(Principal.Role.ADMIN, tenantId);
     Checks.requireRoom(getTokens(tenantId).size(), MAX_TOKENS_PER_TENANT, "tokens per tenant");
-    String secretSha256 = Secrets.computeSha256(secret);
+    String secretSha256 = Secrets.computeSha256(request.secret());
     Token token =
         new Token(Secrets.getTokenId(secretSha256), request.tenant(), request.role(), nowMillis);
+    if (!TokenSecrets.isWellFormed(request.secret()) || catalog.findToken(token.id()) != null) {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the secret is malformed or not random");
+    }
     transaction.put(new TokenRow(token, tenantId, secretSha256));
-    return new IssuedToken(token, secret);
+    return token;
   }
 
   Done revokeToken(String tokenId) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
     Checks.requireName("token", tokenId);
     TokenRow token = catalog.findToken(tokenId);
     if (token == null || !principal.canReach(token.tenantId())) {
@@ -109,7 +102,6 @@ final class TenantCommands {
 
   /** Lists a tenant's tokens or, with a null {@code tenant}, all that the principal can reach. */
   Tokens listTokens(@Nullable String tenant) {
-    Checks.requireRole(principal, Principal.Role.ADMIN);
     Collection<TokenRow> rows =
         tenant == null ? catalog.getTokens() : getTokens(getTenantId(tenant));
     return new Tokens(

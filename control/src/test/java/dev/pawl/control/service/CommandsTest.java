@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Transaction;
-import dev.pawl.control.service.ModuleCommands.Target;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.ModuleChange;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
@@ -15,6 +18,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.TokenSecrets;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
@@ -27,8 +31,10 @@ class CommandsTest {
   private static final Principal OPERATOR = Principal.OPERATOR;
   private static final int ALL_STREAMS = PartitionRequest.ALL_STREAMS;
 
+  private static final String SECRET = TokenSecrets.generateSecret(new SplittableRandom(1));
+
   private Catalog catalog = Catalog.EMPTY;
-  private long lastChangeId;
+
   private final Tenant tenant = createTenant("acme");
 
   @ParameterizedTest
@@ -45,7 +51,7 @@ class CommandsTest {
     commit(
         transaction ->
             new TenantCommands(transaction, OPERATOR)
-                .createToken(new CreateToken("acme", Principal.Role.SEND), "secret", 0));
+                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), 0));
     assertThat(catalog.getRevision()).isZero();
 
     deploy("acme", "s", 1, false);
@@ -76,18 +82,6 @@ class CommandsTest {
   }
 
   @Test
-  void lateRetryReturnsItsOwnVersionAndChangesNothing() {
-    ModuleDefinition first = deploy("acme", "s", 10, false);
-    deploy("acme", "s", 20, false);
-    long version = catalog.getVersion();
-
-    lastChangeId = 0;
-
-    assertThat(deploy("acme", "s", 10, false)).isEqualTo(first);
-    assertThat(catalog.getVersion()).isEqualTo(version);
-  }
-
-  @Test
   void moduleQuotaCountsEachRetainedBinaryOnce() {
     setModuleQuota(100);
     deploy("acme", "s", 60, false);
@@ -106,7 +100,7 @@ class CommandsTest {
     commit(
         transaction ->
             new TenantCommands(transaction, OPERATOR)
-                .createToken(new CreateToken("acme", Principal.Role.SEND), "secret", 0));
+                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), 0));
 
     commit(transaction -> new TenantCommands(transaction, OPERATOR).removeTenant("acme"));
 
@@ -149,19 +143,14 @@ class CommandsTest {
     assertFails(
         ErrorCode.PERMISSION_DENIED,
         () -> new SubscriptionCommands(transaction, reader, 1).create("x", false));
-    assertFails(
-        ErrorCode.PERMISSION_DENIED, () -> new SubscriptionCommands(transaction, sender, 1).list());
-    assertFails(
-        ErrorCode.PERMISSION_DENIED,
-        () -> new ModuleCommands(transaction, reader).removeStream("acme", "s"));
+    assertFails(ErrorCode.PERMISSION_DENIED, () -> new ListSubscriptions(1).authorize(sender));
+    assertFails(ErrorCode.PERMISSION_DENIED, () -> new RemoveStream("acme", "s").authorize(reader));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
-        () -> new ModuleCommands(transaction, sender).authorize(new Target("acme", "s", "m", 9)));
+        () -> new RollBackModule("acme", "s", "m", 0).authorize(sender));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
-        () ->
-            new TenantCommands(transaction, reader)
-                .createToken(new CreateToken("acme", Principal.Role.ADMIN), "x", 0));
+        () -> new CreateToken("acme", Principal.Role.ADMIN, SECRET).authorize(reader));
   }
 
   @Property(tries = 50, seed = "3")
@@ -197,12 +186,12 @@ class CommandsTest {
     commit(
         transaction ->
             new TenantCommands(transaction, OPERATOR)
-                .setQuotas("acme", new Quotas(1, 1, 1, 1, 1, 1, 1, moduleBytes)));
+                .setQuotas("acme", new Quotas(1, 1, 1, 1, 1, 1, 1, moduleBytes).toLimits()));
   }
 
   private ModuleDefinition deploy(
       String tenantName, String stream, int sizeBytes, boolean resetState) {
-    Target target = new Target(tenantName, stream, "m", ++lastChangeId);
+    ModuleChange target = new RollBackModule(tenantName, stream, "m", 0);
     BinaryRow binary = new BinaryRow("size-" + sizeBytes, new byte[sizeBytes]);
     return commit(
         transaction ->
@@ -210,7 +199,7 @@ class CommandsTest {
   }
 
   private ModuleDefinition rollBack(int version) {
-    Target target = new Target("acme", "s", "m", ++lastChangeId);
+    ModuleChange target = new RollBackModule("acme", "s", "m", 0);
     return commit(
         transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(target, version, 0));
   }

@@ -6,6 +6,7 @@ import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.TokenSecrets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Authenticator {
   CompletableFuture<Authentication> authenticate(String token) {
     String sha256 = Secrets.computeSha256(token);
     CompletableFuture<Authentication> result = new CompletableFuture<>();
-    if (!Secrets.isWellFormed(token) || findAuthentication(sha256) != null) {
+    if (!TokenSecrets.isWellFormed(token) || findAuthentication(sha256) != null) {
       complete(result, sha256, true);
     } else {
       controlExecutor.execute(

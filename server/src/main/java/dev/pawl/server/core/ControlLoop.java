@@ -24,6 +24,7 @@ import dev.pawl.control.service.CatalogService;
 import dev.pawl.control.service.ModuleValidator;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -171,10 +172,12 @@ final class ControlLoop implements NodeLoop {
   void onClientFrame(ClientSession session, byte[] frame) {
     Responder responder = Responder.of(session, frame);
     try {
-      switch (Frames.getType(frame) == Frames.CALL ? Frames.decodeCall(frame) : null) {
+      Frames.Call call = Frames.decodeRequest(frame);
+      call.request().authorize(session.getPrincipal());
+      switch (call.request()) {
         case NodeRequest<?> request -> nodeRequests.onRequest(responder, request);
-        case CatalogRequest<?> request -> onCatalogRequest(responder, request);
-        case null, default ->
+        case CatalogRequest<?> request -> onCatalogRequest(responder, request, call.changeId());
+        default ->
             responder.fail(
                 ErrorCode.INVALID_ARGUMENT, "group " + responder.groupId() + " is not a partition");
       }
@@ -216,9 +219,10 @@ final class ControlLoop implements NodeLoop {
     host.close();
   }
 
-  private void onCatalogRequest(Responder responder, CatalogRequest<?> request) {
+  private void onCatalogRequest(
+      Responder responder, CatalogRequest<?> request, @Nullable ChangeId changeId) {
     if (leadership != null) {
-      leadership.service().onRequest(responder, request);
+      leadership.service().onRequest(responder, request, changeId);
     } else {
       int nodeId = settings.spec().id();
       int leaderId = catalogCopy.getLeaderId();
@@ -309,8 +313,8 @@ final class ControlLoop implements NodeLoop {
         writer.update(transaction -> Controller.createCatalog(transaction, identity));
       }
       CatalogService.NodeProbe probe =
-          (node, onJoinable, onFailure) ->
-              formation.probeNodes(List.of(node), _ -> onJoinable.run(), onFailure);
+          (nodes, onJoinable, onFailure) ->
+              formation.probeNodes(nodes, _ -> onJoinable.run(), onFailure);
       leadership =
           new Leadership(
               new CatalogService(

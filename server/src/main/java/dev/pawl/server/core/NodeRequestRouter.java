@@ -19,9 +19,7 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 
-/**
- * Authorizes each {@link NodeRequest}, and passes it to the part that serves it. Control loop only.
- */
+/** Passes each authorized {@link NodeRequest} to the part that serves it. Control loop only. */
 final class NodeRequestRouter {
   private final CatalogCopy catalogCopy;
   private final Formation formation;
@@ -41,11 +39,6 @@ final class NodeRequestRouter {
 
   void onRequest(Responder responder, NodeRequest<?> request) {
     Principal principal = responder.getPrincipal();
-    switch (request) {
-      case Ping _, GetRouting _, FindStream _, GetTraffic _ -> {}
-      case GetClusterStatus _ -> principal.require(Principal.Role.READ, Principal.ALL_TENANTS);
-      default -> Checks.requireOperator(principal);
-    }
     switch (request) {
       case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
       case Ping _ -> responder.reply(new Done());

@@ -43,10 +43,11 @@ final class CatalogEndpoints {
         switch (exchange.findQueryParameter("role")) {
           case "send" -> Principal.Role.SEND;
           case "read" -> Principal.Role.READ;
+          case "consume" -> Principal.Role.CONSUME;
           case "admin" -> Principal.Role.ADMIN;
           case null, default ->
               throw Problems.createInvalidArgument(
-                  "the query parameter role must be send, read or admin");
+                  "the query parameter role must be send, read, consume or admin");
         };
     IssuedToken issued = admin.createToken(exchange.getPathParameter("tenant"), role);
     return Responses.createJson(

@@ -50,6 +50,7 @@ final class Problems {
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case ALREADY_EXISTS,
+          CHANGE_EXPIRED,
           GENERATION_MISMATCH,
           OUT_OF_ORDER,
           SOURCE_FENCED,

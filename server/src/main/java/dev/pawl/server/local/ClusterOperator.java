@@ -1,7 +1,7 @@
 package dev.pawl.server.local;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -62,9 +62,7 @@ public final class ClusterOperator {
     }
   }
 
-  /**
-   * Adds the running nodes at {@code addresses} in quick succession, so that one plan covers all.
-   */
+  /** Adds the running nodes at {@code addresses} in one change, so that one plan covers all. */
   public void addNodes(List<Address> addresses, Consumer<NodeSpec> onAdded) {
     List<NodeStatus> nodes = getNodeStatuses(addresses);
     // A new node must not supply the routing table: its disk may hold that of another cluster.
@@ -74,10 +72,9 @@ public final class ClusterOperator {
         PawlClient.connect(credentials.withAddresses(others).toClientOptions())) {
       long clusterId = PawlClient.await(client.callAnyNode(new GetNodeStatus())).clusterId();
       nodes.forEach(node -> requireNoOtherCluster(node, clusterId));
-      for (NodeStatus node : nodes) {
-        PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNode(node.spec())));
-        onAdded.accept(node.spec());
-      }
+      List<NodeSpec> specs = nodes.stream().map(NodeStatus::spec).toList();
+      PawlClient.await(client.call(Frames.CATALOG_GROUP, new AddNodes(specs)));
+      specs.forEach(onAdded);
     }
   }
 

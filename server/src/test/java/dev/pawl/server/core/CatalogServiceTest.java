@@ -3,28 +3,31 @@ package dev.pawl.server.core;
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -41,7 +44,6 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,7 +51,7 @@ import org.junit.jupiter.api.Test;
 
 class CatalogServiceTest {
   private final TestCluster cluster = TestCluster.createHealthy(3, 12);
-  private long lastChangeId;
+  private long lastBinaryIndex;
 
   @BeforeEach
   void createTenant() {
@@ -63,12 +65,12 @@ class CatalogServiceTest {
     assertFails(
         ErrorCode.INVALID_MODULE,
         "wasi",
-        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", wasm, false, 1)));
+        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", wasm, false)));
     byte[] large = new byte[Limits.MAX_MODULE_BYTES + 1];
     assertFails(
         ErrorCode.TOO_LARGE,
         "limit",
-        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", large, false, 2)));
+        () -> cluster.callCatalog(new DeployModule("acme", "s", "m", large, false)));
     assertThat(cluster.callCatalog(new ListStreams(null)).streams()).isEmpty();
   }
 
@@ -91,18 +93,22 @@ class CatalogServiceTest {
     List<String> streams = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
     streams.forEach(stream -> cluster.callCatalog(createDeploy(stream)));
     int leaderId = cluster.getCatalogLeaderId();
-    long versionBefore = cluster.callCatalog(new GetCatalogVersion()).version();
+    long revisionBefore = cluster.findProcess(leaderId).node.findDefinitions().getRevision();
     List<DeployModule> requests = streams.stream().map(this::createDeploy).toList();
+    List<ChangeId> changeIds = streams.stream().map(_ -> cluster.beginChange()).toList();
 
     var replies =
-        Collections.nCopies(2, requests).stream()
-            .flatMap(List::stream)
-            .map(request -> cluster.submit(leaderId, Principal.OPERATOR, request))
+        IntStream.range(0, 2 * streams.size())
+            .map(index -> index % streams.size())
+            .mapToObj(
+                index ->
+                    cluster.submitChange(
+                        leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)))
             .toList();
 
     assertThat(replies).allMatch(reply -> cluster.await(reply).versions().size() == 2);
-    // A round of its own would cost each change three transactions.
-    assertThat(cluster.callCatalog(new GetCatalogVersion()).version() - versionBefore)
+    // A round of its own would cost each change three revisions.
+    assertThat(cluster.findProcess(leaderId).node.findDefinitions().getRevision() - revisionBefore)
         .isLessThan(2L * streams.size());
   }
 
@@ -111,15 +117,14 @@ class CatalogServiceTest {
     Principal acme = createAdministrator("acme");
     Principal other = createAdministrator("other");
     int leaderId = cluster.getCatalogLeaderId();
-    var createToken = new CreateToken("acme", Principal.Role.SEND);
-    IssuedToken issued = cluster.await(cluster.submit(leaderId, acme, createToken));
+    Token issued = cluster.await(cluster.submit(leaderId, acme, createToken("acme")));
 
     assertFails(
         ErrorCode.QUOTA_EXCEEDED,
         "catalog changes per second",
         () ->
             IntStream.range(0, 300)
-                .forEach(_ -> cluster.await(cluster.submit(leaderId, acme, createToken))));
+                .forEach(_ -> cluster.await(cluster.submit(leaderId, acme, createToken("acme")))));
 
     assertFails(
         ErrorCode.QUOTA_EXCEEDED,
@@ -127,12 +132,16 @@ class CatalogServiceTest {
         () -> cluster.await(cluster.submit(leaderId, acme, createDeploy("s"))));
     assertThat(cluster.await(cluster.submit(leaderId, acme, new ListStreams("acme"))).streams())
         .isEmpty();
-    cluster.await(cluster.submit(leaderId, acme, new RevokeToken(issued.token().id())));
-    cluster.await(cluster.submit(leaderId, other, new CreateToken("other", Principal.Role.SEND)));
-    cluster.callCatalog(createToken);
+    cluster.await(cluster.submit(leaderId, acme, new RevokeToken(issued.id())));
+    cluster.await(cluster.submit(leaderId, other, createToken("other")));
+    cluster.callCatalog(createToken("acme"));
     cluster.events.runFor(1_000);
     assertThat(cluster.await(cluster.submit(leaderId, acme, createDeploy("s"))).versions())
         .hasSize(1);
+  }
+
+  private CreateToken createToken(String tenant) {
+    return cluster.createTokenRequest(tenant, Principal.Role.SEND);
   }
 
   private Principal createAdministrator(String tenant) {
@@ -156,7 +165,7 @@ class CatalogServiceTest {
   }
 
   @Test
-  void unavailablePartitionAbortsAReplacementButNotARemoval() {
+  void unavailablePartitionAbortsAReplacementAndLeavesARemovalUnconfirmed() {
     TestCluster large = TestCluster.createHealthy(5, 30);
     large.callCatalog(new CreateTenant("acme"));
     large.callCatalog(createDeploy("s"));
@@ -169,12 +178,15 @@ class CatalogServiceTest {
     StreamDefinition stream = large.callCatalog(new DescribeStream("acme", "s"));
     assertThat(stream.isHeld()).isFalse();
     assertThat(stream.modules().getFirst().versions()).hasSize(1);
+    large.callCatalog(createDeploy("new-stream"));
     assertFails(
         ErrorCode.OUTCOME_UNKNOWN,
         "did not answer",
         () -> large.callCatalog(new CreateSubscription(stream.id(), "audit", false)));
-    large.callCatalog(createDeploy("new-stream"));
-    large.callCatalog(new RemoveStream("acme", "s"));
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "did not answer",
+        () -> large.callCatalog(new RemoveStream("acme", "s")));
     assertThat(large.callCatalog(new ListStreams("acme")).streams())
         .extracting(StreamDefinition::name)
         .containsExactly("new-stream");
@@ -185,7 +197,8 @@ class CatalogServiceTest {
     int leaderId = cluster.getCatalogLeaderId();
     int followerId = leaderId % 3 + 1;
     cluster.kill(followerId);
-    IssuedToken issued = cluster.callCatalog(new CreateToken("acme", Principal.Role.SEND));
+    CreateToken request = createToken("acme");
+    IssuedToken issued = new IssuedToken(cluster.callCatalog(request), request.secret());
     cluster.start(followerId);
     TestProcess follower = cluster.findProcess(followerId);
 
@@ -212,20 +225,20 @@ class CatalogServiceTest {
         new Principal(cluster.callCatalog(new CreateTenant("other")).id(), Principal.Role.ADMIN);
     cluster.callCatalog(createDeploy("s"));
     int streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();
-    String tokenId = cluster.callCatalog(new CreateToken("acme", Principal.Role.READ)).token().id();
-    cluster.callCatalog(new CreateToken(null, Principal.Role.READ));
+    String tokenId = cluster.callCatalog(createToken("acme")).id();
+    cluster.callCatalog(createToken(null));
     List<Request<?>> requests =
         List.of(
             new CreateTenant("acme"),
             new RemoveTenant("acme"),
-            new SetQuotas("acme", Quotas.DEFAULT),
-            new SetQuotas("other", Quotas.DEFAULT),
-            new CreateToken("acme", Principal.Role.READ),
-            new CreateToken(null, Principal.Role.READ),
+            new SetQuotas("acme", Quotas.DEFAULT.toLimits()),
+            new SetQuotas("other", Quotas.DEFAULT.toLimits()),
+            createToken("acme"),
+            createToken(null),
             new RevokeToken(tokenId),
             new ListTokens("acme"),
             createDeploy("s"),
-            new RollBackModule("acme", "s", "m", 1, 99),
+            new RollBackModule("acme", "s", "m", 1),
             new RemoveModule("acme", "s", "m"),
             new RemoveStream("acme", "s"),
             new DescribeStream("acme", "s"),
@@ -236,9 +249,10 @@ class CatalogServiceTest {
             new DeleteSubscription(streamId, "default"),
             new ListSubscriptions(streamId),
             new ListSubscriptions(PartitionRequest.ALL_STREAMS),
-            new AddNode(TestCluster.getSpec(9)),
-            new DrainNode(1, false),
-            new RemoveNode(1),
+            new AddNodes(List.of(TestCluster.getSpec(9))),
+            new DrainNodes(List.of(1), false),
+            new RemoveNodes(List.of(1)),
+            new ListNodes(),
             new GetCatalogVersion(),
             new GetNodeStatus(),
             new GetClusterStatus(),
@@ -267,7 +281,7 @@ class CatalogServiceTest {
 
   @Test
   void malformedRequestGetsAFailure() {
-    byte[] call = Frames.encodeCall(7, Frames.CATALOG_GROUP, new CreateTenant("truncated"));
+    byte[] call = Frames.encodeCall(7, Frames.CATALOG_GROUP, new ListStreams("truncated"));
 
     byte[] answer =
         cluster.await(
@@ -282,7 +296,7 @@ class CatalogServiceTest {
     byte[] wasm = createDeploy("s").wasm();
     for (int index = 0; index < 3_000; index++) {
       cluster.callNode(leaderId, new CreateTenant("t" + index));
-      cluster.callNode(leaderId, new DeployModule("t" + index, "s", "m", wasm, false, 1));
+      cluster.callNode(leaderId, new DeployModule("t" + index, "s", "m", wasm, false));
     }
     cluster.events.runFor(20_000);
     int followerId = leaderId % 3 + 1;
@@ -295,10 +309,11 @@ class CatalogServiceTest {
   }
 
   private Failure getFailure(int nodeId, Principal principal, Request<?> request) {
-    byte[] answer =
-        cluster.await(
-            cluster.submitFrame(
-                nodeId, principal, Frames.encodeCall(1, Frames.CATALOG_GROUP, request)));
+    byte[] frame =
+        request.isChange()
+            ? Frames.encodeChange(1, Frames.CATALOG_GROUP, request, cluster.beginChange())
+            : Frames.encodeCall(1, Frames.CATALOG_GROUP, request);
+    byte[] answer = cluster.await(cluster.submitFrame(nodeId, principal, frame));
     assertThat(Frames.getType(answer)).as("the answer to %s", request).isEqualTo(Frames.FAILURE);
     return Frames.decodeFailure(answer);
   }
@@ -309,11 +324,11 @@ class CatalogServiceTest {
   }
 
   private DeployModule createDeploy(String stream) {
-    lastChangeId++;
+    lastBinaryIndex++;
     String wat =
         "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))"
-            .formatted(lastChangeId);
-    return new DeployModule("acme", stream, "m", compile(wat), false, lastChangeId);
+            .formatted(lastBinaryIndex);
+    return new DeployModule("acme", stream, "m", compile(wat), false);
   }
 
   private static byte[] compile(String wat) {

@@ -3,12 +3,12 @@ package dev.pawl.server.core;
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -122,13 +122,13 @@ class ControllerTest {
     TestCluster cluster = TestCluster.createHealthy(6, PARTITION_COUNT);
     for (int nodeId = 7; nodeId <= 12; nodeId++) {
       cluster.start(nodeId);
-      cluster.callCatalog(new AddNode(TestCluster.getSpec(nodeId)));
+      cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(nodeId))));
     }
     cluster.waitUntil(status -> isBalanced(status, 12));
 
     // The first six include every voter of the catalog.
     for (int nodeId = 1; nodeId <= 6; nodeId++) {
-      cluster.callCatalog(new RemoveNode(nodeId));
+      cluster.callCatalog(new RemoveNodes(List.of(nodeId)));
     }
     cluster.waitUntil(status -> status.members().size() == 6);
     IntStream.rangeClosed(1, 6).forEach(cluster::kill);
@@ -137,7 +137,7 @@ class ControllerTest {
     assertFails(
         ErrorCode.INVALID_ARGUMENT,
         "was removed",
-        () -> cluster.callCatalog(new AddNode(TestCluster.getSpec(1))));
+        () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(1)))));
   }
 
   @Test
@@ -146,11 +146,11 @@ class ControllerTest {
     assertFails(
         ErrorCode.UNAVAILABLE,
         "node 2",
-        () -> cluster.callCatalog(new AddNode(TestCluster.getSpec(2))));
+        () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(2)))));
 
     for (int nodeId = 2; nodeId <= 3; nodeId++) {
       cluster.start(nodeId);
-      cluster.callCatalog(new AddNode(TestCluster.getSpec(nodeId)));
+      cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(nodeId))));
     }
 
     assertThat(cluster.waitUntil(status -> isBalanced(status, 3)).members())
@@ -158,19 +158,19 @@ class ControllerTest {
     assertFails(
         ErrorCode.INVALID_ARGUMENT,
         "add a node first",
-        () -> cluster.callCatalog(new DrainNode(1, true)));
+        () -> cluster.callCatalog(new DrainNodes(List.of(1), true)));
   }
 
   @Test
   void drainedNodeDeletesItsReplicasAndCanReturn() {
     TestCluster cluster = TestCluster.createHealthy(4, PARTITION_COUNT);
 
-    cluster.callCatalog(new DrainNode(2, true));
+    cluster.callCatalog(new DrainNodes(List.of(2), true));
     cluster.waitUntil(
         status ->
             status.members().get(1).replicaCount() == 0
                 && !status.members().get(1).isCatalogVoter());
-    cluster.callCatalog(new DrainNode(2, false));
+    cluster.callCatalog(new DrainNodes(List.of(2), false));
 
     cluster.waitUntil(status -> isBalanced(status, 4));
   }
@@ -178,7 +178,7 @@ class ControllerTest {
   @Test
   void moveContinuesWhenItsDestinationDies() {
     TestCluster cluster = TestCluster.createHealthy(5, PARTITION_COUNT);
-    cluster.callCatalog(new DrainNode(4, true));
+    cluster.callCatalog(new DrainNodes(List.of(4), true));
     cluster.getDisk(5).setExtraLatencyNanos(TimeUnit.MILLISECONDS.toNanos(200));
     cluster.waitUntil(status -> status.movingPartitionCount() > 0);
 

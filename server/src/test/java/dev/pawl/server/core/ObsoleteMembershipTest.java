@@ -2,11 +2,11 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.CatalogRequest.AddNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -61,7 +61,7 @@ class ObsoleteMembershipTest {
     TestCluster cluster = TestCluster.createHealthy(8, PARTITION_COUNT);
     List<Integer> formerIds = cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(1);
     Map<Integer, SimulatedDisk.Copy> oldDisks = copyDisks(cluster, formerIds);
-    formerIds.forEach(nodeId -> cluster.callCatalog(new DrainNode(nodeId, true)));
+    formerIds.forEach(nodeId -> cluster.callCatalog(new DrainNodes(List.of(nodeId), true)));
     cluster.waitUntil(status -> haveNoReplica(status, formerIds));
 
     cluster.isolate(formerIds);
@@ -146,9 +146,9 @@ class ObsoleteMembershipTest {
         cluster.waitUntilHealthy().members().size() + addedIds.size() - removedIds.size();
     for (int nodeId : addedIds) {
       cluster.start(nodeId);
-      cluster.callCatalog(new AddNode(TestCluster.getSpec(nodeId)));
+      cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(nodeId))));
     }
-    removedIds.forEach(nodeId -> cluster.callCatalog(new RemoveNode(nodeId)));
+    removedIds.forEach(nodeId -> cluster.callCatalog(new RemoveNodes(List.of(nodeId))));
     cluster.events.runFor(30_000);
     assertThat(cluster.callNode(addedIds.getFirst(), new GetClusterStatus()).members())
         .hasSize(expectedCount)

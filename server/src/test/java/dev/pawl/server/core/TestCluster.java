@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
@@ -14,6 +16,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -99,17 +102,45 @@ final class TestCluster {
     getDisk(nodeId).wipe();
   }
 
+  /** Makes one attempt of a request, after beginning it if it is a change. */
   <R extends Record> CompletableFuture<R> submit(
       int nodeId, Principal principal, Request<R> request) {
     int groupId = request instanceof CatalogRequest ? Frames.CATALOG_GROUP : Frames.NO_GROUP;
-    return submitFrame(nodeId, principal, Frames.encodeCall(1, groupId, request))
-        .thenApply(
-            frame -> {
-              if (Frames.getType(frame) == Frames.FAILURE) {
-                throw Frames.decodeFailure(frame).toException();
-              }
-              return Frames.decodeReply(frame, request);
-            });
+    return request.isChange()
+        ? submit(nodeId, principal, request.createBeginRequest())
+            .thenCompose(changeId -> submitChange(nodeId, principal, request, changeId))
+        : decodeAnswer(
+            submitFrame(nodeId, principal, Frames.encodeCall(1, groupId, request)), request);
+  }
+
+  <R extends Record> CompletableFuture<R> submitChange(
+      int nodeId, Principal principal, Request<R> request, ChangeId changeId) {
+    byte[] frame = Frames.encodeChange(1, Frames.CATALOG_GROUP, request, changeId);
+    return decodeAnswer(submitFrame(nodeId, principal, frame), request);
+  }
+
+  ChangeId beginChange() {
+    return callCatalog(new CatalogRequest.BeginCatalogChange());
+  }
+
+  /** Makes one attempt of a change that has begun, as the operator. */
+  <R extends Record> R attemptChange(CatalogRequest<R> request, ChangeId changeId) {
+    return await(submitChange(getCatalogLeaderId(), Principal.OPERATOR, request, changeId));
+  }
+
+  CreateToken createTokenRequest(String tenant, Principal.Role role) {
+    return new CreateToken(tenant, role, TokenSecrets.generateSecret(random));
+  }
+
+  private static <R extends Record> CompletableFuture<R> decodeAnswer(
+      CompletableFuture<byte[]> answer, Request<R> request) {
+    return answer.thenApply(
+        frame -> {
+          if (Frames.getType(frame) == Frames.FAILURE) {
+            throw Frames.decodeFailure(frame).toException();
+          }
+          return Frames.decodeReply(frame, request);
+        });
   }
 
   CompletableFuture<byte[]> submitFrame(int nodeId, Principal principal, byte[] frame) {

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -27,6 +28,7 @@ final class Client {
           ErrorCode.OUTCOME_UNKNOWN,
           ErrorCode.UNAVAILABLE,
           ErrorCode.NOT_INITIALIZED,
+          ErrorCode.CHANGE_EXPIRED,
           ErrorCode.QUOTA_EXCEEDED);
 
   /** Receives the answers to one request. */
@@ -91,9 +93,29 @@ final class Client {
   /** Makes one attempt. */
   <R extends Record> void call(
       int groupId, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    if (request.isChange()) {
+      call(
+          groupId,
+          request.createBeginRequest(),
+          changeId -> attempt(groupId, request, changeId, onReply, onFailure),
+          onFailure);
+    } else {
+      attempt(groupId, request, null, onReply, onFailure);
+    }
+  }
+
+  private <R extends Record> void attempt(
+      int groupId,
+      Request<R> request,
+      @Nullable ChangeId changeId,
+      Consumer<R> onReply,
+      Consumer<Failure> onFailure) {
     send(
         groupId,
-        requestId -> Frames.encodeCall(requestId, groupId, request),
+        requestId ->
+            changeId == null
+                ? Frames.encodeCall(requestId, groupId, request)
+                : Frames.encodeChange(requestId, groupId, request, changeId),
         new Exchange() {
           @Override
           public boolean onFrame(byte[] frame) {
@@ -109,13 +131,29 @@ final class Client {
   }
 
   <R extends Record> void callUntilSuccess(int groupId, Request<R> request, Consumer<R> onReply) {
-    call(
+    if (request.isChange()) {
+      callUntilSuccess(
+          groupId,
+          request.createBeginRequest(),
+          changeId -> attemptUntilSuccess(groupId, request, changeId, onReply));
+    } else {
+      attemptUntilSuccess(groupId, request, null, onReply);
+    }
+  }
+
+  private <R extends Record> void attemptUntilSuccess(
+      int groupId, Request<R> request, @Nullable ChangeId changeId, Consumer<R> onReply) {
+    attempt(
         groupId,
         request,
+        changeId,
         onReply,
         failure -> {
           requireExpected(request, failure);
-          scheduleRetry(() -> callUntilSuccess(groupId, request, onReply));
+          scheduleRetry(
+              failure.isFinal()
+                  ? () -> callUntilSuccess(groupId, request, onReply)
+                  : () -> attemptUntilSuccess(groupId, request, changeId, onReply));
         });
   }
 

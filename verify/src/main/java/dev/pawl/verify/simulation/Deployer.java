@@ -56,13 +56,12 @@ final class Deployer {
             ++versionNumber,
             environment.drawElement(List.of(GuestVersion.Upgrade.values())),
             versionNumber > 1 && environment.drawBoolean(0.25));
-    long changeId = environment.getRandom().nextLong();
+
     long startNanos = environment.getNowNanos();
     environment.addTrace("deploy " + this + ": " + version);
     client.callUntilSuccess(
         Frames.CATALOG_GROUP,
-        new DeployModule(
-            tenant, stream, module, version.getWasm(), version.resetsState(), changeId),
+        new DeployModule(tenant, stream, module, version.getWasm(), version.resetsState()),
         definition -> {
           Invariant.P3_ATOMIC_REPLACEMENT.require(
               definition.getCurrentVersion().number() == version.number(),

@@ -1,9 +1,9 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.CatalogRequest;
-import dev.pawl.protocol.CatalogRequest.AddNode;
-import dev.pawl.protocol.CatalogRequest.DrainNode;
-import dev.pawl.protocol.CatalogRequest.RemoveNode;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.protocol.ErrorCode;
@@ -73,13 +73,14 @@ final class Operator {
       addNode();
     } else if (!drainingNodeIds.isEmpty() && (!canShrink || environment.drawBoolean(0.5))) {
       activeNodeIds.add(drainingNodeIds.removeFirst());
-      sendChange(new DrainNode(activeNodeIds.getLast(), false));
+      sendChange(new DrainNodes(List.of(activeNodeIds.getLast()), false));
     } else if (canShrink) {
       int nodeId = environment.drawElement(activeNodeIds);
       activeNodeIds.remove(Integer.valueOf(nodeId));
       boolean isRemoval = environment.drawBoolean(0.4);
       (isRemoval ? removedNodeIds : drainingNodeIds).add(nodeId);
-      sendChange(isRemoval ? new RemoveNode(nodeId) : new DrainNode(nodeId, true));
+      sendChange(
+          isRemoval ? new RemoveNodes(List.of(nodeId)) : new DrainNodes(List.of(nodeId), true));
     }
   }
 
@@ -95,7 +96,7 @@ final class Operator {
     for (int nodeId : nodeIds) {
       if (removedNodeIds.add(nodeId)) {
         activeNodeIds.remove(Integer.valueOf(nodeId));
-        sendChange(new RemoveNode(nodeId));
+        sendChange(new RemoveNodes(List.of(nodeId)));
         return false;
       }
     }
@@ -105,7 +106,7 @@ final class Operator {
 
   private void addNode() {
     activeNodeIds.add(++lastAddedNodeId);
-    sendChange(new AddNode(cluster.getMachine(lastAddedNodeId).getSpec()));
+    sendChange(new AddNodes(List.of(cluster.getMachine(lastAddedNodeId).getSpec())));
   }
 
   private void sendInit() {
@@ -137,7 +138,7 @@ final class Operator {
         request,
         _ -> isChanging = false,
         failure -> {
-          if (request instanceof RemoveNode && failure.code() == ErrorCode.NOT_FOUND) {
+          if (request instanceof RemoveNodes && failure.code() == ErrorCode.NOT_FOUND) {
             isChanging = false;
           } else {
             Client.requireExpected(request, failure);

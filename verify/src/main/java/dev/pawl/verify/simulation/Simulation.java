@@ -125,7 +125,7 @@ public final class Simulation {
           String tenant = hasOneTenant ? "tenant" : "tenant-" + stream;
           callAndWait(Frames.CATALOG_GROUP, new CreateTenant(tenant));
           if (scenario.hasTightQuotas()) {
-            callAndWait(Frames.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS));
+            callAndWait(Frames.CATALOG_GROUP, new SetQuotas(tenant, TIGHT_QUOTAS.toLimits()));
           }
           for (String module : modules) {
             Client client = new Client(environment, cluster);

@@ -40,12 +40,12 @@ final class StreamChurn {
   }
 
   void start() {
-    long changeId = environment.getRandom().nextLong();
+
     call(
         new CreateTenant(NAME),
         _ ->
             call(
-                new DeployModule(NAME, NAME, NAME, VERSION.getWasm(), false, changeId),
+                new DeployModule(NAME, NAME, NAME, VERSION.getWasm(), false),
                 _ -> call(new DescribeStream(NAME, NAME), stream -> fillStream(stream.id()))));
   }
 

@@ -1,0 +1,144 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.RecentChanges;
+import dev.pawl.control.catalog.Row.ChangeRow;
+import dev.pawl.control.catalog.Row.EnforcementRow;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.WireWriter;
+import java.util.function.Function;
+
+/**
+ * Decides each change to the catalog once, on the control loop. The result, a refusal included,
+ * commits in the same entry as the change, and every attempt gets it once it is in force.
+ */
+final class ChangeExecutor {
+  /** One attempt of a change. */
+  record Attempt(Responder responder, CatalogRequest<?> request, ChangeId changeId) {}
+
+  private final CatalogWriter writer;
+  private final Enforcer enforcer;
+
+  ChangeExecutor(CatalogWriter writer, Enforcer enforcer) {
+    this.writer = writer;
+    this.enforcer = enforcer;
+  }
+
+  /** Answers {@code attempt} and returns true, unless its change can still be decided here. */
+  boolean answerIfDecided(Attempt attempt) {
+    Responder responder = attempt.responder();
+    if (!writer.isOpen()) {
+      CatalogWriter.failAsNotLeader(responder);
+      return true;
+    }
+    RecentChanges recent = writer.getCatalog().getRecentChanges();
+    ChangeRow decided = recent.find(attempt.changeId());
+    if (decided != null) {
+      answer(responder, decided);
+    } else if (recent.mayHaveForgotten(attempt.changeId())) {
+      responder.fail(ChangeId.createExpiredFailure());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Runs {@code command}, unless another attempt has. If it throws, it changes nothing. */
+  void execute(Attempt attempt, Function<Transaction, Record> command) {
+    decide(attempt, command, false);
+  }
+
+  /** Like {@link #execute}, for a change to a stream that every partition holds. */
+  void executeWhileHeld(Attempt attempt, Function<Transaction, Record> command) {
+    decide(attempt, command, true);
+  }
+
+  /** Remembers a refusal, so that a delayed attempt cannot succeed after it. */
+  void refuse(Attempt attempt, Failure failure) {
+    Responder responder = attempt.responder();
+    boolean isUnmetered =
+        attempt.request().getCost() == 0 && !responder.getPrincipal().equals(Principal.OPERATOR);
+    Transaction transaction = new Transaction(writer.getCatalog());
+    // The object may be missing because of a removal that is not in force yet.
+    long awaitedVersion =
+        failure.code() == ErrorCode.NOT_FOUND
+            ? requireEnforcement(transaction, attempt.request())
+            : 0;
+    if (isUnmetered) {
+      // Otherwise one tenant could fill the log and displace everyone's results.
+      writer.answerAfterConfirmation(
+          responder,
+          () -> enforcer.await(awaitedVersion, responder, () -> responder.fail(failure)));
+      return;
+    }
+    ChangeRow row =
+        writer
+            .getCatalog()
+            .getRecentChanges()
+            .remember(
+                transaction, attempt.changeId(), Bytes.EMPTY, failure.asFinal(), awaitedVersion);
+    writer.propose(transaction);
+    answer(responder, row);
+  }
+
+  private void decide(Attempt attempt, Function<Transaction, Record> command, boolean isHeld) {
+    if (answerIfDecided(attempt)) {
+      return;
+    }
+    Transaction transaction = new Transaction(writer.getCatalog());
+    WireWriter reply = new WireWriter();
+    try {
+      Record result = command.apply(transaction);
+      requireWithinBound(transaction);
+      RecordCodec.write(reply, result.getClass(), result);
+    } catch (PawlException e) {
+      refuse(attempt, e.toFailure());
+      return;
+    }
+    long awaitedVersion = isHeld ? 0 : requireEnforcement(transaction, attempt.request());
+    ChangeRow row =
+        writer
+            .getCatalog()
+            .getRecentChanges()
+            .remember(transaction, attempt.changeId(), reply.toByteArray(), null, awaitedVersion);
+    writer.propose(transaction);
+    answer(attempt.responder(), row);
+  }
+
+  private void answer(Responder responder, ChangeRow row) {
+    Failure failure = row.failure();
+    Runnable send =
+        failure == null ? () -> responder.replyEncoded(row.reply()) : () -> responder.fail(failure);
+    writer.answerAfterCommit(
+        responder, () -> enforcer.await(row.awaitedVersion(), responder, send));
+  }
+
+  /** Returns the version that must be in force before {@code request} is answered, or 0. */
+  private static long requireEnforcement(Transaction transaction, CatalogRequest<?> request) {
+    EnforcementRow enforcement = transaction.getCatalog().getEnforcement();
+    if (transaction.needsEnforcement()) {
+      transaction.put(new EnforcementRow(transaction.getVersion(), enforcement.enforcedVersion()));
+      return transaction.getVersion();
+    }
+    return request.getOperation().awaitsEarlierChanges() ? enforcement.requiredVersion() : 0;
+  }
+
+  private static void requireWithinBound(Transaction transaction) {
+    if (transaction.getSizeBytes() > Transaction.MAX_BYTES) {
+      throw new PawlException(
+          ErrorCode.TOO_LARGE,
+          ("the change would write %d bytes to the catalog, over the limit of %d; make it in parts,"
+                  + " for example by removing a tenant's streams first")
+              .formatted(transaction.getSizeBytes(), Transaction.MAX_BYTES));
+    }
+  }
+}

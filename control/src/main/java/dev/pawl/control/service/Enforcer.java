@@ -1,0 +1,96 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.Row.EnforcementRow;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Brings committed changes into force on every partition, during one term of the catalog's leader.
+ * One round runs at a time, and covers every change before it. Rounds continue, with or without a
+ * waiting request, until the catalog's {@link EnforcementRow} has nothing pending.
+ */
+final class Enforcer {
+  private static final long RETRY_INTERVAL_MILLIS = 5_000;
+
+  private record Waiter(long version, Responder responder, Runnable onEnforced) {}
+
+  private final CatalogWriter writer;
+  private final RevisionBarrier partitions;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private boolean isRoundRunning;
+
+  Enforcer(CatalogWriter writer, Timers timers, RevisionBarrier partitions) {
+    this.writer = writer;
+    this.partitions = partitions;
+    timers.repeatWhile(RETRY_INTERVAL_MILLIS, writer::isOpen, this::startRound);
+  }
+
+  /**
+   * Runs {@code onEnforced} once the committed {@code version} is in force. If a round ends without
+   * that, the request fails with {@link ErrorCode#OUTCOME_UNKNOWN} instead.
+   */
+  void await(long version, Responder responder, Runnable onEnforced) {
+    if (version <= writer.getCatalog().getEnforcement().enforcedVersion()) {
+      onEnforced.run();
+    } else {
+      waiters.add(new Waiter(version, responder, onEnforced));
+      startRound();
+    }
+  }
+
+  /** Answers every request that is still waiting, when the term has ended. */
+  void close() {
+    removeWaiters(Long.MAX_VALUE, waiter -> fail(waiter, "the catalog's leader changed"));
+  }
+
+  private void startRound() {
+    Catalog catalog = writer.getCatalog();
+    if (isRoundRunning || !catalog.getEnforcement().isPending()) {
+      return;
+    }
+    isRoundRunning = true;
+    writer.afterCommit(
+        () ->
+            partitions.await(
+                catalog.getRevision(), lagging -> finishRound(catalog.getVersion(), lagging)));
+  }
+
+  private void finishRound(long version, Set<Integer> laggingPartitions) {
+    isRoundRunning = false;
+    if (laggingPartitions.isEmpty()) {
+      long requiredVersion = writer.getCatalog().getEnforcement().requiredVersion();
+      writer.update(transaction -> transaction.put(new EnforcementRow(requiredVersion, version)));
+      removeWaiters(version, waiter -> waiter.onEnforced().run());
+    } else {
+      String reason = RevisionBarrier.describeLag(laggingPartitions);
+      removeWaiters(version, waiter -> fail(waiter, reason));
+    }
+    if (!waiters.isEmpty()) {
+      startRound();
+    }
+  }
+
+  private void removeWaiters(long throughVersion, Consumer<Waiter> action) {
+    List<Waiter> removed =
+        waiters.stream().filter(waiter -> waiter.version() <= throughVersion).toList();
+    waiters.removeIf(waiter -> waiter.version() <= throughVersion);
+    removed.forEach(action);
+  }
+
+  private static void fail(Waiter waiter, String reason) {
+    waiter
+        .responder()
+        .fail(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "this change, or an earlier one, is committed but not yet in force everywhere, and the"
+                + " cluster finishes it by itself: "
+                + reason);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.pawl.protocol;
+
+/**
+ * Identifies one administrative change, in all of its attempts. The leader of the group that will
+ * apply the change issues it, so it depends on no clock.
+ *
+ * @param nonce random; the group remembers the first result under it
+ * @param position the group's progress when the change began. The group refuses the change once it
+ *     has forgotten a result from after that
+ * @param lastStreamId the catalog's highest stream id at that time. Ids only rise, so a name whose
+ *     object has a higher id belongs to a namesake of the object that the caller meant
+ * @param lastObjectId likewise, for tenants, modules and subscriptions
+ */
+public record ChangeId(long nonce, long position, int lastStreamId, int lastObjectId) {
+  /** Returns the refusal of a change whose first result the group may have forgotten. */
+  public static Failure createExpiredFailure() {
+    return Failure.of(
+        ErrorCode.CHANGE_EXPIRED, "the change began before the oldest result that is remembered");
+  }
+}
