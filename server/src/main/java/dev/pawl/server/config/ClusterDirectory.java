@@ -1,17 +1,23 @@
 package dev.pawl.server.config;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.server.config.Certificates.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +27,18 @@ import org.jspecify.annotations.Nullable;
  * client.properties    the operator's addresses and token
  * ca.pem, ca.key       the certificate authority, if the cluster uses TLS
  * config/node-N/       all that node N's machine needs: node.properties, node.pem, node.key, ca.pem
+ * last-node-id         the highest id that was ever configured
  * </pre>
  */
 public record ClusterDirectory(Path root) {
   private static final int SECRET_BYTES = 32;
   private static final int CA_NAME_BYTES = 4;
   private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";
+  private static final String CONFIG_DIRECTORY = "config";
+  private static final String LAST_NODE_ID = "last-node-id";
+  private static final Pattern NODE_DIRECTORY = Pattern.compile("node-([1-9][0-9]{0,6})");
+  private static final Set<String> HOSTS_OF_EVERY_MACHINE =
+      Set.of("0.0.0.0", "::", "127.0.0.1", "::1", "localhost");
   private static final String CA_CERTIFICATE = "ca.pem";
   private static final String NODE_CERTIFICATE = "node.pem";
   private static final String NODE_KEY = "node.key";
@@ -64,21 +76,25 @@ public record ClusterDirectory(Path root) {
 
   /** Returns the directory that is copied to the node's machine. */
   public Path getConfigDirectory(int nodeId) {
-    return root.resolve("config", "node-" + nodeId);
+    return root.resolve(CONFIG_DIRECTORY, "node-" + nodeId);
   }
 
+  /** Reads the files in the order of their ids. Those of some nodes may have been deleted. */
   public List<NodeConfig> readNodeConfigs() throws IOException {
     requireExists();
     List<NodeConfig> configs = new ArrayList<>();
-    for (int nodeId = 1; Files.exists(getConfigFile(nodeId)); nodeId++) {
-      configs.add(NodeConfig.read(getConfigFile(nodeId)));
+    for (int nodeId : listNodeIds()) {
+      if (Files.exists(getConfigFile(nodeId))) {
+        configs.add(NodeConfig.read(getConfigFile(nodeId)));
+      }
     }
     return configs;
   }
 
   /**
-   * Configures nodes with the next ids. For a new cluster it generates the secrets first; in an
-   * existing one the nodes get the settings of node 1. Nothing is written if a setting is invalid.
+   * Configures nodes with ids that were never used. For a new cluster it generates the secrets
+   * first; in an existing one the nodes get the settings of the first node. Nothing is written if a
+   * setting is invalid, and no node's file is ever replaced.
    *
    * @param useTls applies to a new cluster only
    * @param overrides keys of the nodes' configuration files
@@ -86,18 +102,31 @@ public record ClusterDirectory(Path root) {
   public List<NodeConfig> addNodes(
       List<NewNode> nodes, boolean useTls, Map<String, String> overrides) throws IOException {
     boolean isNew = !exists();
-    List<Address> addresses = new ArrayList<>();
-    if (!isNew) {
-      readNodeConfigs().forEach(config -> addresses.add(config.address()));
+    if (isNew && (!listNodeIds().isEmpty() || Files.exists(getAuthorityFiles().privateKey()))) {
+      throw new IOException(
+          root
+              + " has the files of a cluster, but no client.properties; restore that file, or"
+              + " choose an empty directory for a new cluster");
     }
-    int firstNodeId = addresses.size() + 1;
-    for (NewNode node : nodes) {
-      if (addresses.contains(node.address())) {
-        throw new IllegalArgumentException("two nodes have the address " + node.address());
+    List<NodeConfig> existing = isNew ? List.of() : readNodeConfigs();
+    if (!isNew && existing.isEmpty()) {
+      throw new IOException(
+          "new nodes take their secrets and settings from an existing one, but "
+              + root.resolve(CONFIG_DIRECTORY)
+              + " has none; copy a node's directory back there");
+    }
+    int firstNodeId = isNew ? 1 : findLastNodeId(existing) + 1;
+    Map<Integer, Address> peers = new TreeMap<>();
+    existing.forEach(config -> peers.put(config.nodeId(), config.address()));
+    for (int index = 0; index < nodes.size(); index++) {
+      Address address = nodes.get(index).address();
+      if (peers.containsValue(address)) {
+        throw new IllegalArgumentException("two nodes have the address " + address);
       }
-      addresses.add(node.address());
+      peers.put(firstNodeId + index, address);
     }
-    Map<String, String> common = isNew ? generateCommonValues(useTls) : readCommonValues();
+    Map<String, String> common =
+        isNew ? generateCommonValues(useTls) : readCommonValues(existing.getFirst());
     overrides.forEach(
         (key, value) -> {
           if (GENERATED_KEYS.contains(key)) {
@@ -105,11 +134,15 @@ public record ClusterDirectory(Path root) {
           }
           common.put(key, value);
         });
-    common.put("peers", formatPeers(addresses));
+    common.put("peers", formatPeers(peers));
 
     List<Settings> files = new ArrayList<>();
     for (NewNode node : nodes) {
-      files.add(createNodeSettings(firstNodeId + files.size(), node, common));
+      Map<String, String> values = new TreeMap<>(common);
+      if (!isNew) {
+        inheritListenAddresses(existing.getFirst(), node, values);
+      }
+      files.add(createNodeSettings(firstNodeId + files.size(), node, values));
     }
     List<NodeConfig> configs = files.stream().map(NodeConfig::parse).toList();
 
@@ -121,7 +154,10 @@ public record ClusterDirectory(Path root) {
     for (int index = 0; index < configs.size(); index++) {
       writeNodeFiles(configs.get(index), files.get(index));
     }
-    writeCredentials(addresses, first);
+    Files.writeString(root.resolve(LAST_NODE_ID), configs.getLast().nodeId() + "\n");
+    Set<Address> addresses = new LinkedHashSet<>(isNew ? List.of() : readCredentials().addresses());
+    addresses.addAll(peers.values());
+    writeCredentials(List.copyOf(addresses), first);
     return configs;
   }
 
@@ -132,6 +168,33 @@ public record ClusterDirectory(Path root) {
               + " holds no cluster, because it has no client.properties; 'pawl cluster up' and"
               + " 'pawl cluster init --output' create one");
     }
+  }
+
+  private List<Integer> listNodeIds() throws IOException {
+    if (!Files.isDirectory(root.resolve(CONFIG_DIRECTORY))) {
+      return List.of();
+    }
+    try (Stream<Path> directories = Files.list(root.resolve(CONFIG_DIRECTORY))) {
+      return directories
+          .map(directory -> NODE_DIRECTORY.matcher(String.valueOf(directory.getFileName())))
+          .filter(Matcher::matches)
+          .map(name -> Integer.valueOf(requireNonNull(name.group(1))))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** A node may run although its files were moved away, so no single source is enough. */
+  private int findLastNodeId(List<NodeConfig> configs) throws IOException {
+    Path file = root.resolve(LAST_NODE_ID);
+    List<Integer> ids = new ArrayList<>(listNodeIds());
+    configs.forEach(config -> ids.addAll(config.peers().keySet()));
+    // Release 0.1.0 wrote no such file, but one address for each id.
+    ids.add(
+        Files.exists(file)
+            ? Integer.parseInt(Files.readString(file).strip())
+            : readCredentials().addresses().size());
+    return Collections.max(ids);
   }
 
   private Path getCredentialsFile() {
@@ -155,14 +218,41 @@ public record ClusterDirectory(Path root) {
     return values;
   }
 
-  private Map<String, String> readCommonValues() throws IOException {
-    Map<String, String> values = Settings.read(getConfigFile(1)).getValues();
+  private Map<String, String> readCommonValues(NodeConfig template) throws IOException {
+    Map<String, String> values = Settings.read(getConfigFile(template.nodeId())).getValues();
     values.keySet().removeAll(Set.of("zone", "bind-address", "http-address"));
     return values;
   }
 
-  private Settings createNodeSettings(int nodeId, NewNode node, Map<String, String> common) {
-    Map<String, String> values = new TreeMap<>(common);
+  /** Makes {@code node} listen as {@code template} does, where nothing else is given. */
+  private static void inheritListenAddresses(
+      NodeConfig template, NewNode node, Map<String, String> values) {
+    if (!template.bindAddress().equals(template.address())) {
+      values.computeIfAbsent(
+          "bind-address", key -> translate(key, template.bindAddress(), template, node));
+    }
+    Address httpAddress = template.httpAddress();
+    if (httpAddress != null && node.httpAddress() == null) {
+      values.computeIfAbsent("http-address", key -> translate(key, httpAddress, template, node));
+    }
+  }
+
+  /** Replaces the host and the port of {@code template} by those of {@code node}. */
+  private static String translate(String key, Address address, NodeConfig template, NewNode node) {
+    Address own = template.address();
+    boolean isOwnHost = address.host().equals(own.host());
+    if (!isOwnHost && !HOSTS_OF_EVERY_MACHINE.contains(address.host())) {
+      throw new IllegalArgumentException(
+          "node %d has %s %s, which names its own machine; pass --set %s=HOST:PORT"
+              .formatted(template.nodeId(), key, address, key));
+    }
+    return new Address(
+            isOwnHost ? node.address().host() : address.host(),
+            address.port() == own.port() ? node.address().port() : address.port())
+        .toString();
+  }
+
+  private Settings createNodeSettings(int nodeId, NewNode node, Map<String, String> values) {
     values.put("node-id", Integer.toString(nodeId));
     values.put("address", node.address().toString());
     if (node.dataDirectory() != null) {
@@ -208,11 +298,9 @@ public record ClusterDirectory(Path root) {
     new Settings(getCredentialsFile(), values).write("The operator's credentials");
   }
 
-  private static String formatPeers(List<Address> addresses) {
-    StringJoiner peers = new StringJoiner(",");
-    for (int index = 0; index < addresses.size(); index++) {
-      peers.add((index + 1) + "@" + addresses.get(index));
-    }
-    return peers.toString();
+  private static String formatPeers(Map<Integer, Address> peers) {
+    return peers.entrySet().stream()
+        .map(peer -> peer.getKey() + "@" + peer.getValue())
+        .collect(Collectors.joining(","));
   }
 }

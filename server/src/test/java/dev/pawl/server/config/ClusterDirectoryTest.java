@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterDirectoryTest {
   @TempDir Path root;
@@ -36,6 +39,73 @@ class ClusterDirectoryTest {
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(root.resolve("ca.pem"));
     assertThat(directory.readCredentials().addresses()).hasSize(3);
     assertThat(directory.readCredentials().token()).isEqualTo(added.operatorToken());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void idIsNotReusedAfterItsFilesWereMovedAway(int movedId) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    for (int id = 1; id <= 3; id++) {
+      directory.addNodes(List.of(createNode("10.0.0." + id + ":7400", "")), true, Map.of());
+    }
+    Files.move(directory.getConfigDirectory(movedId), root.resolve("moved"));
+    List<NodeConfig> before = directory.readNodeConfigs();
+
+    List<NodeConfig> added =
+        directory.addNodes(
+            List.of(createNode("10.0.0.4:7400", ""), createNode("10.0.0.5:7400", "")),
+            true,
+            Map.of());
+
+    assertThat(added).extracting(NodeConfig::nodeId).containsExactly(4, 5);
+    assertThat(directory.readNodeConfigs().subList(0, 2)).isEqualTo(before);
+    assertThat(directory.readCredentials().addresses()).hasSize(5);
+  }
+
+  @Test
+  void filesWithoutCredentialsAreNotReplaced() throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    List<NewNode> nodes = List.of(createNode("10.0.0.1:7400", ""));
+    directory.addNodes(nodes, true, Map.of());
+    String key = Files.readString(root.resolve("ca.key"));
+    Files.delete(root.resolve("client.properties"));
+
+    assertThatThrownBy(() -> directory.addNodes(nodes, true, Map.of()))
+        .hasMessageContaining("no client.properties");
+    assertThat(root.resolve("ca.key")).hasContent(key);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.0.0.0:7480, 0.0.0.0:7480", "10.0.0.1:7480, 10.0.0.2:7480"})
+  void laterNodeListensAsTheFirstDoes(String httpAddress, String expected) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    directory.addNodes(
+        List.of(createNode("10.0.0.1:7400", "")),
+        true,
+        Map.of("bind-address", "0.0.0.0:7400", "http-address", httpAddress));
+
+    NodeConfig added =
+        directory.addNodes(List.of(createNode("10.0.0.2:7500", "")), true, Map.of()).getFirst();
+
+    assertThat(added.bindAddress()).hasToString("0.0.0.0:7500");
+    assertThat(added.httpAddress()).hasToString(expected);
+  }
+
+  @Test
+  void listenAddressOfAnotherMachineMustBeGiven() throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    directory.addNodes(
+        List.of(createNode("10.0.0.1:7400", "")), true, Map.of("http-address", "10.9.0.1:80"));
+    List<NewNode> nodes = List.of(createNode("10.0.0.2:7400", ""));
+
+    assertThatThrownBy(() -> directory.addNodes(nodes, true, Map.of()))
+        .hasMessageContaining("--set http-address");
+    assertThat(
+            directory
+                .addNodes(nodes, true, Map.of("http-address", "10.9.0.2:80"))
+                .getFirst()
+                .httpAddress())
+        .hasToString("10.9.0.2:80");
   }
 
   @Test
