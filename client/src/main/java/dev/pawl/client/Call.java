@@ -1,7 +1,5 @@
 package dev.pawl.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -17,8 +15,6 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.WireWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A change first obtains a {@link ChangeId} from its group, and every attempt carries it. The
  * call reports that it had no effect only if every attempt was refused, or the refusal is final.
  */
-final class Call<R extends Record> {
+public final class Call<R extends Record> {
   /** The frame's header, and a change id. */
   private static final int MAX_OVERHEAD_BYTES = 64;
 
-  private final Router router;
-  private final Scheduler scheduler;
-  private final int groupId;
-  private final Supplier<Router.Route> routeSupplier;
+  private final CallEnvironment environment;
   private final Request<R> request;
   private final WireWriter body = new WireWriter();
   private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -49,21 +42,13 @@ final class Call<R extends Record> {
 
   private boolean isEnded;
 
-  Call(
-      Router router,
-      Scheduler scheduler,
-      int groupId,
-      Supplier<Router.Route> routeSupplier,
-      Request<R> request) {
-    this.router = router;
-    this.scheduler = scheduler;
-    this.groupId = groupId;
-    this.routeSupplier = routeSupplier;
+  public Call(CallEnvironment environment, Request<R> request) {
+    this.environment = environment;
     this.request = request;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  CompletableFuture<R> start(Duration timeout) {
+  public CompletableFuture<R> start(Duration timeout) {
     try {
       RecordCodec.write(body, Request.class, request);
     } catch (PawlException e) {
@@ -75,8 +60,8 @@ final class Call<R extends Record> {
               .formatted(body.getSize(), Limits.MAX_CLIENT_FRAME_BYTES);
       return CompletableFuture.failedFuture(new PawlException(ErrorCode.TOO_LARGE, message));
     }
-    Future<?> timer = scheduler.schedule(() -> expire(timeout), timeout.toMillis());
-    result.whenComplete((value, error) -> timer.cancel(false));
+    Runnable cancelTimer = environment.schedule(() -> expire(timeout), timeout.toMillis());
+    result.whenComplete((value, error) -> cancelTimer.run());
     attempt();
     return result;
   }
@@ -98,27 +83,21 @@ final class Call<R extends Record> {
   private void attempt() {
     // Routing may start another call, so it runs outside this call's monitor.
     if (!result.isDone()) {
-      transmit(routeSupplier.get());
+      transmit(environment.selectLink());
     }
   }
 
-  private synchronized void transmit(Router.Route route) {
+  private synchronized void transmit(CallEnvironment.Link link) {
     if (isEnded) {
-      return;
-    }
-    Connection connection = route.connection();
-    if (connection == null) {
-      retryOrFail(requireNonNull(route.failure()));
       return;
     }
     boolean isBegin = request.isChange() && changeId == null;
     int frameType = changeId == null ? Frames.CALL : Frames.CHANGE;
-    if (connection.enqueue(
-        frameType, groupId, encodeBody(isBegin), new Attempt(route.nodeId(), isBegin))) {
+    Failure failure = link.send(frameType, encodeBody(isBegin), new Attempt(isBegin));
+    if (failure == null) {
       isEffectInFlight = !isBegin && request.getOperation().effect() != Effect.NONE;
-      connection.flush();
     } else {
-      retryOrFail(Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"));
+      retryOrFail(failure);
     }
   }
 
@@ -136,22 +115,17 @@ final class Call<R extends Record> {
 
   private synchronized void onBegun(ChangeId issued) {
     changeId = issued;
-    scheduler.executeAfter(this::attempt, 0);
+    environment.schedule(this::attempt, 0);
   }
 
-  private void onFailure(int nodeId, Failure failure) {
-    if (groupId != Frames.NO_GROUP && Retries.isRetriable(failure.code())) {
-      router.onFailure(groupId, nodeId, failure);
+  private synchronized void onAttemptFailed(Failure failure) {
+    if (failure.isFinal()) {
+      indefiniteFailure = null;
+    } else if (isEffectInFlight && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      indefiniteFailure = failure;
     }
-    synchronized (this) {
-      if (failure.isFinal()) {
-        indefiniteFailure = null;
-      } else if (isEffectInFlight && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        indefiniteFailure = failure;
-      }
-      isEffectInFlight = false;
-      retryOrFail(failure);
-    }
+    isEffectInFlight = false;
+    retryOrFail(failure);
   }
 
   private void retryOrFail(Failure failure) {
@@ -165,7 +139,8 @@ final class Call<R extends Record> {
       abort(failure);
       return;
     }
-    scheduler.executeAfter(this::attempt, Retries.getDelayMillis(++failureCount));
+    environment.schedule(
+        this::attempt, Retries.getDelayMillis(++failureCount, environment.getRandom()));
   }
 
   /** A second unconditional reset or delete would wipe the messages that followed the first. */
@@ -193,35 +168,30 @@ final class Call<R extends Record> {
   private void fail(PawlException exception) {
     if (!isEnded) {
       isEnded = true;
-      scheduler.executeCallback(() -> result.completeExceptionally(exception));
+      environment.executeCallback(() -> result.completeExceptionally(exception));
     }
   }
 
-  private final class Attempt implements Connection.Handler {
-    private final int nodeId;
+  private final class Attempt implements CallEnvironment.AnswerHandler {
     private final boolean isBegin;
 
-    Attempt(int nodeId, boolean isBegin) {
-      this.nodeId = nodeId;
+    Attempt(boolean isBegin) {
       this.isBegin = isBegin;
     }
 
     @Override
-    public boolean onFrame(byte[] frame) {
-      if (Frames.getType(frame) == Frames.FAILURE) {
-        onFailure(nodeId, Frames.decodeFailure(frame));
-      } else if (isBegin) {
+    public void onReply(byte[] frame) {
+      if (isBegin) {
         onBegun(Frames.decodeReply(frame, request.createBeginRequest()));
       } else {
         R reply = Frames.decodeReply(frame, request);
-        scheduler.executeCallback(() -> result.complete(reply));
+        environment.executeCallback(() -> result.complete(reply));
       }
-      return true;
     }
 
     @Override
-    public void onClose(Failure cause) {
-      onFailure(nodeId, Failure.of(ErrorCode.OUTCOME_UNKNOWN, cause.message()));
+    public void onFailure(Failure failure) {
+      onAttemptFailed(failure);
     }
   }
 }

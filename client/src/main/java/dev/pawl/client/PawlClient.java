@@ -211,7 +211,8 @@ public final class PawlClient implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   private <R extends Record> CompletableFuture<R> startCall(
       int groupId, Supplier<Router.Route> routeSupplier, Request<R> request, Duration timeout) {
-    Call<R> call = new Call<>(router, scheduler, groupId, routeSupplier, request);
+    Call<R> call =
+        new Call<>(new RoutedCallEnvironment(router, scheduler, groupId, routeSupplier), request);
     activeCalls.add(call);
     if (isClosed) {
       call.abort(CLOSED);

@@ -4,6 +4,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Which failures are retried, and after what delay. */
@@ -30,6 +31,10 @@ final class Retries {
 
   /** Returns a jittered exponential delay, which is 0 after the first failure. */
   static int getDelayMillis(int failureCount) {
+    return getDelayMillis(failureCount, ThreadLocalRandom.current());
+  }
+
+  static int getDelayMillis(int failureCount, RandomGenerator random) {
     if (failureCount <= 1) {
       return 0;
     }
@@ -37,7 +42,7 @@ final class Retries {
         failureCount > FAILOVER_ATTEMPT_COUNT
             ? MAX_OUTAGE_DELAY_MILLIS
             : Math.min(MAX_FAILOVER_DELAY_MILLIS, 1 << Math.min(failureCount - 1, Byte.SIZE));
-    return ThreadLocalRandom.current().nextInt(ceilingMillis / 2, ceilingMillis + 1);
+    return random.nextInt(ceilingMillis / 2, ceilingMillis + 1);
   }
 
   /** Returns the failure of an operation that was retried until its deadline. */

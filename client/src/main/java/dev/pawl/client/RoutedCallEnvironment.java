@@ -1,0 +1,78 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.WireWriter;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a call on a client's connections and threads, and tells the router what its attempts show.
+ */
+record RoutedCallEnvironment(
+    Router router, Scheduler scheduler, int groupId, Supplier<Router.Route> routeSupplier)
+    implements CallEnvironment {
+  @Override
+  public Link selectLink() {
+    Router.Route route = routeSupplier.get();
+    return (frameType, body, handler) -> send(route, frameType, body, handler);
+  }
+
+  @Override
+  public Runnable schedule(Runnable task, long delayMillis) {
+    Future<?> timer = scheduler.schedule(task, delayMillis);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void executeCallback(Runnable task) {
+    scheduler.executeCallback(task);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return ThreadLocalRandom.current();
+  }
+
+  private @Nullable Failure send(
+      Router.Route route, int frameType, WireWriter body, AnswerHandler handler) {
+    Connection connection = route.connection();
+    if (connection == null) {
+      return route.failure();
+    } else if (!connection.enqueue(frameType, groupId, body, adapt(route.nodeId(), handler))) {
+      return Failure.of(ErrorCode.UNAVAILABLE, "the connection closed");
+    }
+    connection.flush();
+    return null;
+  }
+
+  private Connection.Handler adapt(int nodeId, AnswerHandler handler) {
+    return new Connection.Handler() {
+      @Override
+      public boolean onFrame(byte[] frame) {
+        if (Frames.getType(frame) == Frames.FAILURE) {
+          onFailure(Frames.decodeFailure(frame));
+        } else {
+          handler.onReply(frame);
+        }
+        return true;
+      }
+
+      @Override
+      public void onClose(Failure cause) {
+        onFailure(Failure.of(ErrorCode.OUTCOME_UNKNOWN, cause.message()));
+      }
+
+      private void onFailure(Failure failure) {
+        if (groupId != Frames.NO_GROUP && Retries.isRetriable(failure.code())) {
+          router.onFailure(groupId, nodeId, failure);
+        }
+        handler.onFailure(failure);
+      }
+    };
+  }
+}
