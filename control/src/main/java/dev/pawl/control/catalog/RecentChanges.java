@@ -91,7 +91,7 @@ public final class RecentChanges {
   }
 
   private long getForgottenVersion() {
-    var newest = rowsByVersion.lastEntry();
+    var newest = rowsByVersion.floorEntry(Long.MAX_VALUE);
     return newest == null ? 0 : newest.getValue().forgottenVersion();
   }
 }
