@@ -594,12 +594,12 @@ final class DispatchLoop {
               result =
                   (u.getInt(frame + u.getChar(code, pc + B))
                           << u.getInt(frame + u.getChar(code, pc + C)))
-                      | u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+                      | u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
           case Op.I32_SHR_U_AND ->
               result =
                   (u.getInt(frame + u.getChar(code, pc + B))
                           >>> u.getInt(frame + u.getChar(code, pc + C)))
-                      & u.getInt(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
+                      & u.getLong(frame + (u.getByte(code, pc + D) & 0xFFL) * 8);
           case Op.I32_XOR_MUL ->
               result =
                   (u.getInt(frame + u.getChar(code, pc + B))

@@ -107,6 +107,7 @@ final class Op {
   static final int I64_FROM_F64_SATURATED = 88;
 
   // Two operations: a = (b ? c) ? d. Floating-point results are rounded after each.
+  // As a second operation, AND, OR and XOR use all 64 bits of d, whatever the first one's width.
   static final int I32_MUL_ADD = 89;
   static final int I32_SHL_ADD = 90;
   static final int I32_SHL_OR = 91;

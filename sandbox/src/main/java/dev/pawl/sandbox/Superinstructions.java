@@ -5,6 +5,10 @@ package dev.pawl.sandbox;
  *
  * <p>They cover what compilers emit for array indexes, bit fields, counters, polynomials and hash
  * functions.
+ *
+ * <p>An opcode does not imply a type: AND, OR and XOR serve all four, and {@code i64.extend_i32_s}
+ * and the reinterpretations compile to nothing. So each fused instruction must equal its two parts
+ * for all 64 bits of every operand.
  */
 final class Superinstructions {
   static final int NONE = -1;

@@ -1,49 +1,69 @@
 package dev.pawl.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dylibso.chicory.runtime.ImportFunction;
-import com.dylibso.chicory.runtime.ImportValues;
-import com.dylibso.chicory.runtime.Instance;
-import com.dylibso.chicory.wasm.Parser;
-import com.dylibso.chicory.wasm.types.FunctionType;
-import com.dylibso.chicory.wasm.types.ValType;
+import dev.pawl.sandbox.SourceGenerator.Language;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares random programs' final memory with that left by Chicory's interpreter. */
+/**
+ * Compares random programs with V8. {@code -Dpawl.differential.scale=N} runs N times as many seeds.
+ */
 class DifferentialTest {
-  /** Shared, so that each program starts on the stale memory and registers of the last. */
-  private static final GuestExecutor EXECUTOR = new WasmRuntime().createExecutor();
+  private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
+  private static final List<String> OPTIMIZATION_LEVELS = List.of("2", "s", "1", "0");
 
-  static LongStream createSeeds() {
-    return LongStream.range(0, Integer.getInteger("pawl.differential.seeds", 60));
+  @TempDir Path directory;
+
+  @Test
+  void generatedWebAssemblyMatchesV8() throws Exception {
+    try (V8Oracle oracle = new V8Oracle()) {
+      for (int seed = 0; seed < 60 * SCALE; seed++) {
+        byte[] wasm = WatCompiler.compile(new ProgramGenerator(seed).createModule());
+        String name = "seed " + seed;
+        oracle.assertSameResults(new V8Oracle.Guest(wasm, wasm, 1, false), _ -> name);
+      }
+    }
   }
 
   @ParameterizedTest
-  @MethodSource("createSeeds")
-  void matchesTheReferenceInterpreter(long seed) throws InvalidModuleException {
-    byte[] wasm = WatCompiler.compile(new ProgramGenerator(seed).createModule());
-    RecordingHost host = new RecordingHost();
-    GuestModule module = new WasmRuntime().load(wasm);
-    assertThat(EXECUTOR.run(module, Callback.MESSAGE, 0, Long.MAX_VALUE, host)).isNull();
-    assertThat(host.outputs).containsExactly(runReference(wasm));
+  @EnumSource
+  void generatedSourceMatchesV8(Language language) throws Exception {
+    try (V8Oracle oracle = new V8Oracle()) {
+      for (int seed = 0; seed < OPTIMIZATION_LEVELS.size() * SCALE; seed++) {
+        String source = new SourceGenerator(language, seed).createProgram();
+        byte[] wasm =
+            compile(language, source, OPTIMIZATION_LEVELS.get(seed % OPTIMIZATION_LEVELS.size()));
+        String name = "seed " + seed + ", function f";
+        oracle.assertSameResults(
+            new V8Oracle.Guest(wasm, wasm, SourceGenerator.CALLBACK_COUNT, false),
+            id -> name + id % SourceGenerator.FUNCTION_COUNT + ", id " + id);
+      }
+    }
   }
 
-  private static byte[] runReference(byte[] wasm) {
-    ImportFunction emit =
-        new ImportFunction(
-            "pawl",
-            "emit",
-            FunctionType.of(List.of(ValType.I32, ValType.I32), List.of()),
-            (_, _) -> null);
-    Instance instance =
-        Instance.builder(Parser.parse(wasm))
-            .withImportValues(ImportValues.builder().addFunction(emit).build())
-            .build();
-    instance.export("on_message").apply();
-    return instance.memory().readBytes(0, ProgramGenerator.MEMORY_BYTES);
+  private byte[] compile(Language language, String source, String optimizationLevel)
+      throws Exception {
+    String command =
+        switch (language) {
+          case C -> "clang-19 --target=wasm32 -nostdlib -w -Wl,--no-entry -x c -O";
+          case RUST ->
+              "rustc --target wasm32-unknown-unknown --crate-type cdylib --edition 2021"
+                  + " -C overflow-checks=off -C strip=symbols -C opt-level=";
+        };
+    Files.writeString(directory.resolve("source"), source);
+    String[] arguments = (command + optimizationLevel + " -o module.wasm source").split(" ", -1);
+    Process compiler =
+        Tools.start(
+            new ProcessBuilder(arguments).directory(directory.toFile()).redirectErrorStream(true));
+    String diagnostics = new String(compiler.getInputStream().readAllBytes(), UTF_8);
+    assertThat(compiler.waitFor()).withFailMessage(diagnostics).isZero();
+    return Files.readAllBytes(directory.resolve("module.wasm"));
   }
 }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 final class ProgramGenerator {
   /** Results end up in the bytes below this address. */
-  static final int MEMORY_BYTES = 68_000;
+  private static final int MEMORY_BYTES = 68_000;
 
   private static final List<String> TYPES = List.of("i32", "i64", "f32", "f64");
   private static final int FUNCTION_COUNT = 6;
@@ -40,7 +40,11 @@ final class ProgramGenerator {
               .formatted(67_000 + 8 * functionIndex, functionIndex));
     }
     String emit = "(call $emit (i32.const 0) (i32.const " + MEMORY_BYTES + "))";
-    return text + "(func (export \"on_message\") " + calls + emit + "))";
+    return text
+        + "(func (export \"on_message\")) (func (export \"on_timer\") (param i32) "
+        + calls
+        + emit
+        + "))";
   }
 
   private String createFunction() {
@@ -106,7 +110,9 @@ final class ProgramGenerator {
     if (depth <= 0) {
       return switch (random.nextInt(6)) {
         case 0 -> "(" + type + ".const " + random.nextInt(-3, 4) + ")";
-        case 1 -> "(" + type + ".const " + random.nextInt() + ")";
+        case 1 ->
+            "(%s.const %d)"
+                .formatted(type, type.equals("i64") ? random.nextLong() : random.nextInt());
         case 2 -> "(global.get $g" + type + ")";
         default -> "(local.get " + pickLocal(type) + ")";
       };
@@ -167,7 +173,7 @@ final class ProgramGenerator {
     }
     if (type.equals("i64")) {
       return switch (random.nextInt(functionIndex == FUNCTION_COUNT - 1 ? 3 : 2)) {
-        case 0 -> apply("i64.extend_i32_" + pick("s u"), depth, "i32");
+        case 0 -> apply("i64.extend_i32_" + pick("s s u"), depth, "i32");
         case 1 -> apply("i64.trunc_sat_" + real + "_s", depth, real);
         default ->
             apply("call $f" + random.nextInt(functionIndex), depth, "i32", "i64", "f32", "f64");
