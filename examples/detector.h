@@ -11,8 +11,8 @@
 #define STEERING_SAMPLE_COUNT 24
 #define MAX_WAYPOINT_COUNT 6
 
-/* Reports that are further apart in device time may have a backlog between them. */
-#define MAX_REPORT_INTERVAL_SECONDS 15
+#define MIN_DRIVING_SPEED_KPH 5
+#define MAX_SPEED_KPH 250
 
 typedef struct {
   int32_t latitude_microdegrees;
@@ -33,6 +33,11 @@ typedef struct {
 } Report;
 
 _Static_assert(sizeof(Report) == 112, "Report must match the documented payload");
+
+/* A speed above the maximum is a glitch, or a tracker's code for "not available". */
+static inline bool is_driving(const Report *report) {
+  return report->speed_kph >= MIN_DRIVING_SPEED_KPH && report->speed_kph <= MAX_SPEED_KPH;
+}
 
 /* Each detector defines this type. It starts as zeros and fits in DETECTOR_STATE_SIZE bytes. */
 typedef struct State State;

@@ -1,27 +1,32 @@
 /*
  * Alerts when the tank loses more fuel than the distance and the time explain.
  *
- * After a gap in device time, the readings on both sides are compared at once. If they look normal,
- * the backlog is checked as it arrives, because a refill can hide a theft.
+ * Each reading is compared with the level that is expected after normal use. Only a difference that
+ * several consecutive readings show is a refill or a theft. A backlog is checked too, because a
+ * refill can hide a theft inside a gap.
  */
 #include "detector.h"
 
-#define THEFT_THRESHOLD_DECILITERS 100
+#define THRESHOLD_LITERS 10
+#define MAX_LEVEL_DECILITERS 20000
+
 /* Upper bounds on normal use: 50 liters per 100 km, and 4 liters per hour when idling. */
-#define DECILITERS_PER_KILOMETER 5
+#define METERS_PER_DECILITER 200
 #define IDLE_SECONDS_PER_DECILITER 90
 
 typedef struct {
-  uint32_t time_seconds;
-  uint16_t fuel_deciliters;
-  uint16_t odometer_hectometers; /* Wraps; only differences are used. */
-} Reading;
+  int16_t expected_deciliters;
+  uint16_t odometer; /* In units of METERS_PER_DECILITER. It wraps, so only differences are used. */
+  int16_t change_liters : 13; /* The smallest difference of the last change_count readings. */
+  uint16_t change_count : 3;
+} Track;
+
+#include "timeline.h"
 
 struct State {
-  Reading newest;
-  /* The interval that no report has covered yet. Empty when gap_end.time_seconds is 0. */
-  Reading gap_start;
-  Reading gap_end;
+  Timeline timeline;
+  Track live;
+  Track spare;
 };
 
 _Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
@@ -38,30 +43,69 @@ static uint16_t get_median_level(const Report *report) {
   return sorted[FUEL_SAMPLE_COUNT / 2];
 }
 
-/* Writes an alert and returns true if fuel was stolen between two readings. */
-static bool check_interval(const Reading *earlier, const Reading *later, Text *alert) {
-  uint16_t hectometers = later->odometer_hectometers - earlier->odometer_hectometers;
-  uint32_t seconds = later->time_seconds - earlier->time_seconds;
-  int32_t burned = hectometers * DECILITERS_PER_KILOMETER / 10 + seconds / IDLE_SECONDS_PER_DECILITER;
-  int32_t missing = earlier->fuel_deciliters - later->fuel_deciliters - burned;
-  if (missing < THEFT_THRESHOLD_DECILITERS) return false;
-  format_alert(alert, "fuel_theft", later->time_seconds, "missing_liters", missing / 10);
-  return true;
+/* A sensor that drops out reads 0 or its maximum. A level of 0 that lasts is believed. */
+static bool is_valid_level(const State *state, uint32_t time, int32_t level) {
+  if (level == 0) return time > (uint64_t)state->timeline.live_seconds + MAX_REPORT_INTERVAL_SECONDS;
+  return level <= MAX_LEVEL_DECILITERS;
+}
+
+/* Lowers the expected level by the most that the vehicle can have used since the last report. */
+static void subtract_normal_use(Step step, const Report *report) {
+  Track *track = step.track;
+  uint16_t odometer = (uint16_t)(report->odometer_meters / METERS_PER_DECILITER);
+  uint16_t driven = step.is_backward ? track->odometer - odometer : odometer - track->odometer;
+  track->odometer = odometer;
+  /* An odometer that was reset, rolled over or spiked shows more than the maximum speed allows. */
+  uint64_t max_driven = 1 + (uint64_t)step.elapsed_seconds * MAX_SPEED_KPH * 1000 / (3600 * METERS_PER_DECILITER);
+  if (driven > max_driven) driven = (uint16_t)max_driven;
+
+  uint32_t end_time = report->device_time_seconds + (step.is_backward ? step.elapsed_seconds : 0);
+  uint32_t start_time = end_time - step.elapsed_seconds;
+  int32_t idled = end_time / IDLE_SECONDS_PER_DECILITER - start_time / IDLE_SECONDS_PER_DECILITER;
+  int32_t expected = track->expected_deciliters - driven - idled;
+  track->expected_deciliters = expected > 0 ? expected : 0;
+}
+
+/* Returns the change in liters that `level` confirms, or 0. */
+static int32_t apply_level(Track *track, int32_t level, bool is_parked) {
+  int32_t difference = level - track->expected_deciliters;
+  int32_t liters = difference / 10;
+  if (__builtin_abs(liters) < THRESHOLD_LITERS) {
+    /* A moving average follows the noise. A siphon is slow, so losses add up while parked. */
+    if (difference > 0 || !is_parked) track->expected_deciliters += difference / 4;
+    track->change_count = 0;
+    return 0;
+  }
+  if ((liters < 0) != (track->change_liters < 0)) track->change_count = 0;
+  if (track->change_count == 0 || __builtin_abs(liters) < __builtin_abs(track->change_liters)) {
+    track->change_liters = liters;
+  }
+  if (++track->change_count < CONFIRMATION_COUNT) return 0;
+  track->change_count = 0;
+  track->expected_deciliters += track->change_liters * 10;
+  return track->change_liters;
 }
 
 void detect(State *state, const Report *report, Text *alert) {
   uint32_t time = report->device_time_seconds;
-  Reading reading = {time, get_median_level(report), (uint16_t)(report->odometer_meters / 100)};
-  if (time > state->newest.time_seconds) {
-    bool is_theft = check_interval(&state->newest, &reading, alert);
-    if (!is_theft && time - state->newest.time_seconds > MAX_REPORT_INTERVAL_SECONDS) {
-      state->gap_start = state->newest;
-      state->gap_end = reading;
-    }
-    state->newest = reading;
-  } else if (time > state->gap_start.time_seconds && time < state->gap_end.time_seconds) {
-    bool is_theft = check_interval(&reading, &state->gap_end, alert) ||
-                    check_interval(&state->gap_start, &reading, alert);
-    state->gap_end = is_theft ? (Reading){0} : reading;
+  int32_t level = get_median_level(report);
+  if (!is_valid_level(state, time, level)) return;
+  Step step = place_report(&state->timeline, &state->live, &state->spare, time);
+  if (!step.track) return;
+  if (step.elapsed_seconds == 0) *step.track = (Track){0};
+  subtract_normal_use(step, report);
+
+  /* Backward in time, the empty part of the tank shrinks as the level does forward. */
+  if (step.is_backward) level = MAX_LEVEL_DECILITERS - level;
+  int32_t change_liters = apply_level(step.track, level, report->speed_kph < MIN_DRIVING_SPEED_KPH);
+  if (change_liters >= 0) return;
+  format_alert(alert, "fuel_theft", time, "missing_liters", -change_liters);
+
+  /* The other track may be about to confirm the same theft, so it starts again. */
+  if (step.is_backward) {
+    state->live = (Track){0};
+  } else {
+    state->spare = (Track){0};
+    close_gap(&state->timeline);
   }
 }

@@ -4,6 +4,11 @@
 
 #define METERS_PER_DEGREE 111195.0
 
+/* Returns the shorter way east, in degrees, which may cross the 180th meridian. */
+static inline double wrap_longitude(double degrees) {
+  return degrees - 360 * __builtin_rint(degrees * (1.0 / 360));
+}
+
 /* Returns the length of a degree of longitude divided by that of a degree of latitude. */
 static inline double get_longitude_scale(double latitude_degrees) {
   double radians = latitude_degrees * 0.017453292519943295;

@@ -1,8 +1,8 @@
 /*
  * Alerts once each time that a vehicle leaves the corridor around its planned route.
  *
- * Live reports and a backlog are followed separately, so an old report neither ends the current
- * deviation nor repeats its alert.
+ * Leaving and returning both take several consecutive reports, so a position that jumps neither
+ * starts a deviation nor ends one.
  */
 #include "detector.h"
 #include "geometry.h"
@@ -11,29 +11,39 @@
 #define LEAVE_METERS 200
 #define RETURN_METERS 100
 
-/* The last report of a sequence that runs forward (live) or backward (backlog) in device time. */
 typedef struct {
-  uint32_t time_seconds;
-  uint32_t is_off_route;
+  bool is_off_route;
+  uint8_t change_count; /* Consecutive reports that disagree with is_off_route. */
 } Track;
 
+#include "timeline.h"
+
 struct State {
+  Timeline timeline;
   Track live;
-  Track backlog;
-  uint32_t gap_start_seconds;
+  Track spare;
 };
 
 _Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
 
-/* Microdegrees of latitude, east and north of the vehicle. */
+/* Degrees of latitude, east and north of the vehicle. */
 typedef struct {
   double x;
   double y;
 } Point;
 
+/* A tracker without a fix reports 0/0, or a value out of range. */
+static bool is_valid(const Position *position) {
+  int32_t latitude = position->latitude_microdegrees;
+  int32_t longitude = position->longitude_microdegrees;
+  return (latitude != 0 || longitude != 0) && latitude >= -90000000 && latitude <= 90000000 &&
+         longitude >= -180000000 && longitude <= 180000000;
+}
+
 static Point project_waypoint(const Position *waypoint, const Position *origin, double scale) {
-  return (Point){((double)waypoint->longitude_microdegrees - origin->longitude_microdegrees) * scale,
-                 (double)waypoint->latitude_microdegrees - origin->latitude_microdegrees};
+  double east = ((double)waypoint->longitude_microdegrees - origin->longitude_microdegrees) * 1e-6;
+  double north = ((double)waypoint->latitude_microdegrees - origin->latitude_microdegrees) * 1e-6;
+  return (Point){wrap_longitude(east) * scale, north};
 }
 
 /* Returns the squared distance from the origin to the nearest point of a segment. */
@@ -57,29 +67,28 @@ static uint32_t get_route_distance_meters(const Report *report) {
     nearest = __builtin_wasm_min_f64(nearest, get_squared_distance(start, end));
     start = end;
   }
-  return (uint32_t)(__builtin_sqrt(nearest) * (METERS_PER_DEGREE * 1e-6));
-}
-
-static void advance_track(Track *track, uint32_t time_seconds, uint32_t meters, Text *alert) {
-  bool is_off_route = meters > (track->is_off_route ? RETURN_METERS : LEAVE_METERS);
-  if (is_off_route && !track->is_off_route) {
-    format_alert(alert, "route_deviation", time_seconds, "distance_meters", meters);
-  }
-  *track = (Track){time_seconds, is_off_route};
+  return (uint32_t)(__builtin_sqrt(nearest) * METERS_PER_DEGREE);
 }
 
 void detect(State *state, const Report *report, Text *alert) {
   if (report->waypoint_count > MAX_WAYPOINT_COUNT) PAWL_ABORT("waypoint_count is greater than 6");
-  uint32_t meters = report->waypoint_count > 0 ? get_route_distance_meters(report) : 0;
+  if (!is_valid(&report->position)) return;
   uint32_t time = report->device_time_seconds;
-  uint32_t newest_time = state->live.time_seconds;
-  if (time > newest_time) {
-    advance_track(&state->live, time, meters, alert);
-    if (time - newest_time > MAX_REPORT_INTERVAL_SECONDS) {
-      state->gap_start_seconds = newest_time;
-      state->backlog = state->live;
-    }
-  } else if (time > state->gap_start_seconds && time < state->backlog.time_seconds) {
-    advance_track(&state->backlog, time, meters, alert);
+  Step step = place_report(&state->timeline, &state->live, &state->spare, time);
+  Track *track = step.track;
+  if (!track) return;
+  if (step.is_backward && step.elapsed_seconds == 0) {
+    /* The live track reports a deviation that lasts beyond the end of the gap. */
+    *track = (Track){.is_off_route = track->is_off_route || track->change_count > 0};
   }
+
+  uint32_t meters = report->waypoint_count > 0 ? get_route_distance_meters(report) : 0;
+  bool is_off_route = meters > (track->is_off_route ? RETURN_METERS : LEAVE_METERS);
+  track->change_count = is_off_route == track->is_off_route ? 0 : track->change_count + 1;
+  if (track->change_count < CONFIRMATION_COUNT) return;
+  *track = (Track){.is_off_route = is_off_route};
+  if (!is_off_route) return;
+  format_alert(alert, "route_deviation", time, "distance_meters", meters);
+  /* If this report's time is wrong, the spare track takes over, and must not alert again. */
+  if (!has_backlog(&state->timeline)) state->spare = *track;
 }

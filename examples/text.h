@@ -17,7 +17,7 @@ __attribute__((noinline, unused)) static void append_string(Text *text, const ch
   while (*string) append_char(text, *string++);
 }
 
-__attribute__((noinline, unused)) static void append_number(Text *text, uint32_t number) {
+__attribute__((noinline, unused)) static void append_number(Text *text, uint64_t number) {
   if (number >= 10) append_number(text, number / 10);
   append_char(text, (char)('0' + number % 10));
 }

@@ -1,80 +1,150 @@
 /*
- * Counts each vehicle's rows and adds up the distance between their positions, in arrival order.
+ * Counts each vehicle's rows and adds up the distance between their positions.
  *
- * The payload is a flat JSON object whose "latitude" and "longitude" are decimal degrees, as
- * strings or numbers: what `pawl send --key-field` makes of a CSV row. A row without a valid position
- * is counted and adds no distance, and its output says so.
+ * The payload is a flat JSON object: what `pawl send --key-field` makes of a CSV row. "latitude" and
+ * "longitude" are decimal degrees, as strings or numbers. Rows are ordered by "timestamp" if they
+ * have one, and otherwise by arrival. A row whose position is not used is counted, and its output
+ * says why.
  */
-#include <stdbool.h>
-
 #include "geometry.h"
+#include "json_row.h"
 #include "pawl.h"
 #include "text.h"
 
 #define MAX_ROW_SIZE 4096
 
+/* A step is a jump if it is longer than these allow. */
+#define MAX_METERS_PER_SECOND 70
+#define POSITION_ERROR_METERS 200
+#define MAX_UNTIMED_STEP_METERS 20000
+
+/* The row after this many consecutive jumps shows where the vehicle really is. */
+#define MAX_JUMP_COUNT 2
+
+/* An old row that fits nowhere is a repetition up to this age. */
+#define MAX_REPETITION_AGE_SECONDS 600
+
+#define NEARBY_METERS 1000
+
+/* A backlog is expected for a step whose duration is between these. */
+#define MIN_GAP_SECONDS 60
+#define MAX_GAP_SECONDS (7 * 86400)
+
 typedef struct {
-  uint32_t row_count;
-  uint32_t position_count;
   double latitude;
   double longitude;
+  double time_seconds;
+} Fix;
+
+/* A part of the path that is counted as a straight line. */
+typedef struct {
+  Fix start;
+  Fix end;
+} Segment;
+
+typedef struct {
+  uint32_t row_count;
+  uint16_t has_position;
+  uint16_t jump_count;
   double distance_meters;
+  Fix oldest;
+  Fix newest;
+  Segment last_step; /* Takes a row that is slightly late. */
+  Segment last_gap;  /* Takes a backlog. */
 } State;
 
-static bool is_digit(char character) { return character >= '0' && character <= '9'; }
-
-static const char *skip_spaces(const char *cursor) {
-  while (*cursor > 0 && *cursor <= ' ') cursor++;
-  return cursor;
+static double get_meters(Fix from, Fix to) {
+  double north = to.latitude - from.latitude;
+  double scale = get_longitude_scale((from.latitude + to.latitude) / 2);
+  double east = wrap_longitude(to.longitude - from.longitude) * scale;
+  return __builtin_sqrt(north * north + east * east) * METERS_PER_DEGREE;
 }
 
-/* Returns the start of the value of the member `quoted_name` in `row`, or null. */
-static const char *find_value(const char *row, const char *quoted_name) {
-  for (; *row; row++) {
-    int length = 0;
-    while (quoted_name[length] && row[length] == quoted_name[length]) length++;
-    if (quoted_name[length]) continue;
-    const char *separator = skip_spaces(row + length);
-    if (*separator == ':') return skip_spaces(separator + 1);
-  }
-  return 0;
+static bool is_reachable(Fix from, Fix to) {
+  double seconds = to.time_seconds - from.time_seconds;
+  return get_meters(from, to) <= POSITION_ERROR_METERS + MAX_METERS_PER_SECOND * seconds;
 }
 
-/* Parses a member that is a decimal number from -`limit` to `limit`. Returns false otherwise. */
-static bool parse_degrees(const char *row, const char *quoted_name, double limit, double *degrees) {
-  const char *cursor = find_value(row, quoted_name);
-  if (!cursor) return false;
-  bool is_quoted = *cursor == '"';
-  if (is_quoted) cursor = skip_spaces(cursor + 1);
-  double sign = *cursor == '-' ? -1 : 1;
-  if (*cursor == '-') cursor++;
-  if (!is_digit(*cursor)) return false;
-  double value = 0;
-  for (; is_digit(*cursor); cursor++) value = value * 10 + (*cursor - '0');
-  if (*cursor == '.') {
-    for (double unit = 0.1; is_digit(*++cursor); unit /= 10) value += unit * (*cursor - '0');
-  }
-  if (*cursor == 'e' || *cursor == 'E') {
-    double base = *++cursor == '-' ? 0.1 : 10;
-    if (*cursor == '-' || *cursor == '+') cursor++;
-    if (!is_digit(*cursor)) return false;
-    int exponent = 0;
-    while (is_digit(*cursor) && exponent < 100) exponent = exponent * 10 + (*cursor++ - '0');
-    while (exponent-- > 0) value *= base;
-  }
-  *degrees = sign * value;
-  cursor = skip_spaces(cursor);
-  return value <= limit && (is_quoted ? *cursor == '"' : *cursor == ',' || *cursor == '}');
+static bool is_inside(const Segment *segment, Fix fix) {
+  return fix.time_seconds > segment->start.time_seconds && fix.time_seconds < segment->end.time_seconds &&
+         is_reachable(segment->start, fix) && is_reachable(fix, segment->end);
 }
 
-static void add_position(State *state, double latitude, double longitude) {
-  if (state->position_count++ > 0) {
-    double north = latitude - state->latitude;
-    double east = (longitude - state->longitude) * get_longitude_scale(latitude);
-    state->distance_meters += __builtin_sqrt(north * north + east * east) * METERS_PER_DEGREE;
+/* Adds the detour through `fix`, and keeps the longer part of `segment` for further rows. */
+static void split_segment(State *state, Segment *segment, Fix fix) {
+  state->distance_meters += get_meters(segment->start, fix) + get_meters(fix, segment->end) -
+                            get_meters(segment->start, segment->end);
+  double middle_seconds = (segment->start.time_seconds + segment->end.time_seconds) / 2;
+  *(fix.time_seconds < middle_seconds ? &segment->start : &segment->end) = fix;
+}
+
+static void append_fix(State *state, Fix fix) {
+  state->distance_meters += get_meters(state->newest, fix);
+  double seconds = fix.time_seconds - state->newest.time_seconds;
+  if (seconds <= MAX_GAP_SECONDS) {
+    *(seconds < MIN_GAP_SECONDS ? &state->last_step : &state->last_gap) = (Segment){state->newest, fix};
   }
-  state->latitude = latitude;
-  state->longitude = longitude;
+  state->newest = fix;
+}
+
+/* Adds a fix that is older than the newest one to the path. Returns false if it fits nowhere. */
+static bool insert_old_fix(State *state, Fix fix) {
+  double seconds_before_path = state->oldest.time_seconds - fix.time_seconds;
+  if (is_inside(&state->last_step, fix)) {
+    split_segment(state, &state->last_step, fix);
+  } else if (is_inside(&state->last_gap, fix)) {
+    split_segment(state, &state->last_gap, fix);
+  } else if (seconds_before_path > 0 && seconds_before_path <= MAX_GAP_SECONDS && is_reachable(fix, state->oldest)) {
+    state->distance_meters += get_meters(fix, state->oldest);
+    state->oldest = fix;
+  } else {
+    return false;
+  }
+  return true;
+}
+
+static bool is_just_before(Fix fix, Fix later) {
+  return fix.time_seconds < later.time_seconds && fix.time_seconds + MIN_GAP_SECONDS >= later.time_seconds;
+}
+
+/* Returns whether `fix` continues the path from its newest end. */
+static bool is_next_fix(const State *state, Fix fix, bool has_time) {
+  double meters = get_meters(state->newest, fix);
+  if (!has_time) return meters <= MAX_UNTIMED_STEP_METERS;
+  double age_seconds = state->newest.time_seconds - fix.time_seconds;
+  if (age_seconds < 0) return is_reachable(state->newest, fix);
+  if (is_just_before(fix, state->last_gap.end) || is_just_before(fix, state->oldest)) return false;
+  /* A clock that is stuck, was set back or was ahead: the vehicle is still where it just was. */
+  return (age_seconds == 0 || age_seconds > MAX_REPETITION_AGE_SECONDS) && meters <= NEARBY_METERS;
+}
+
+/* Applies a valid position. Returns the remark for its output, which is empty if it was used. */
+static const char *apply_fix(State *state, Fix fix, bool has_time) {
+  if (!state->has_position) {
+    state->has_position = true;
+    state->oldest = state->newest = fix;
+    return "";
+  }
+  double age_seconds = state->newest.time_seconds - fix.time_seconds;
+  if (is_next_fix(state, fix, has_time)) {
+    append_fix(state, fix);
+  } else if (!insert_old_fix(state, fix)) {
+    if (age_seconds > 0 && age_seconds <= MAX_REPETITION_AGE_SECONDS) return " (repeated or late)";
+    if (state->jump_count++ < MAX_JUMP_COUNT) return " (position jump)";
+    state->newest = fix;
+    state->jump_count = 0;
+    return " (continuing after a position jump)";
+  }
+  state->jump_count = 0;
+  return "";
+}
+
+/* A tracker without a fix reports 0/0, or a value that is out of range or not a number. */
+static bool parse_position(const char *row, Fix *fix) {
+  return parse_number(find_value(row, "\"latitude\""), &fix->latitude) &&
+         parse_number(find_value(row, "\"longitude\""), &fix->longitude) &&
+         __builtin_fabs(fix->latitude) <= 90 && __builtin_fabs(fix->longitude) <= 180 &&
+         (fix->latitude != 0 || fix->longitude != 0);
 }
 
 void on_message(void) {
@@ -88,10 +158,10 @@ void on_message(void) {
   pawl_state_resize(sizeof state);
   pawl_state_read(&state, 0, sizeof state);
   state.row_count++;
-  double latitude, longitude;
-  bool has_position = parse_degrees(row, "\"latitude\"", 90, &latitude) &&
-                      parse_degrees(row, "\"longitude\"", 180, &longitude);
-  if (has_position) add_position(&state, latitude, longitude);
+  Fix fix;
+  bool has_time = parse_time(find_value(row, "\"timestamp\""), &fix.time_seconds);
+  if (!has_time) fix.time_seconds = state.newest.time_seconds;
+  const char *remark = parse_position(row, &fix) ? apply_fix(&state, fix, has_time) : " (no valid position)";
   pawl_state_write(0, &state, sizeof state);
 
   Text text;
@@ -99,8 +169,8 @@ void on_message(void) {
   append_string(&text, "row ");
   append_number(&text, state.row_count);
   append_string(&text, ": ");
-  append_number(&text, (uint32_t)state.distance_meters);
+  append_number(&text, (uint64_t)state.distance_meters);
   append_string(&text, " m traveled");
-  if (!has_position) append_string(&text, " (no valid position)");
+  append_string(&text, remark);
   pawl_emit(text.bytes, text.length);
 }

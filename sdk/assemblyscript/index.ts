@@ -4,6 +4,8 @@
 // on_upgrade(previousVersion: i32). Only the state survives a callback: linear memory and globals
 // start from the module's image every time, so no garbage collector is needed. `throw` and a failed
 // `assert` trap, which discards all effects of the callback and records a dead letter.
+//
+// Top-level code runs once, before the image is taken, and may not call the functions below.
 
 import * as host from "./host";
 

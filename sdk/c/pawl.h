@@ -25,6 +25,13 @@ __attribute__((export_name("on_timer"))) void on_timer(int32_t id);
 /* Called before the first callback on a state that `previous_version` of the module wrote. */
 __attribute__((export_name("on_upgrade"))) void on_upgrade(int32_t previous_version);
 
+/*
+ * Runs the functions that have __attribute__((constructor)), and those of C++ objects. Pawl calls it
+ * once, before it takes the module's image. It may not call any import except pawl_abort.
+ */
+void __wasm_call_ctors(void);
+__attribute__((weak, export_name("_initialize"))) void _initialize(void) { __wasm_call_ctors(); }
+
 /* The message. A read outside the payload traps. */
 
 PAWL_IMPORT("input_size") int32_t pawl_input_size(void);

@@ -30,10 +30,14 @@ mod host {
 // SAFETY, for every host call below: the host accesses only the range that it is given, which is
 // always a whole slice, and only during the call. It traps on any other invalid argument.
 
-/// Exports functions as callbacks. `on_message` is required, and the other two are optional.
+/// Exports functions as callbacks. `on_message` is required, and the others are optional.
+///
+/// `initialize` comes first. It runs once, before the module's image is taken, so every callback
+/// finds the statics that it fills. Of this crate's functions, it may only call [`abort`].
 ///
 /// ```ignore
 /// pawl::export_callbacks! {
+///     initialize() = build_tables;
 ///     on_message() = count_message;
 ///     on_timer(id) = report_silence;
 ///     on_upgrade(previous_version) = convert_state;
@@ -41,22 +45,42 @@ mod host {
 /// ```
 #[macro_export]
 macro_rules! export_callbacks {
-    ($($callback:ident($($argument:ident)?) = $handler:path;)+) => {
+    (initialize() = $initializer:path; $($callback:ident($($argument:ident)?) = $handler:path;)+) => {
+        const _: () = {
+            #[export_name = "_initialize"]
+            extern "C" fn run_pawl_initializer() {
+                $crate::initialize_runtime();
+                $initializer();
+            }
+        };
         $(const _: () = {
             #[export_name = stringify!($callback)]
             extern "C" fn run_pawl_callback($($argument: i32)?) {
-                $crate::install_panic_hook();
                 $handler($($argument)?);
             }
         };)+
     };
+    ($($callback:ident($($argument:ident)?) = $handler:path;)+) => {
+        $crate::export_callbacks! {
+            initialize() = $crate::skip_initializer;
+            $($callback($($argument)?) = $handler;)+
+        }
+    };
 }
 
-/// Makes a panic's message and location the reason of the dead letter.
+/// Makes a panic's message and location the reason of the trap, and runs linked constructors.
 #[doc(hidden)]
-pub fn install_panic_hook() {
+pub fn initialize_runtime() {
+    extern "C" {
+        fn __wasm_call_ctors();
+    }
     std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
+    // SAFETY: the linker defines this function, and the host calls `_initialize` only once.
+    unsafe { __wasm_call_ctors() }
 }
+
+#[doc(hidden)]
+pub fn skip_initializer() {}
 
 /// Returns the message's payload, which is empty in `on_timer` and `on_upgrade`.
 pub fn read_input() -> Vec<u8> {

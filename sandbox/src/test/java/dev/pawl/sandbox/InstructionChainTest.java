@@ -87,8 +87,10 @@ class InstructionChainTest {
           (i64.reinterpret_f64 (f64.abs (f64.reinterpret_i64 (i64.extend_i32_s (i32.shr_u (i32.const -1) (i32.const 0)))))) | 0x7fffffffffffffff
           """)
   void shiftFusedWithWiderOperandKeepsAllBits(String expression, long expected) throws Exception {
-    String body = "(i64.store (i32.const 0) %s) (call $emit (i32.const 0) (i32.const 8))";
-    GuestModule module = Guests.load(1, "", body.formatted(expression));
+    String body =
+        "(i64.store (i32.const 0) %s) (call $emit (i32.const 0) (i32.const 8))"
+            .formatted(expression);
+    GuestModule module = Guests.load(1, "", body);
     RecordingHost host = new RecordingHost();
     assertThat(new WasmRuntime().createExecutor().run(module, Callback.MESSAGE, 0, 1_000, host))
         .isNull();

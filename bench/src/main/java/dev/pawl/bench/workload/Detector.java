@@ -13,6 +13,11 @@ public enum Detector {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns how many consecutive reports must show an incident. The last of them has the alert. */
+  public int getIncidentReportCount() {
+    return this == DRIVER_FATIGUE ? 1 : TimelineModel.CONFIRMATION_COUNT;
+  }
+
   DetectorModel createModel() {
     return switch (this) {
       case FUEL_THEFT -> new FuelTheftModel();

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** A Java implementation of one example detector's {@code detect} function and its state. */
 interface DetectorModel {
   int STATE_SIZE = 24;
-  int MAX_REPORT_INTERVAL_SECONDS = 15;
+  int MIN_DRIVING_SPEED_KPH = 5;
+  int MAX_SPEED_KPH = 250;
 
   /** Applies a {@link TelemetryReport} and returns the alert, if any. */
   @Nullable String detect(byte[] report);

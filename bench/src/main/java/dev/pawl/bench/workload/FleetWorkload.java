@@ -5,12 +5,13 @@ import static dev.pawl.bench.workload.GuestMath.getRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code fleet} workload and its variants.
  *
  * <p>Tenant N owns a range of keys whose size is proportional to 1 / (N + 1). Every hundredth
- * report of a vehicle has an incident for one of its detectors.
+ * report of a vehicle completes an incident for one of its detectors.
  */
 final class FleetWorkload implements Workload {
   private static final List<Detector> DETECTORS = List.of(Detector.values());
@@ -99,18 +100,21 @@ final class FleetWorkload implements Workload {
   @Override
   public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
     long vehicleSeed = getRandom(seed, key);
-    long phase = (vehicleSeed >>> 1) + ordinal;
-    Detector incident =
-        ordinal > 0 && phase % REPORTS_PER_INCIDENT == 0
-            ? getDetector(getTenant(key), (int) (phase / REPORTS_PER_INCIDENT % DETECTORS.size()))
-            : null;
-    TelemetryReport.write(vehicleSeed, ordinal, incident, payload);
+    TelemetryReport.write(vehicleSeed, ordinal, findIncident(key, vehicleSeed, ordinal), payload);
     FleetPayload.seal(
         payload,
         sendTime,
         getStateSize(vehicleSeed),
         rewritesState,
         getRandom(vehicleSeed, ordinal));
+  }
+
+  private @Nullable Detector findIncident(int key, long vehicleSeed, int ordinal) {
+    long phase = (vehicleSeed >>> 1) + ordinal;
+    int detectorIndex = (int) (phase / REPORTS_PER_INCIDENT % DETECTORS.size());
+    Detector detector = getDetector(getTenant(key), detectorIndex);
+    long remainingCount = REPORTS_PER_INCIDENT - phase % REPORTS_PER_INCIDENT;
+    return ordinal > 0 && remainingCount <= detector.getIncidentReportCount() ? detector : null;
   }
 
   private static int getStateSize(long vehicleSeed) {

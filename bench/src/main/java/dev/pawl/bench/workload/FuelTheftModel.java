@@ -9,40 +9,83 @@ import org.jspecify.annotations.Nullable;
 
 /** The model of {@code examples/fuel_theft.c}. */
 final class FuelTheftModel implements DetectorModel {
-  private static final int THEFT_THRESHOLD_DECILITERS = 100;
+  private static final int THRESHOLD_LITERS = 10;
+  private static final int MAX_LEVEL_DECILITERS = 20_000;
+  private static final int METERS_PER_DECILITER = 200;
   private static final int IDLE_SECONDS_PER_DECILITER = 90;
-  private static final int HECTOMETERS_PER_DECILITER = 2;
+  private static final int CHANGE_BITS = 13;
 
-  private record Reading(long timeSeconds, int fuelDeciliters, int odometerHectometers) {
-    static final Reading NONE = new Reading(0, 0, 0);
+  private record Track(int expectedDeciliters, int odometer, int changeLiters, int changeCount) {
+    static final Track EMPTY = new Track(0, 0, 0, 0);
   }
 
   private final int[] samples = new int[TelemetryReport.FUEL_SAMPLE_COUNT];
-  private Reading newest = Reading.NONE;
-  private Reading gapStart = Reading.NONE;
-  private Reading gapEnd = Reading.NONE;
+  private final TimelineModel<Track> timeline = new TimelineModel<>(Track.EMPTY);
 
   @Override
   public @Nullable String detect(byte[] report) {
     long time = getUnsignedInt(report, TelemetryReport.TIME_OFFSET);
-    int hectometers = (int) (getUnsignedInt(report, TelemetryReport.ODOMETER_OFFSET) / 100);
-    var reading = new Reading(time, getMedianLevel(report), hectometers);
-    String alert = null;
-    if (time > newest.timeSeconds) {
-      alert = checkInterval(newest, reading);
-      if (alert == null && time - newest.timeSeconds > MAX_REPORT_INTERVAL_SECONDS) {
-        gapStart = newest;
-        gapEnd = reading;
-      }
-      newest = reading;
-    } else if (time > gapStart.timeSeconds && time < gapEnd.timeSeconds) {
-      alert = checkInterval(reading, gapEnd);
-      if (alert == null) {
-        alert = checkInterval(gapStart, reading);
-      }
-      gapEnd = alert == null ? reading : Reading.NONE;
+    int level = getMedianLevel(report);
+    boolean isValid =
+        level == 0
+            ? time > timeline.liveSeconds + TimelineModel.MAX_REPORT_INTERVAL_SECONDS
+            : level <= MAX_LEVEL_DECILITERS;
+    if (!isValid || !timeline.placeReport(time)) {
+      return null;
     }
-    return alert;
+    int changeLiters =
+        applyLevel(report, timeline.isBackward ? MAX_LEVEL_DECILITERS - level : level);
+    if (changeLiters >= 0) {
+      return null;
+    }
+    if (timeline.isBackward) {
+      timeline.live = Track.EMPTY;
+    } else {
+      timeline.spare = Track.EMPTY;
+      timeline.closeGap();
+    }
+    return DetectorModel.formatAlert("fuel_theft", time, "missing_liters", -changeLiters);
+  }
+
+  /** Updates the report's track, and returns the change that {@code level} confirms, or 0. */
+  private int applyLevel(byte[] report, int level) {
+    Track track = timeline.elapsedSeconds == 0 ? Track.EMPTY : timeline.getTrack();
+    int odometer =
+        (int) (getUnsignedInt(report, TelemetryReport.ODOMETER_OFFSET) / METERS_PER_DECILITER);
+    int expected =
+        (int)
+            Math.max(0, track.expectedDeciliters - getNormalUse(report, odometer - track.odometer));
+    int difference = level - expected;
+    int liters = difference / 10;
+    if (Math.abs(liters) < THRESHOLD_LITERS) {
+      int speedKph = GuestMath.getUnsignedShort(report, TelemetryReport.SPEED_OFFSET);
+      expected += difference > 0 || speedKph >= MIN_DRIVING_SPEED_KPH ? difference / 4 : 0;
+      timeline.setTrack(new Track(expected, odometer, track.changeLiters, 0));
+      return 0;
+    }
+    int count = (liters < 0) == (track.changeLiters < 0) ? track.changeCount + 1 : 1;
+    if (count > 1 && Math.abs(track.changeLiters) < Math.abs(liters)) {
+      liters = track.changeLiters;
+    }
+    int confirmedLiters = count == TimelineModel.CONFIRMATION_COUNT ? liters : 0;
+    timeline.setTrack(
+        new Track(
+            expected + confirmedLiters * 10,
+            odometer,
+            liters,
+            count % TimelineModel.CONFIRMATION_COUNT));
+    return confirmedLiters;
+  }
+
+  private long getNormalUse(byte[] report, int odometerChange) {
+    long seconds = timeline.elapsedSeconds;
+    long driven = (timeline.isBackward ? -odometerChange : odometerChange) & 0xffff;
+    long maxDriven = 1 + seconds * MAX_SPEED_KPH * 1000 / (3600 * METERS_PER_DECILITER);
+    long endTime =
+        getUnsignedInt(report, TelemetryReport.TIME_OFFSET) + (timeline.isBackward ? seconds : 0);
+    return Math.min(driven, maxDriven)
+        + endTime / IDLE_SECONDS_PER_DECILITER
+        - (endTime - seconds) / IDLE_SECONDS_PER_DECILITER;
   }
 
   private int getMedianLevel(byte[] report) {
@@ -54,23 +97,13 @@ final class FuelTheftModel implements DetectorModel {
     return samples[samples.length / 2];
   }
 
-  private static @Nullable String checkInterval(Reading earlier, Reading later) {
-    int hectometers = (later.odometerHectometers - earlier.odometerHectometers) & 0xffff;
-    long burned =
-        hectometers / HECTOMETERS_PER_DECILITER
-            + (later.timeSeconds - earlier.timeSeconds) / IDLE_SECONDS_PER_DECILITER;
-    long missing = earlier.fuelDeciliters - later.fuelDeciliters - burned;
-    return missing < THEFT_THRESHOLD_DECILITERS
-        ? null
-        : DetectorModel.formatAlert(
-            "fuel_theft", later.timeSeconds, "missing_liters", missing / 10);
-  }
-
   @Override
   public void writeState(ByteBuffer state) {
-    for (Reading reading : List.of(newest, gapStart, gapEnd)) {
-      state.putInt((int) reading.timeSeconds);
-      state.putShort((short) reading.fuelDeciliters).putShort((short) reading.odometerHectometers);
+    timeline.writeState(state);
+    for (Track track : List.of(timeline.live, timeline.spare)) {
+      state.putShort((short) track.expectedDeciliters).putShort((short) track.odometer);
+      int changeBits = track.changeLiters & ((1 << CHANGE_BITS) - 1);
+      state.putShort((short) (changeBits | track.changeCount << CHANGE_BITS));
     }
   }
 }

@@ -10,41 +10,43 @@ import org.jspecify.annotations.Nullable;
 final class RouteDeviationModel implements DetectorModel {
   private static final int LEAVE_METERS = 200;
   private static final int RETURN_METERS = 100;
-  private static final double METERS_PER_MICRODEGREE = 111195.0 * 1e-6;
+  private static final double METERS_PER_DEGREE = 111195.0;
 
-  private static final class Track {
-    long timeSeconds;
-    boolean isOffRoute;
+  private record Track(boolean isOffRoute, int changeCount) {}
 
-    @Nullable String advance(long time, long meters) {
-      boolean wasOffRoute = isOffRoute;
-      isOffRoute = meters > (wasOffRoute ? RETURN_METERS : LEAVE_METERS);
-      timeSeconds = time;
-      return isOffRoute && !wasOffRoute
-          ? DetectorModel.formatAlert("route_deviation", time, "distance_meters", meters)
-          : null;
-    }
-  }
-
-  private final Track live = new Track();
-  private final Track backlog = new Track();
-  private long gapStartSeconds;
+  private final TimelineModel<Track> timeline = new TimelineModel<>(new Track(false, 0));
 
   @Override
   public @Nullable String detect(byte[] report) {
     long time = GuestMath.getUnsignedInt(report, TelemetryReport.TIME_OFFSET);
-    long newestTime = live.timeSeconds;
-    if (time <= newestTime) {
-      boolean isInGap = time > gapStartSeconds && time < backlog.timeSeconds;
-      return isInGap ? backlog.advance(time, getRouteDistanceMeters(report)) : null;
+    if (!hasValidPosition(report) || !timeline.placeReport(time)) {
+      return null;
     }
-    String alert = live.advance(time, getRouteDistanceMeters(report));
-    if (time - newestTime > MAX_REPORT_INTERVAL_SECONDS) {
-      gapStartSeconds = newestTime;
-      backlog.timeSeconds = time;
-      backlog.isOffRoute = live.isOffRoute;
+    Track track = timeline.getTrack();
+    if (timeline.isBackward && timeline.elapsedSeconds == 0) {
+      track = new Track(track.isOffRoute || track.changeCount > 0, 0);
     }
-    return alert;
+    long meters = getRouteDistanceMeters(report);
+    boolean isOffRoute = meters > (track.isOffRoute ? RETURN_METERS : LEAVE_METERS);
+    int changeCount = isOffRoute == track.isOffRoute ? 0 : track.changeCount + 1;
+    boolean isConfirmed = changeCount == TimelineModel.CONFIRMATION_COUNT;
+    timeline.setTrack(
+        isConfirmed ? new Track(isOffRoute, 0) : new Track(track.isOffRoute, changeCount));
+    if (!isConfirmed || !isOffRoute) {
+      return null;
+    }
+    if (!timeline.hasBacklog()) {
+      timeline.spare = timeline.live;
+    }
+    return DetectorModel.formatAlert("route_deviation", time, "distance_meters", meters);
+  }
+
+  private static boolean hasValidPosition(byte[] report) {
+    long latitude = getInt(report, TelemetryReport.POSITION_OFFSET);
+    long longitude = getInt(report, TelemetryReport.POSITION_OFFSET + Integer.BYTES);
+    return (latitude != 0 || longitude != 0)
+        && Math.abs(latitude) <= 90_000_000
+        && Math.abs(longitude) <= 180_000_000;
   }
 
   private static long getRouteDistanceMeters(byte[] report) {
@@ -59,8 +61,9 @@ final class RouteDeviationModel implements DetectorModel {
     double startY = 0;
     for (int index = 0; index < waypointCount; index++) {
       int offset = TelemetryReport.WAYPOINTS_OFFSET + index * TelemetryReport.POSITION_SIZE;
-      double x = (getInt(report, offset + Integer.BYTES) - longitude) * scale;
-      double y = getInt(report, offset) - latitude;
+      double east = (getInt(report, offset + Integer.BYTES) - longitude) * 1e-6;
+      double x = (east - 360 * Math.rint(east * (1.0 / 360))) * scale;
+      double y = (getInt(report, offset) - latitude) * 1e-6;
       nearest =
           index == 0
               ? x * x + y * y
@@ -68,7 +71,7 @@ final class RouteDeviationModel implements DetectorModel {
       startX = x;
       startY = y;
     }
-    return (long) (Math.sqrt(nearest) * METERS_PER_MICRODEGREE);
+    return (long) (Math.sqrt(nearest) * METERS_PER_DEGREE);
   }
 
   private static double getSquaredDistance(double startX, double startY, double dx, double dy) {
@@ -81,9 +84,9 @@ final class RouteDeviationModel implements DetectorModel {
 
   @Override
   public void writeState(ByteBuffer state) {
-    for (Track track : List.of(live, backlog)) {
-      state.putInt((int) track.timeSeconds).putInt(track.isOffRoute ? 1 : 0);
+    timeline.writeState(state);
+    for (Track track : List.of(timeline.live, timeline.spare)) {
+      state.put((byte) (track.isOffRoute ? 1 : 0)).put((byte) track.changeCount);
     }
-    state.putInt((int) gapStartSeconds);
   }
 }

@@ -43,7 +43,7 @@ public final class TelemetryReport {
    * Writes report number {@code ordinal} of a vehicle that drives along its route with noisy
    * sensors.
    *
-   * @param incident the detector that must alert on this report, given a normal previous one
+   * @param incident the detector whose kind of incident this report shows
    */
   public static void write(
       long vehicleSeed, int ordinal, @Nullable Detector incident, byte[] report) {

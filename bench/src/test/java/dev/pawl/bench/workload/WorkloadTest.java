@@ -127,8 +127,10 @@ class WorkloadTest {
     for (int key = 0; key < KEY_COUNT; key++) {
       for (int module = 0; module < workload.getModuleNames().size(); module++) {
         InstanceModel model = createPreloadedModel(workload, key, module);
-        for (int ordinal = 1; ordinal <= 5; ordinal++) {
-          alertCount += model.apply(createPayload(workload, key, ordinal)) == null ? 0 : 1;
+        // The fuel detector needs three reports to learn the level, and three to confirm a theft.
+        for (int ordinal = 1; ordinal < 10; ordinal++) {
+          boolean hasAlert = model.apply(createPayload(workload, key, ordinal)) != null;
+          alertCount += hasAlert && ordinal >= 5 ? 1 : 0;
         }
       }
     }

@@ -40,12 +40,15 @@ final class SimulatedFleet {
     return modules;
   }
 
-  /** Returns a round's reports. In every third round, one vehicle has an incident. */
+  /** Returns a round's reports. Once the detectors know the vehicles, every third has an alert. */
   static List<Report> createReports(int round) {
-    int incidentVehicle =
-        round % ROUNDS_PER_INCIDENT == 1 ? new SplittableRandom(round).nextInt(VEHICLE_COUNT) : -1;
+    int incidentIndex = round / ROUNDS_PER_INCIDENT;
     Detector[] detectors = Detector.values();
-    Detector incident = detectors[round / ROUNDS_PER_INCIDENT % detectors.length];
+    Detector incident = detectors[incidentIndex % detectors.length];
+    boolean hasIncident =
+        incidentIndex > 0 && round % ROUNDS_PER_INCIDENT < incident.getIncidentReportCount();
+    int incidentVehicle =
+        hasIncident ? new SplittableRandom(incidentIndex).nextInt(VEHICLE_COUNT) : -1;
     List<Report> reports = new ArrayList<>();
     for (int vehicle = 0; vehicle < VEHICLE_COUNT; vehicle++) {
       byte[] payload = new byte[TelemetryReport.SIZE];

@@ -1,0 +1,325 @@
+package dev.pawl.bench.workload;
+
+import static dev.pawl.bench.workload.Detector.DRIVER_FATIGUE;
+import static dev.pawl.bench.workload.Detector.FUEL_THEFT;
+import static dev.pawl.bench.workload.Detector.ROUTE_DEVIATION;
+import static dev.pawl.bench.workload.TelemetryReport.ODOMETER_OFFSET;
+import static dev.pawl.bench.workload.TelemetryReport.POSITION_OFFSET;
+import static dev.pawl.bench.workload.TelemetryReport.SILENCE_TIMEOUT_OFFSET;
+import static dev.pawl.bench.workload.TelemetryReport.SPEED_OFFSET;
+import static dev.pawl.bench.workload.TelemetryReport.TIME_OFFSET;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.sandbox.InvalidModuleException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The example detectors under real events and glitches. Every trip also checks their models. */
+class DetectorExamplesTest {
+  private static final int REPORTS_PER_HOUR = 720;
+  private static final int YEAR_SECONDS = 365 * 86_400;
+
+  /** Each changes at most ten reports from the given one. */
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  enum Glitch {
+    FAR_FUTURE((trip, first) -> trip.shiftTime(first, 1, 5 * YEAR_SECONDS)),
+    FAR_FUTURE_RUN((trip, first) -> trip.shiftTime(first, 10, 5 * YEAR_SECONDS)),
+    HOURS_AHEAD((trip, first) -> trip.shiftTime(first, 1, 7 * 3_600)),
+    MINUTES_AHEAD((trip, first) -> trip.shiftTime(first, 1, 1_203)),
+    MAXIMUM_TIME((trip, first) -> trip.mapInt(first, 1, TIME_OFFSET, _ -> -1)),
+    ZERO_TIME((trip, first) -> trip.mapInt(first, 3, TIME_OFFSET, _ -> 0)),
+    FAR_PAST_RUN((trip, first) -> trip.shiftTime(first, 10, -20 * YEAR_SECONDS)),
+    FUTURE_THEN_PAST(
+        (trip, first) ->
+            trip.shiftTime(first, 1, YEAR_SECONDS).shiftTime(first + 1, 1, -YEAR_SECONDS)),
+    REPEATED((trip, first) -> trip.repeat(first, 10)),
+    SWAPPED((trip, first) -> trip.reverse(first, 2)),
+    NEWEST_FIRST((trip, first) -> trip.reverse(first, 10)),
+    NO_FIX((trip, first) -> trip.setPosition(first, 10, 0, 0)),
+    POSITION_OUT_OF_RANGE((trip, first) -> trip.setPosition(first, 10, Integer.MAX_VALUE, -1)),
+    POSITION_JUMP(
+        (trip, first) -> trip.mapInt(first, 2, POSITION_OFFSET, latitude -> latitude + 900_000)),
+    ODOMETER_ZERO((trip, first) -> trip.mapInt(first, 10, ODOMETER_OFFSET, _ -> 0)),
+    ODOMETER_SPIKE(
+        (trip, first) -> trip.mapInt(first, 1, ODOMETER_OFFSET, meters -> meters + 900_000)),
+    FUEL_ZERO((trip, first) -> trip.setFuel(first, 1, 0)),
+    FUEL_ZERO_RUN((trip, first) -> trip.setFuel(first, 10, 0)),
+    FUEL_NOT_AVAILABLE((trip, first) -> trip.setFuel(first, 10, 0xffff)),
+    FUEL_SPIKE_DOWN((trip, first) -> trip.setFuel(first, 2, 700)),
+    FUEL_SPIKE_UP((trip, first) -> trip.setFuel(first, 2, 4_000)),
+    SLOSHING((trip, first) -> trip.setFuel(first, 6, 1_800).setFuel(first + 2, 2, 2_250));
+
+    private final BiConsumer<Trip, Integer> change;
+
+    Glitch(BiConsumer<Trip, Integer> change) {
+      this.change = change;
+    }
+
+    Trip addTo(Trip trip, int first) {
+      change.accept(trip, first);
+      return trip;
+    }
+  }
+
+  private static SandboxInstance run(Detector detector, Trip trip) throws InvalidModuleException {
+    var instance = new SandboxInstance(GuestBinaries.readExample(detector.getFileName()));
+    trip.reports.forEach(instance::send);
+    return instance;
+  }
+
+  private static List<String> getAlerts(Detector detector, Trip trip)
+      throws InvalidModuleException {
+    SandboxInstance instance = run(detector, trip);
+    DetectorModel model = detector.createModel();
+    assertThat(trip.reports.stream().map(model::detect).filter(Objects::nonNull))
+        .as("the model's alerts")
+        .containsExactlyElementsOf(instance.getTextOutputs());
+    var state = ByteBuffer.allocate(DetectorModel.STATE_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+    model.writeState(state);
+    assertThat(state.array()).as("the model's state").isEqualTo(instance.getState());
+    return instance.getTextOutputs();
+  }
+
+  private static void assertOneAlert(Detector detector, Trip trip, String... expectedParts)
+      throws InvalidModuleException {
+    assertThat(getAlerts(detector, trip))
+        .as(detector.name())
+        .singleElement()
+        .asString()
+        .contains(expectedParts);
+  }
+
+  /** Returns a part of the alert of an incident that starts at {@code ordinal}. */
+  private static String formatAlertTime(Detector detector, int ordinal) {
+    return "\"device_time\":"
+        + Trip.getTimeSeconds(ordinal + detector.getIncidentReportCount() - 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alertsOnItsOwnIncidentOnly(Detector detector) throws Exception {
+    Trip trip = new Trip(50);
+    for (Detector incident : Detector.values()) {
+      trip.addIncident(incident, 10 + 10 * incident.ordinal(), 5);
+    }
+    assertOneAlert(detector, trip, formatAlertTime(detector, 10 + 10 * detector.ordinal()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void glitchRaisesNoAlert(Glitch glitch) throws Exception {
+    for (Detector detector : Detector.values()) {
+      for (int first : new int[] {0, 1, 2, 20}) {
+        assertThat(getAlerts(detector, glitch.addTo(new Trip(50), first)))
+            .as("%s at %d", detector, first)
+            .isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incidentAfterGlitchAlerts(Glitch glitch) throws Exception {
+    for (Detector detector : Detector.values()) {
+      for (int first : new int[] {0, 10}) {
+        Trip trip = glitch.addTo(new Trip(50).addIncident(detector, 21, 10), first);
+        assertOneAlert(detector, trip, formatAlertTime(detector, 21));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"FAR_FUTURE", "HOURS_AHEAD", "ZERO_TIME", "ODOMETER_SPIKE", "FUEL_ZERO", "SWAPPED"})
+  void glitchAtTheStartOfAnIncidentDoesNotHideIt(Glitch glitch) throws Exception {
+    for (Detector detector : List.of(FUEL_THEFT, ROUTE_DEVIATION)) {
+      for (int first = 19; first <= 22; first++) {
+        assertOneAlert(
+            detector, glitch.addTo(new Trip(50).addIncident(detector, 20, 30), first), "alert");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void glitchDuringDeviationDoesNotRepeatItsAlert(Glitch glitch) throws Exception {
+    assertOneAlert(
+        ROUTE_DEVIATION,
+        glitch.addTo(new Trip(60).addIncident(ROUTE_DEVIATION, 10, 50), 20),
+        "alert");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void glitchDoesNotChangeDrivingTime(Glitch glitch) throws Exception {
+    Trip trip = new Trip(5 * REPORTS_PER_HOUR);
+    List<String> expected = getAlerts(DRIVER_FATIGUE, trip);
+    assertThat(getAlerts(DRIVER_FATIGUE, glitch.addTo(trip, 3 * REPORTS_PER_HOUR)))
+        .hasSize(1)
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20 * YEAR_SECONDS, -3_600, -100, 3_600, 5 * YEAR_SECONDS})
+  void followsClockThatChangesForGood(int seconds) throws Exception {
+    for (Detector detector : Detector.values()) {
+      assertOneAlert(
+          detector,
+          new Trip(100).addIncident(detector, 60, 10).shiftTime(20, 80, seconds),
+          "alert");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatedReportsDoNotRepeatAnAlert(Detector detector) throws Exception {
+    assertOneAlert(detector, new Trip(60).addIncident(detector, 20, 5).repeat(10, 30), "alert");
+    assertOneAlert(
+        detector,
+        new Trip(80).addIncident(detector, 30, 5).reverse(10, 50).repeat(10, 50),
+        "alert");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsOneIncidentInBacklogInAnyOrder(Detector detector) throws Exception {
+    for (Trip trip :
+        List.of(
+            new Trip(600).addIncident(detector, 100, 10).reverse(10, 250),
+            new Trip(600).addIncident(detector, 100, 10).reverse(10, 250).interleave(10, 250),
+            new Trip(600).addIncident(detector, 100, 10).interleave(10, 250))) {
+      assertOneAlert(detector, trip, "alert");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FUEL_THEFT", "ROUTE_DEVIATION"})
+  void reportsIncidentThatOutlastsAnOutageOnce(Detector detector) throws Exception {
+    assertOneAlert(detector, new Trip(99).addIncident(detector, 30, 69).remove(10, 40), "alert");
+    assertOneAlert(detector, new Trip(99).addIncident(detector, 30, 69).reverse(10, 40), "alert");
+    assertOneAlert(
+        detector,
+        new Trip(99).addIncident(detector, 30, 69).reverse(10, 40).interleave(10, 40),
+        "alert");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void modelMatchesUnderRandomGlitches(Detector detector) throws Exception {
+    var random = new SplittableRandom(1);
+    Trip trip = new Trip(20_000);
+    for (int first = 0; first < 19_000; first += random.nextInt(1, 30)) {
+      trip.addIncident(detector, first, random.nextInt(8));
+    }
+    for (int first = 0; first < 19_000; first += random.nextInt(1, 30)) {
+      Glitch.values()[random.nextInt(Glitch.values().length)].addTo(trip, first);
+    }
+    assertThat(getAlerts(detector, trip)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesShortPayload(Detector detector) throws Exception {
+    SandboxInstance instance = run(detector, new Trip(0));
+    assertThatThrownBy(() -> instance.send(new byte[111])).hasMessageContaining("112 bytes");
+  }
+
+  @Test
+  void reportsTheStolenAmountAfterRefill() throws Exception {
+    Trip trip =
+        new Trip(30).park(0, 30).setFuel(0, 10, 500).setFuel(10, 3, 6_000).setFuel(13, 17, 1_000);
+    assertThat(getAlerts(FUEL_THEFT, trip))
+        .containsExactly(
+            DetectorModel.formatAlert(
+                "fuel_theft", Trip.getTimeSeconds(15), "missing_liters", 500));
+  }
+
+  @Test
+  void reportsSlowSiphonAndTankThatStaysEmpty() throws Exception {
+    Trip trip = new Trip(60).park(0, 60).setFuel(0, 10, 2_000);
+    for (int ordinal = 10; ordinal < 60; ordinal++) {
+      trip.setFuel(ordinal, 1, Math.max(2_000 - 5 * (ordinal - 10), 1_850));
+    }
+    assertOneAlert(FUEL_THEFT, trip, "\"missing_liters\":10");
+    assertOneAlert(FUEL_THEFT, new Trip(60).setFuel(10, 50, 0), "fuel_theft");
+  }
+
+  @Test
+  void normalUseIsNoTheftWhateverTheOdometerDoesDuringAnOutage() throws Exception {
+    int lastMeters = GuestMath.getInt(new Trip(100).reports.getLast(), ODOMETER_OFFSET);
+    // Unchanged, reset to 0, and rolled over.
+    for (int[] shifts :
+        new int[][] {{0, 0}, {0, -lastMeters - 100_000}, {-lastMeters - 500, -lastMeters - 500}}) {
+      Trip trip = new Trip(3_000);
+      for (int ordinal = 0; ordinal < 3_000; ordinal++) {
+        int shift = shifts[ordinal < 100 ? 0 : 1];
+        trip.setFuel(ordinal, 1, 2_000 - ordinal / 4)
+            .mapInt(ordinal, 1, ODOMETER_OFFSET, meters -> meters + shift);
+      }
+      assertThat(getAlerts(FUEL_THEFT, trip.remove(100, 2_000))).isEmpty();
+    }
+  }
+
+  @Test
+  void routeMayCrossThe180thMeridian() throws Exception {
+    Trip trip = new Trip(10).setPosition(0, 10, 65_000_000, 179_999_900);
+    trip.setShort(0, 10, TelemetryReport.WAYPOINT_COUNT_OFFSET, 1);
+    trip.mapInt(0, 10, TelemetryReport.WAYPOINTS_OFFSET, _ -> 65_000_000);
+    trip.mapInt(0, 10, TelemetryReport.WAYPOINTS_OFFSET + Integer.BYTES, _ -> -179_999_900);
+    assertThat(getAlerts(ROUTE_DEVIATION, trip)).isEmpty();
+  }
+
+  @Test
+  void reportsDrivingLimitOnceInEitherOrder() throws Exception {
+    int count = 5 * REPORTS_PER_HOUR;
+    for (Trip trip :
+        List.of(
+            new Trip(count),
+            new Trip(count).reverse(0, count),
+            new Trip(count).reverse(2_000, 1_500))) {
+      assertOneAlert(DRIVER_FATIGUE, trip, "driving_limit");
+    }
+    assertOneAlert(DRIVER_FATIGUE, new Trip(count), "\"minutes\":270");
+  }
+
+  @Test
+  void breakResetsDrivingTime() throws Exception {
+    int first = 3 * REPORTS_PER_HOUR;
+    Trip trip = new Trip(7 * REPORTS_PER_HOUR).park(first, REPORTS_PER_HOUR);
+    trip.setShort(first + 300, 1, SPEED_OFFSET, 0xffff).shiftTime(first - 1, 1, 1_800);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip)).isEmpty();
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(first, REPORTS_PER_HOUR))).isEmpty();
+  }
+
+  @Test
+  void timerReportsSilentTracker() throws Exception {
+    SandboxInstance instance =
+        run(DRIVER_FATIGUE, new Trip(1).setShort(0, 1, SILENCE_TIMEOUT_OFFSET, 30));
+    assertThat(instance.getTimers())
+        .containsExactly(new Timer(1, SandboxInstance.NOW_MILLIS + 30_000));
+    instance.fireTimer(1);
+    assertThat(instance.getTextOutputs())
+        .containsExactly(
+            "{\"alert\":\"tracker_silent\",\"device_time\":1767225600,\"silent_seconds\":30}");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void trackerThatSwitchesOffIsNotSilent(Glitch glitch) throws Exception {
+    for (int first : new int[] {0, 10}) {
+      Trip trip = glitch.addTo(new Trip(30).setShort(29, 1, SILENCE_TIMEOUT_OFFSET, 0), first);
+      assertThat(run(DRIVER_FATIGUE, trip).getTimers()).as("glitch at %d", first).isEmpty();
+      assertThat(run(DRIVER_FATIGUE, trip.park(0, 30)).getTimers()).as("parked").isEmpty();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+//! Replaces the example in bin/test-sdks. Its initializers take more fuel than a callback has.
+
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+static STEP_COUNT: AtomicU32 = AtomicU32::new(0);
+
+#[used]
+#[link_section = ".init_array"]
+static CONSTRUCTOR: extern "C" fn() = count_steps;
+
+pawl::export_callbacks! {
+    initialize() = count_steps;
+    on_message() = check_steps;
+}
+
+extern "C" fn count_steps() {
+    for _ in 0..1_500_000 {
+        STEP_COUNT.fetch_add(black_box(1), Relaxed);
+    }
+}
+
+fn check_steps() {
+    assert_eq!(STEP_COUNT.load(Relaxed), 3_000_000);
+    pawl::emit("initialized once");
+}

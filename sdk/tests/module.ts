@@ -1,0 +1,11 @@
+// Replaces the example in bin/test-sdks. Its top-level code takes more fuel than a callback has.
+
+import * as pawl from "./pawl/index";
+
+const stepCounts = new Uint32Array(1);
+for (let index = 0; index < 3_000_000; index++) stepCounts[0]++;
+
+export function on_message(): void {
+  assert(stepCounts[0] == 3_000_000);
+  pawl.emitText("initialized once");
+}
