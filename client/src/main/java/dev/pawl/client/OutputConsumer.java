@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Reads outputs from every partition, each once and in the order of its partition, and so of its
  * key. It reads with its own cursor, so a failover neither repeats nor reorders anything. It holds
  * at most one page per partition. One thread at a time may use it.
+ *
+ * <p>It returns every output after its cursor, or fails with {@link ErrorCode#CURSOR_EXPIRED}.
  */
 public final class OutputConsumer implements AutoCloseable {
   private static final int LONG_POLL_MILLIS = 5000;
@@ -46,6 +49,9 @@ public final class OutputConsumer implements AutoCloseable {
 
   /** The approximate memory of an output, apart from its key and payload. */
   private static final int OUTPUT_OVERHEAD_BYTES = 256;
+
+  /** Longer than a failover. A partition that takes longer to answer delays no other. */
+  private static final long START_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 
@@ -61,10 +67,14 @@ public final class OutputConsumer implements AutoCloseable {
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
 
+  private final long startDeadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
+  private final CountDownLatch unfinishedFirstReads;
+
   // Indexed by partition - 1.
-  private final long[] positions;
-  private final long[] endPositions;
-  private final AtomicLongArray committedPositions;
+  private final long[] sequences;
+  private final long[] checkedPositions;
+  private final long[] endSequences;
+  private final AtomicLongArray committedSequences;
 
   private int unfinishedPartitionCount;
   private volatile boolean isClosed;
@@ -79,16 +89,42 @@ public final class OutputConsumer implements AutoCloseable {
     readIntervalMillis =
         Math.min(MAX_READ_INTERVAL_MILLIS, 1 + partitionCount * 1000 / TARGET_READS_PER_SECOND);
     unfinishedPartitionCount = partitionCount;
-    endPositions = new long[partitionCount];
-    Arrays.fill(endPositions, UNKNOWN_END);
-    committedPositions = new AtomicLongArray(partitionCount);
-    positions = new long[partitionCount];
-    Arrays.fill(positions, PartitionRequest.STORED_CURSOR);
-    if (options.cursor() != null) {
-      System.arraycopy(getPositions(options.cursor()), 0, positions, 0, partitionCount);
+    endSequences = new long[partitionCount];
+    Arrays.fill(endSequences, UNKNOWN_END);
+    committedSequences = new AtomicLongArray(partitionCount);
+    sequences = new long[partitionCount];
+    Arrays.fill(sequences, PartitionRequest.STORED_CURSOR);
+    Cursor cursor = options.cursor();
+    if (cursor != null) {
+      System.arraycopy(getSequences(cursor), 0, sequences, 0, partitionCount);
     }
+    checkedPositions = cursor == null ? new long[partitionCount] : cursor.copyCheckedPositions();
+    unfinishedFirstReads = new CountDownLatch(partitionCount);
     for (int index = 0; index < partitionCount; index++) {
-      scheduleRead(index, 0);
+      scheduleRead(index, 0, /* isFirst= */ true);
+    }
+  }
+
+  /**
+   * Waits up to 5 seconds for every partition's first answer, and throws if one refuses the cursor,
+   * the subscription or the token. Without this call, {@link #poll} throws that, perhaps after it
+   * has returned outputs of other partitions.
+   */
+  public void checkStart() {
+    awaitFirstReads();
+    for (Read read : finishedReads) {
+      if (read.page().isCompletedExceptionally()) {
+        findPage(read);
+      }
+    }
+  }
+
+  private void awaitFirstReads() {
+    try {
+      boolean unused =
+          unfinishedFirstReads.await(startDeadlineNanos - System.nanoTime(), NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Threads.handleInterrupt();
     }
   }
 
@@ -125,9 +161,27 @@ public final class OutputConsumer implements AutoCloseable {
     return unfinishedPartitionCount == 0;
   }
 
-  /** Returns the position after the outputs that {@link #poll} has returned. */
+  /**
+   * Returns the position after the outputs that {@link #poll} has returned.
+   *
+   * <p>A consumer that was given no cursor learns from each partition where it starts, and waits
+   * for that here in its first 5 seconds. Until a partition has answered, the cursor is before its
+   * very first output, so that it cannot skip any.
+   */
   public Cursor getCursor() {
-    return new Cursor(scope, positions.clone());
+    if (Arrays.stream(sequences).anyMatch(sequence -> sequence == PartitionRequest.STORED_CURSOR)) {
+      awaitFirstReads();
+      for (Read read : finishedReads) {
+        if (!read.page().isCompletedExceptionally()) {
+          sequences[read.index()] = read.page().join().startCursor();
+          checkedPositions[read.index()] = read.page().join().checkedPosition();
+        }
+      }
+    }
+    return new Cursor(
+        scope,
+        Arrays.stream(sequences).map(sequence -> Math.max(sequence, 0)).toArray(),
+        checkedPositions.clone());
   }
 
   /** Tells the subscription that every returned output is processed, and waits for the answer. */
@@ -141,10 +195,10 @@ public final class OutputConsumer implements AutoCloseable {
     if (subscription == null) {
       throw new IllegalStateException("a consumer without a subscription cannot commit");
     }
-    long[] targets = getPositions(cursor);
+    long[] targets = getSequences(cursor);
     List<CompletableFuture<Long>> commits =
         IntStream.range(0, targets.length)
-            .filter(index -> targets[index] > committedPositions.get(index))
+            .filter(index -> targets[index] > committedSequences.get(index))
             .mapToObj(index -> commitPartition(subscription, index, targets[index]))
             .toList();
     return PawlClient.collectResults(commits).thenApply(committed -> new Done());
@@ -157,10 +211,10 @@ public final class OutputConsumer implements AutoCloseable {
     activeReadsByIndex.values().forEach(read -> read.cancel(false));
   }
 
-  private CompletableFuture<Long> commitPartition(String subscription, int index, long position) {
+  private CompletableFuture<Long> commitPartition(String subscription, int index, long sequence) {
     return client
-        .call(index + 1, new CommitCursor(options.streamId(), subscription, position))
-        .thenApply(done -> committedPositions.accumulateAndGet(index, position, Math::max));
+        .call(index + 1, new CommitCursor(options.streamId(), subscription, sequence))
+        .thenApply(done -> committedSequences.accumulateAndGet(index, sequence, Math::max));
   }
 
   private @Nullable Read takeRead(long timeoutNanos) {
@@ -174,26 +228,36 @@ public final class OutputConsumer implements AutoCloseable {
     }
   }
 
-  private void consumeRead(Read read, List<Output> outputs) {
-    int index = read.index();
-    OutputPage page;
+  /** Returns null after a failure that this consumer waits out, and throws any other. */
+  private @Nullable OutputPage findPage(Read read) {
     try {
-      page = read.page().join();
+      return read.page().join();
     } catch (CompletionException e) {
-      scheduleRead(index, MAX_READ_INTERVAL_MILLIS);
       PawlException cause = (PawlException) requireNonNull(e.getCause());
       if (options.stopsAtEnd() || !Retries.isRetriable(cause.getCode())) {
         throw cause;
       }
+      return null;
+    }
+  }
+
+  private void consumeRead(Read read, List<Output> outputs) {
+    int index = read.index();
+    if (read.page().isCompletedExceptionally()) {
+      scheduleRead(index, MAX_READ_INTERVAL_MILLIS);
+    }
+    OutputPage page = findPage(read);
+    if (page == null) {
       return;
     }
     bufferedBytes.addAndGet(-estimateBytes(page));
     outputs.addAll(page.outputs());
-    positions[index] = page.nextCursor();
-    if (options.stopsAtEnd() && endPositions[index] == UNKNOWN_END) {
-      endPositions[index] = page.lastSequence();
+    sequences[index] = page.nextCursor();
+    checkedPositions[index] = page.checkedPosition();
+    if (options.stopsAtEnd() && endSequences[index] == UNKNOWN_END) {
+      endSequences[index] = page.lastSequence();
     }
-    if (page.nextCursor() >= endPositions[index]) {
+    if (page.nextCursor() >= endSequences[index]) {
       unfinishedPartitionCount--;
     } else if (page.nextCursor() < page.lastSequence()) {
       scheduleRead(index, 0);
@@ -205,14 +269,22 @@ public final class OutputConsumer implements AutoCloseable {
   }
 
   private void scheduleRead(int index, long delayMillis) {
-    int waitMillis = options.stopsAtEnd() ? 0 : LONG_POLL_MILLIS;
+    scheduleRead(index, delayMillis, /* isFirst= */ false);
+  }
+
+  private void scheduleRead(int index, long delayMillis, boolean isFirst) {
     ReadOutputs request =
-        new ReadOutputs(options.streamId(), options.subscription(), positions[index], waitMillis);
-    scheduler.executeAfter(() -> startRead(index, request), delayMillis);
+        new ReadOutputs(
+            options.streamId(),
+            options.subscription(),
+            sequences[index],
+            options.stopsAtEnd() || isFirst ? 0 : LONG_POLL_MILLIS,
+            checkedPositions[index]);
+    scheduler.executeAfter(() -> startRead(index, request, isFirst), delayMillis);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void startRead(int index, ReadOutputs request) {
+  private void startRead(int index, ReadOutputs request, boolean isFirst) {
     if (isClosed) {
       return;
     }
@@ -226,19 +298,23 @@ public final class OutputConsumer implements AutoCloseable {
         (value, error) -> {
           activeReadsByIndex.remove(index);
           if (value != null) {
-            OutputPage admitted = admitPage(request, value);
+            OutputPage admitted = admitPage(value);
             finishedReads.add(
                 new Read(index, startedAtMillis, CompletableFuture.completedFuture(admitted)));
           } else if (!page.isCancelled()) {
             finishedReads.add(new Read(index, startedAtMillis, page));
           }
+          if (isFirst) {
+            unfinishedFirstReads.countDown();
+          }
         });
   }
 
   /** Returns {@code page} or, if the buffer is full, an empty page that keeps the cursor. */
-  private OutputPage admitPage(ReadOutputs request, OutputPage page) {
+  private OutputPage admitPage(OutputPage page) {
     if (!page.outputs().isEmpty() && bufferedBytes.get() > Math.max(options.bufferBytes(), 0)) {
-      return new OutputPage(List.of(), request.cursor(), page.lastSequence());
+      long cursor = page.startCursor();
+      return new OutputPage(List.of(), cursor, page.lastSequence(), cursor, page.checkedPosition());
     }
     bufferedBytes.addAndGet(estimateBytes(page));
     return page;
@@ -252,9 +328,9 @@ public final class OutputConsumer implements AutoCloseable {
     return sizeBytes;
   }
 
-  private long[] getPositions(Cursor cursor) {
-    long[] result = cursor.copyPositions();
-    if (cursor.getScope() != scope || result.length != positions.length) {
+  private long[] getSequences(Cursor cursor) {
+    long[] result = cursor.copySequences();
+    if (cursor.getScope() != scope || result.length != sequences.length) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "the cursor belongs to another stream or cluster");
     }

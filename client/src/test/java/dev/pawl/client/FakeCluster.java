@@ -334,6 +334,6 @@ final class FakeCluster implements AutoCloseable {
       throw new PawlException(ErrorCode.CURSOR_EXPIRED, "no such cursor");
     }
     int end = Math.min(outputs.size(), start + PAGE_SIZE);
-    return new OutputPage(List.copyOf(outputs.subList(start, end)), end, outputs.size());
+    return new OutputPage(List.copyOf(outputs.subList(start, end)), end, outputs.size(), start, 0);
   }
 }

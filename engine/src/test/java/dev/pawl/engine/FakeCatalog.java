@@ -14,6 +14,7 @@ import java.util.Map;
 /** Streams 1 and 2, of tenants 1 and 2, each with a module {@code m}, in a single partition. */
 final class FakeCatalog implements Definitions {
   private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
+  private List<Subscription> clusterSubscriptions = List.of();
   private long revision;
   private int lastModuleId;
   Quotas quotas = Quotas.DEFAULT;
@@ -58,22 +59,34 @@ final class FakeCatalog implements Definitions {
     revision++;
   }
 
+  /** Removes the stream's own subscriptions, until its modules change. */
+  void removeSubscriptions(int streamId) {
+    define(streamId, false, findStream(streamId).modules(), List.of());
+  }
+
+  /** Creates a subscription of all streams, with a new id. */
+  void replaceClusterSubscription(String name) {
+    clusterSubscriptions = List.of(new Subscription(100 + (int) ++revision, name));
+  }
+
+  void removeClusterSubscription() {
+    clusterSubscriptions = List.of();
+    revision++;
+  }
+
   void setQuotas(Quotas quotas) {
     this.quotas = quotas;
     revision++;
   }
 
   private void define(int id, boolean isHeld, List<ModuleDefinition> modules) {
+    define(id, isHeld, modules, List.of(new Subscription(id, Subscription.DEFAULT_NAME)));
+  }
+
+  private void define(
+      int id, boolean isHeld, List<ModuleDefinition> modules, List<Subscription> subscriptions) {
     streamsById.put(
-        id,
-        new StreamDefinition(
-            id,
-            id,
-            "t" + id,
-            "s",
-            isHeld,
-            modules,
-            List.of(new Subscription(id, Subscription.DEFAULT_NAME))));
+        id, new StreamDefinition(id, id, "t" + id, "s", isHeld, modules, subscriptions));
     revision++;
   }
 
@@ -108,6 +121,6 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public List<Subscription> getClusterSubscriptions() {
-    return List.of();
+    return clusterSubscriptions;
   }
 }

@@ -23,6 +23,7 @@ import java.util.function.Function;
 final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor {
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   final List<byte[]> log = new ArrayList<>();
+  final List<byte[]> scannedKeys = new ArrayList<>();
   private final Deque<GatedAction> gate = new ArrayDeque<>();
   private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
   HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
@@ -151,6 +152,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     long sizeBytes = 0;
     for (var row : rows.subMap(range.start(), range.end()).entrySet()) {
       if (sizeBytes < maxBytes) {
+        scannedKeys.add(row.getKey());
         found.add(new KeyValue(row.getKey(), row.getValue()));
         sizeBytes += row.getKey().length + row.getValue().length;
       }

@@ -138,6 +138,11 @@ final class PartitionFixture implements Clock, ClientSession {
     return submit(streamId, SOURCE_ID, createEpoch(), sequence, key, script);
   }
 
+  /** Makes the next message of each stream follow the one with {@code sequence}. */
+  void rewindSource(long sequence) {
+    lastSequencesByStreamId.replaceAll((_, _) -> sequence);
+  }
+
   long createEpoch() {
     return Sources.createEpoch(epochMillis, 0);
   }
@@ -179,8 +184,16 @@ final class PartitionFixture implements Clock, ClientSession {
   }
 
   <R extends Record> R call(PartitionRequest<R> request) {
+    return getReply(submitCall(request), request);
+  }
+
+  long submitCall(PartitionRequest<?> request) {
     engine.onClientFrame(this, Frames.encodeCall(++lastRequestId, 1, request));
-    byte[] frame = repliesByRequestId.remove(await(lastRequestId));
+    return lastRequestId;
+  }
+
+  <R extends Record> R getReply(long requestId, PartitionRequest<R> request) {
+    byte[] frame = repliesByRequestId.remove(await(requestId));
     if (Frames.getType(frame) == Frames.FAILURE) {
       throw Frames.decodeFailure(frame).toException();
     }

@@ -12,6 +12,7 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
@@ -78,7 +79,8 @@ class TenantIsolationTest {
     assertThat(fixture.send(1, "k", "trap third")).contains("backlog-bytes", "dead letters");
     assertThat(fixture.send(2, "k", "trap other")).isEqualTo("APPLIED");
     assertThat(fixture.readOutputs()).isEmpty();
-    fixture.call(new ResubmitDeadLetter(1, 1, false));
+    assertThat(fixture.getError(new ResubmitDeadLetter(1, 1, false)))
+        .isEqualTo(ErrorCode.CALLBACK_TRAPPED);
     assertThat(fixture.listDeadLetters())
         .extracting(DeadLetter::reason)
         .containsExactly("second", "first");
@@ -202,6 +204,7 @@ class TenantIsolationTest {
             new ReplayInstance(1, "m", "k"),
             new ReadOutputs(1, null, 0, 0),
             new CommitCursor(1, "default", 1),
+            new GetSoleBacklog(1, "default"),
             new ListDeadLetters(1, 0),
             new ResubmitDeadLetter(1, 1, true),
             new ReadLogs(1),

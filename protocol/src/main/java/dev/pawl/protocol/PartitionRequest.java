@@ -117,17 +117,43 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *     #STORED_CURSOR}
    * @param waitMillis how long to wait if there is none; with 0, or from the stored cursor, the
    *     read does not wait and is linearizable
+   * @param checkedPosition from the page that gave the cursor, or 0. Streams are trimmed one by
+   *     one, so a reader of all streams may start before outputs that are gone. Those that were
+   *     dropped up to this position of the partition do not make the cursor expire.
    */
   @Operation(roles = READ, effect = NONE)
-  record ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis)
-      implements PartitionRequest<OutputPage> {}
+  record ReadOutputs(
+      int streamId,
+      @Nullable String subscription,
+      long cursor,
+      int waitMillis,
+      long checkedPosition)
+      implements PartitionRequest<OutputPage> {
+    public ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis) {
+      this(streamId, subscription, cursor, waitMillis, 0);
+    }
+  }
 
   /**
    * Outputs, and the cursor for the next read.
    *
    * @param lastSequence the partition's newest output; all are read once the cursor reaches it
+   * @param startCursor the request's cursor, or what {@link #STORED_CURSOR} stood for
+   * @param checkedPosition to pass with any cursor from {@code startCursor} to {@code nextCursor}
    */
-  record OutputPage(List<Output> outputs, long nextCursor, long lastSequence) {}
+  record OutputPage(
+      List<Output> outputs,
+      long nextCursor,
+      long lastSequence,
+      long startCursor,
+      long checkedPosition) {}
+
+  /** Measures the outputs that no other subscription retains, so that a deletion discards them. */
+  @Operation(roles = READ, effect = NONE)
+  record GetSoleBacklog(int streamId, String subscription)
+      implements PartitionRequest<SoleBacklog> {}
+
+  record SoleBacklog(long sizeBytes) {}
 
   /** Declares that a subscription has processed all outputs up to {@code cursor}. */
   @Operation(roles = CONSUME, effect = IDEMPOTENT)
@@ -142,7 +168,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /**
    * Removes a dead letter and, unless {@code isDiscarded}, runs its callback again on its module,
-   * atomically. If that traps too, there is a new dead letter.
+   * atomically. If that traps too, there is a new dead letter, and the request fails with {@link
+   * ErrorCode#CALLBACK_TRAPPED}.
    */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)

@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import java.util.Set;
 
@@ -49,6 +50,17 @@ final class Call {
           .log()
           .releaseAfterConfirmation(
               new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), failure)));
+    }
+  }
+
+  /** Continues an unanswered call after a read of the store. A {@link PawlException} fails it. */
+  void runOrFail(Runnable step) {
+    try {
+      if (isUnanswered()) {
+        step.run();
+      }
+    } catch (PawlException e) {
+      fail(e.toFailure());
     }
   }
 

@@ -7,8 +7,8 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Retained;
+import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedLog;
-import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -18,117 +18,182 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** Lists, resubmits and discards dead letters. */
 final class DeadLetterRequests {
+  private record LetterId(int streamId, long sequence) {}
+
   private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_COUNT = 4096;
 
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
+  private final RetainedLog retained;
+
+  /** One unanswered call at a time holds a dead letter, which so exists until that call ends. */
+  private final Map<LetterId, Call> callsByLetterId = new HashMap<>();
 
   DeadLetterRequests(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
     this.leader = leader;
     this.callbacks = callbacks;
     this.quotas = quotas;
+    retained = leader.state().getRetained();
   }
 
   void listDeadLetters(Call call, ActiveStream stream, long cursor) {
-    StreamState held = leader.state().getStreams().find(stream.id());
-    List<Retained> entries =
-        held == null
-            ? List.of()
-            : held.getDeadLetters().listAfter(cursor, Long.MAX_VALUE, MAX_PAGE_BYTES);
-    leader
-        .state()
-        .getRetained()
-        .readBodies(
-            entries,
-            RetainedLog.DeadLetterBody.class,
-            bodies -> {
-              List<DeadLetter> deadLetters = new ArrayList<>();
-              for (RetainedLog.DeadLetterBody body : bodies) {
-                deadLetters.add(
-                    new DeadLetter(
-                        leader.partitionId(),
-                        entries.get(deadLetters.size()).getSequence(),
-                        body.module(),
-                        body.key(),
-                        body.moduleVersion(),
-                        ReplayRequests.describeCallback(body.callback()),
-                        body.argument(),
-                        body.timeMillis(),
-                        body.input(),
-                        body.reason()));
-              }
-              call.replyAfterConfirmation(new DeadLetters(deadLetters));
-            });
+    readDeadLetters(
+        stream.id(),
+        Math.max(0, cursor),
+        deadLetters -> call.replyAfterConfirmation(new DeadLetters(deadLetters)));
+  }
+
+  private void readDeadLetters(int streamId, long cursor, Consumer<List<DeadLetter>> callback) {
+    retained.listDeadLetters(
+        streamId,
+        cursor,
+        MAX_PAGE_COUNT,
+        listed -> {
+          List<Retained> entries = listed.select(cursor, MAX_PAGE_BYTES).entries();
+          retained.readDeadLetters(
+              entries,
+              bodies -> {
+                List<DeadLetter> deadLetters = new ArrayList<>();
+                for (DeadLetterBody body : bodies) {
+                  deadLetters.add(describe(entries.get(deadLetters.size()), body));
+                }
+                callback.accept(deadLetters);
+              });
+        });
+  }
+
+  private DeadLetter describe(Retained entry, DeadLetterBody body) {
+    return new DeadLetter(
+        leader.partitionId(),
+        entry.getSequence(),
+        body.module(),
+        body.key(),
+        body.moduleVersion(),
+        ReplayRequests.describeCallback(body.callback()),
+        body.argument(),
+        body.timeMillis(),
+        body.input(),
+        body.reason());
   }
 
   void resubmitDeadLetter(Call call, ActiveStream target, ResubmitDeadLetter request) {
-    Retained entry = get(request);
+    long sequence = request.sequence();
+    callsByLetterId.values().removeIf(holder -> !holder.isUnanswered());
+    if (callsByLetterId.putIfAbsent(new LetterId(target.id(), sequence), call) != null) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "another request holds dead letter " + formatId(sequence));
+    }
+    retained.listDeadLetters(
+        target.id(),
+        Math.max(1, sequence) - 1,
+        1,
+        page -> call.runOrFail(() -> onLookedUp(call, request, page.entries())));
+  }
+
+  private void onLookedUp(Call call, ResubmitDeadLetter request, List<Retained> entries) {
+    ActiveStream target = leader.loop().directory().get(request.streamId());
+    if (entries.isEmpty() || entries.getFirst().getSequence() != request.sequence()) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND, "the stream has no dead letter " + formatId(request.sequence()));
+    }
+    Retained entry = entries.getFirst();
     if (request.isDiscarded()) {
+      leader.log().proposeIfFull();
       remove(target, entry);
       call.replyAfterCommit(new Done());
       return;
     }
-    leader
-        .state()
-        .getRetained()
-        .readBodies(
-            List.of(entry),
-            RetainedLog.DeadLetterBody.class,
-            bodies -> {
-              if (call.isUnanswered()) {
-                RequestTask.submit(
-                    leader,
-                    call,
-                    target,
-                    stream -> runAgain(call, stream, request, bodies.getFirst()));
-              }
-            });
+    retained.readDeadLetters(
+        entries,
+        bodies ->
+            call.runOrFail(
+                () ->
+                    RequestTask.submit(
+                        leader,
+                        call,
+                        target,
+                        stream -> runAgain(call, stream, entry, bodies.getFirst()))));
   }
 
   private Task.Progress runAgain(
-      Call call, ActiveStream stream, ResubmitDeadLetter request, RetainedLog.DeadLetterBody body) {
-    if (body.callback() == Callback.UPGRADE) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "an upgrade cannot be resubmitted: deploy a version whose on_upgrade accepts the state");
-    }
-    ActiveModule module = stream.getModule(body.module());
+      Call call, ActiveStream stream, Retained entry, DeadLetterBody body) {
+    ActiveModule module = getRunnableModule(stream, entry, body);
     Slice key = Slice.of(body.key().getBytes(UTF_8));
     Task.Progress progress =
         leader.canRunCallbacks() ? callbacks.prepare(stream, module, key) : Task.Progress.BLOCKED;
     if (progress != Task.Progress.DONE) {
       return progress;
     }
-    Retained entry = get(request);
     Failure refusal = quotas.checkResubmission(stream.tenant(), new ActiveModule[] {module}, key);
     if (refusal != null) {
       throw refusal.toException();
     }
     Slice input = Slice.of(body.input());
+    long previousSequence = retained.getLastSequence();
     leader.log().appendSubject(stream, key, input);
     remove(stream, entry);
     callbacks.run(
         stream,
         module,
         new Invocation().set(body.callback(), body.argument(), key, input).markResubmitted());
-    call.replyAfterCommit(new Done());
+    // What the callback has just added is in memory, so this calls back at once.
+    readDeadLetters(stream.id(), previousSequence, newLetters -> reply(call, entry, newLetters));
     return Task.Progress.DONE;
   }
 
-  private Retained get(ResubmitDeadLetter request) {
-    StreamState held = leader.state().getStreams().find(request.streamId());
-    Retained entry = held == null ? null : held.getDeadLetters().findAfter(request.sequence() - 1);
-    if (entry == null || entry.getSequence() != request.sequence()) {
-      throw new PawlException(
-          ErrorCode.NOT_FOUND,
-          "the stream has no dead letter " + leader.partitionId() + "-" + request.sequence());
+  private ActiveModule getRunnableModule(ActiveStream stream, Retained entry, DeadLetterBody body) {
+    if (body.callback() == Callback.UPGRADE) {
+      throw createRefusal(
+          entry, "it is an upgrade; deploy a version whose on_upgrade accepts the state");
     }
-    return entry;
+    ActiveModule module =
+        Arrays.stream(stream.modules())
+            .filter(candidate -> candidate.getName().equals(body.module()))
+            .findAny()
+            .orElseThrow(
+                () -> createRefusal(entry, "the stream no longer has module " + body.module()));
+    if (body.callback() == Callback.TIMER
+        && entry.getModuleId() != Retained.UNKNOWN_MODULE_ID
+        && entry.getModuleId() != module.getId()) {
+      throw createRefusal(
+          entry, "the state that set its timer was reset with module " + body.module());
+    }
+    return module;
+  }
+
+  private PawlException createRefusal(Retained entry, String reason) {
+    return new PawlException(
+        ErrorCode.INVALID_ARGUMENT,
+        "dead letter %s cannot run, and remains until it is discarded: %s"
+            .formatted(formatId(entry.getSequence()), reason));
+  }
+
+  private void reply(Call call, Retained resubmitted, List<DeadLetter> newLetters) {
+    if (newLetters.isEmpty()) {
+      call.replyAfterCommit(new Done());
+    } else {
+      DeadLetter letter = newLetters.getFirst();
+      call.fail(
+          Failure.of(
+              ErrorCode.CALLBACK_TRAPPED,
+              "dead letter %s trapped again, and now has id %s: %s"
+                  .formatted(
+                      formatId(resubmitted.getSequence()), letter.getId(), letter.reason())));
+    }
+  }
+
+  private String formatId(long sequence) {
+    return leader.partitionId() + "-" + sequence;
   }
 
   private void remove(ActiveStream stream, Retained entry) {
@@ -139,6 +204,6 @@ final class DeadLetterRequests {
             stream.tenant().getId(),
             stream.id(),
             entry.getSequence(),
-            0);
+            entry.getChargedBytes());
   }
 }

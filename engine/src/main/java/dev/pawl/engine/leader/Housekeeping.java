@@ -61,8 +61,13 @@ final class Housekeeping {
     }
   }
 
+  void endTurn() {
+    subscriptions.continueTrims();
+    checkIfDue();
+  }
+
   /** Checks are not worth waking an idle loop for: they run in the turns that heartbeats cause. */
-  void checkIfDue() {
+  private void checkIfDue() {
     long nowNanos = leader.loop().scheduler().getNowNanos();
     if ((unsweptStreamIds.isEmpty() && nowNanos < nextCheckNanos)
         || !leader.isCatalogCurrent()
@@ -79,7 +84,8 @@ final class Housekeeping {
       StreamState held =
           leader.state().getStreams().find(unsweptStreamIds.removeAt(unsweptStreamIds.size() - 1));
       if (held != null) {
-        sweep(held);
+        dropUndefined(held);
+        subscriptions.trim(held);
       }
     }
   }
@@ -92,7 +98,8 @@ final class Housekeeping {
   }
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */
-  void sweep(StreamState held) {
+  void dropUndefined(StreamState held) {
+    leader.log().proposeIfFull();
     StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
     if (definition == null) {
       leader.log().append(RecordType.DROP_STREAM, held, 0, 0);
@@ -103,7 +110,6 @@ final class Housekeeping {
         leader.log().append(RecordType.DROP_MODULE, held, moduleId, 0);
       }
     }
-    subscriptions.trim(held);
   }
 
   private void expireSources() {

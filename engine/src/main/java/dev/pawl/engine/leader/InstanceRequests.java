@@ -64,7 +64,9 @@ final class InstanceRequests {
 
   private void checkGeneration(long expected, byte[] instance) {
     long current = leader.state().getPublishedGeneration(instance);
-    if (expected < Instances.getFirstGeneration(instance) || expected > current) {
+    if (expected < Instances.getFirstGeneration(instance)
+        || expected > current
+        || leader.state().getLostPositions().contains(expected)) {
       throw new PawlException(
           ErrorCode.GENERATION_MISMATCH,
           "the instance has generation "

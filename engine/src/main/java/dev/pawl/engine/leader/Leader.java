@@ -12,6 +12,12 @@ import dev.pawl.replication.Replica;
 
 /** One term of leading a partition. Nothing in it outlives that term, or is replicated. */
 public final class Leader {
+  /**
+   * The previous leader's disk may hold records that it never replicated, and become the only copy
+   * after an accepted loss. A term leaves their positions and sequences unused.
+   */
+  private static final long SKIPPED_COUNT_PER_TERM = 1 << 20;
+
   private final LeaderContext context;
   private final LeaderLog log;
   private final WaitingWork waiting;
@@ -44,7 +50,8 @@ public final class Leader {
     housekeeping = new Housekeeping(context, subscriptions);
     requests =
         new RequestRouter(context, callbacks, quotas, logs, subscriptions, outputs, housekeeping);
-    log.append(RecordType.START_TERM, 0, 0, 0, 0);
+    long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;
+    log.append(RecordType.START_TERM, 0, 0, skippedCount, replica.getHistoryEpoch());
   }
 
   /** Handles a SEND or CALL frame. If it throws, the frame had no effect. */
@@ -82,7 +89,7 @@ public final class Leader {
   public void endTurn() {
     outputs.answerReadyPolls();
     outputs.expirePolls();
-    housekeeping.checkIfDue();
+    housekeeping.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
     proposePending();
   }

@@ -1,11 +1,10 @@
 package dev.pawl.engine.leader;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
+import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.engine.state.StreamState;
-import dev.pawl.engine.state.Streams;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
@@ -20,11 +19,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Serves pages of outputs, and holds long polls until there is one. */
+/**
+ * Serves pages of outputs, and holds long polls until there is one. A page has every output between
+ * its cursors: the cursor is checked again at the moment at which the page's entries are chosen.
+ */
 final class OutputReads {
-  private record Poll(Call call, int streamId, long cursor, long deadlineNanos) {}
+  private record Poll(Call call, ReadOutputs request, long deadlineNanos) {}
 
   private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_PAGE_COUNT = 2048;
   private static final int MAX_WAIT_MILLIS = 30_000;
 
   /** Polls expire on a coarse grid, so that many of them cost one wake-up of the loop. */
@@ -32,7 +35,7 @@ final class OutputReads {
 
   private final LeaderContext leader;
   private final Subscriptions subscriptions;
-  private final Streams streams;
+  private final PartitionState state;
   private final RetainedLog retained;
   private final Int2ObjectHashMap<List<Poll>> pollsByStreamId = new Int2ObjectHashMap<>();
   private long notifiedSequence;
@@ -41,22 +44,15 @@ final class OutputReads {
   OutputReads(LeaderContext leader, Subscriptions subscriptions) {
     this.leader = leader;
     this.subscriptions = subscriptions;
-    streams = leader.state().getStreams();
-    retained = leader.state().getRetained();
+    state = leader.state();
+    retained = state.getRetained();
     notifiedSequence = retained.getLastSequence();
   }
 
   void readOutputs(Call call, ReadOutputs request) {
     long cursor = resolveCursor(request);
-    List<Retained> entries = listPage(request.streamId(), cursor);
-    // A deposed leader may hold an old stored cursor, from which it would repeat outputs.
-    boolean isLinearizable =
-        request.waitMillis() <= 0 || request.cursor() == PartitionRequest.STORED_CURSOR;
-    if (!entries.isEmpty() || isLinearizable) {
-      readPage(
-          request.streamId(),
-          entries,
-          isLinearizable ? call::replyAfterConfirmation : call::replyAfterCommit);
+    if (isLinearizable(request) || retained.mayHaveOutputsAfter(request.streamId(), cursor)) {
+      answer(call, request, cursor);
       return;
     }
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
@@ -65,103 +61,143 @@ final class OutputReads {
             * EXPIRY_GRID_NANOS;
     pollsByStreamId
         .computeIfAbsent(request.streamId(), (int _) -> new ArrayList<>())
-        .add(new Poll(call, request.streamId(), cursor, deadlineNanos));
+        .add(new Poll(call, request, deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
-  /** Returns the sequence to read after, unless outputs that follow it were dropped. */
+  /** A deposed leader may hold an old stored cursor, from which it would repeat outputs. */
+  private static boolean isLinearizable(ReadOutputs request) {
+    return request.waitMillis() <= 0 || request.cursor() == PartitionRequest.STORED_CURSOR;
+  }
+
+  /** Returns the sequence to read after, or throws if outputs that follow it are gone. */
   private long resolveCursor(ReadOutputs request) {
+    int streamId = request.streamId();
     String name = request.subscription();
-    long storedCursor = name == null ? 0 : subscriptions.getStoredCursor(request.streamId(), name);
+    long storedCursor = name == null ? 0 : subscriptions.getStoredCursor(streamId, name);
+    long trimmedSequence = getLastTrimmedSequence(streamId);
     if (request.cursor() == PartitionRequest.STORED_CURSOR) {
-      return storedCursor;
+      // Each stream is trimmed by itself, so outputs of others may precede the last trimmed one.
+      return streamId == PartitionRequest.ALL_STREAMS
+          ? storedCursor
+          : Math.max(storedCursor, trimmedSequence);
     }
     subscriptions.checkCursor(request.cursor());
-    StreamState scope = streams.find(request.streamId());
-    // What was dropped after a subscription's own cursor was dropped before it was created.
-    boolean isCovered =
-        name != null
-            && request.streamId() == PartitionRequest.ALL_STREAMS
-            && request.cursor() >= storedCursor;
-    if (scope != null && request.cursor() < scope.getLastTrimmedSequence() && !isCovered) {
+    if (request.cursor() < trimmedSequence
+        && (streamId != PartitionRequest.ALL_STREAMS || hasMissedTrim(request))) {
       throw new PawlException(
           ErrorCode.CURSOR_EXPIRED,
-          "partition %d has dropped outputs up to %d, after cursor %d; read with a subscription, which retains them"
-              .formatted(leader.partitionId(), scope.getLastTrimmedSequence(), request.cursor()));
+          ("partition %d has dropped outputs after cursor %d, up to %d, because no subscription"
+                  + " retained them; read without a cursor to continue with what is retained")
+              .formatted(leader.partitionId(), request.cursor(), trimmedSequence));
     }
     return request.cursor();
   }
 
-  private List<Retained> listPage(int streamId, long cursor) {
-    StreamState scope = streams.find(streamId);
-    return scope == null
-        ? List.of()
-        : scope.getOutputs().listAfter(cursor, Long.MAX_VALUE, MAX_PAGE_BYTES);
+  /** Returns whether an output after the cursor was dropped since the reader's last page. */
+  private boolean hasMissedTrim(ReadOutputs request) {
+    return state.getStreams().getAllStreams().getLastTrimPosition() > request.checkedPosition()
+        && state.getStreams().list().stream()
+            .anyMatch(
+                stream ->
+                    stream.getLastTrimPosition() > request.checkedPosition()
+                        && stream.getLastTrimmedSequence() > request.cursor());
   }
 
-  private void readPage(int streamId, List<Retained> entries, Consumer<OutputPage> callback) {
+  private long getLastTrimmedSequence(int streamId) {
+    StreamState scope = state.getStreams().find(streamId);
+    return scope == null ? 0 : scope.getLastTrimmedSequence();
+  }
+
+  private void answer(Call call, ReadOutputs request, long cursor) {
+    retained.listOutputs(
+        request.streamId(),
+        cursor,
+        MAX_PAGE_COUNT,
+        listed -> call.runOrFail(() -> readPage(call, request, cursor, listed)));
+  }
+
+  private void readPage(
+      Call call, ReadOutputs request, long listedCursor, RetainedLog.Page listed) {
+    if (request.streamId() != PartitionRequest.ALL_STREAMS) {
+      // The outputs of a stream that was removed meanwhile are gone without a trim.
+      leader.loop().directory().get(request.streamId());
+    }
+    long startCursor = resolveCursor(request);
+    if (startCursor < listedCursor) {
+      // The subscription was created again meanwhile.
+      answer(call, request, startCursor);
+      return;
+    }
+    Consumer<OutputPage> reply =
+        isLinearizable(request) ? call::replyAfterConfirmation : call::replyAfterCommit;
+    RetainedLog.Page page = listed.select(startCursor, MAX_PAGE_BYTES);
     long lastSequence = retained.getLastSequence();
-    boolean hasMore =
-        !entries.isEmpty()
-            && requireNonNull(streams.find(streamId))
-                    .getOutputs()
-                    .findAfter(entries.getLast().getSequence())
-                != null;
-    long nextCursor = hasMore ? entries.getLast().getSequence() : lastSequence;
+    long checkedPosition =
+        startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;
     Definitions definitions = leader.loop().directory().getDefinitions();
-    retained.readBodies(
-        entries,
-        RetainedLog.OutputBody.class,
-        bodies -> {
-          List<Output> outputs = new ArrayList<>();
-          for (int index = 0; index < entries.size(); index++) {
-            RetainedLog.OutputBody body = bodies.get(index);
-            StreamDefinition stream = definitions.findStream(entries.get(index).getStreamId());
-            if (stream != null) {
-              outputs.add(
-                  new Output(
-                      leader.partitionId(),
-                      entries.get(index).getSequence(),
-                      stream.tenant(),
-                      stream.name(),
-                      body.module(),
-                      body.key(),
-                      body.generation(),
-                      body.timeMillis(),
-                      body.payload()));
-            }
-          }
-          callback.accept(new OutputPage(outputs, nextCursor, lastSequence));
-        });
+    retained.readOutputs(
+        page.entries(),
+        bodies ->
+            reply.accept(
+                new OutputPage(
+                    createOutputs(definitions, page.entries(), bodies),
+                    page.throughSequence(),
+                    lastSequence,
+                    startCursor,
+                    checkedPosition)));
+  }
+
+  /** Omits the outputs of removed streams. */
+  private List<Output> createOutputs(
+      Definitions definitions, List<Retained> entries, List<OutputBody> bodies) {
+    List<Output> outputs = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      OutputBody body = bodies.get(index);
+      StreamDefinition stream = definitions.findStream(entries.get(index).getStreamId());
+      if (stream != null) {
+        outputs.add(
+            new Output(
+                leader.partitionId(),
+                entries.get(index).getSequence(),
+                stream.tenant(),
+                stream.name(),
+                body.module(),
+                body.key(),
+                body.generation(),
+                body.timeMillis(),
+                body.payload()));
+      }
+    }
+    return outputs;
   }
 
   /** Answers the polls of streams that have new outputs. It must run before those are trimmed. */
   void answerReadyPolls() {
     long previousSequence = notifiedSequence;
     notifiedSequence = retained.getLastSequence();
-    if (previousSequence == notifiedSequence || pollsByStreamId.isEmpty()) {
-      return;
-    }
-    for (Retained entry :
-        streams
-            .getAllStreams()
-            .getOutputs()
-            .listAfter(previousSequence, Long.MAX_VALUE, Long.MAX_VALUE)) {
-      answerPolls(entry.getStreamId());
-      answerPolls(PartitionRequest.ALL_STREAMS);
+    if (previousSequence != notifiedSequence && !pollsByStreamId.isEmpty()) {
+      retained.findStreamsWithOutputs(
+          previousSequence,
+          notifiedSequence,
+          streamIds -> {
+            streamIds.forEachInt(this::answerPolls);
+            if (!streamIds.isEmpty()) {
+              answerPolls(PartitionRequest.ALL_STREAMS);
+            }
+          });
     }
   }
 
   private void answerPolls(int streamId) {
     List<Poll> polls = pollsByStreamId.remove(streamId);
     if (polls != null) {
-      polls.forEach(this::answer);
+      polls.forEach(this::answerPoll);
     }
   }
 
-  private void answer(Poll poll) {
-    readPage(
-        poll.streamId(), listPage(poll.streamId(), poll.cursor()), poll.call()::replyAfterCommit);
+  private void answerPoll(Poll poll) {
+    answer(poll.call(), poll.request(), poll.request().cursor());
   }
 
   void expirePolls() {
@@ -171,7 +207,7 @@ final class OutputReads {
     }
     nextExpiryNanos = Long.MAX_VALUE;
     for (List<Poll> polls : pollsByStreamId.values()) {
-      polls.stream().filter(poll -> poll.deadlineNanos() <= nowNanos).forEach(this::answer);
+      polls.stream().filter(poll -> poll.deadlineNanos() <= nowNanos).forEach(this::answerPoll);
       polls.removeIf(poll -> poll.deadlineNanos() <= nowNanos);
       polls.forEach(poll -> nextExpiryNanos = Math.min(nextExpiryNanos, poll.deadlineNanos()));
     }

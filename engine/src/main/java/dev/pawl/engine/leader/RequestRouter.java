@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
@@ -101,8 +102,11 @@ final class RequestRouter {
       }
       case CommitCursor request -> {
         authorizeScope(call, request.streamId());
-        outputs.answerReadyPolls();
         subscriptions.commitCursor(call, request);
+      }
+      case GetSoleBacklog request -> {
+        authorizeScope(call, request.streamId());
+        subscriptions.getSoleBacklog(call, request);
       }
       case ListDeadLetters request ->
           deadLetters.listDeadLetters(

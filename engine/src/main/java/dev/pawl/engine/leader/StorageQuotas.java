@@ -61,7 +61,7 @@ final class StorageQuotas {
 
   @Nullable Failure checkNewSource(Tenant tenant) {
     long limit = tenant.getQuotas().sourceCount();
-    if (streams.getTenantTally(tenant.getId()).get(Resource.SOURCES) < limit) {
+    if (streams.getTenantUsage(tenant.getId()).get(Resource.SOURCES) < limit) {
       return null;
     }
     return Failure.of(
@@ -98,7 +98,7 @@ final class StorageQuotas {
         leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
     // The partition's total is in the CPU cache, and is usually below one tenant's share.
     return streams.getTotal().get(resource) * partitionCount >= quota
-        && streams.getTenantTally(tenant.getId()).get(resource) * partitionCount >= quota;
+        && streams.getTenantUsage(tenant.getId()).get(resource) * partitionCount >= quota;
   }
 
   private boolean isNewKey(ActiveModule[] modules, Slice key) {

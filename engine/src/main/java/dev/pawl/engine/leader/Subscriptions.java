@@ -1,56 +1,80 @@
 package dev.pawl.engine.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.state.Retained;
+import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
+import dev.pawl.protocol.PartitionRequest.SoleBacklog;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 
 /** Commits cursors, and drops the outputs that every subscription has passed. */
 final class Subscriptions {
+  /** Streams whose outputs are being dropped, and what to do once they are. */
+  private record Trim(IntHashSet streamIds, Runnable onDone) {}
+
   private final LeaderContext leader;
   private final Streams streams;
+  private final RetainedLog retained;
   private final StreamDirectory directory;
+  private final List<Trim> trims = new ArrayList<>();
 
   Subscriptions(LeaderContext leader) {
     this.leader = leader;
     streams = leader.state().getStreams();
+    retained = leader.state().getRetained();
     directory = leader.loop().directory();
   }
 
+  /** Answers once the outputs that the commit releases no longer count toward the backlog. */
   void commitCursor(Call call, CommitCursor request) {
     int streamId = request.streamId();
-    long oldCursor = getStoredCursor(streamId, request.subscription());
+    int subscriptionId = getId(streamId, request.subscription());
     checkCursor(request.cursor());
     StreamState scope = streams.find(streamId);
-    List<Retained> passed =
-        scope == null
-            ? List.of()
-            : scope.getOutputs().listAfter(oldCursor, request.cursor(), Long.MAX_VALUE);
+    long oldCursor = scope == null ? 0 : scope.getCursor(subscriptionId);
     // A cursor that passes no output of its stream is as good as the stored one.
-    if (scope != null && !passed.isEmpty()) {
-      leader
-          .log()
-          .append(
-              RecordType.COMMIT_CURSOR,
-              scope,
-              getId(streamId, request.subscription()),
-              request.cursor());
-      passed.stream()
-          .map(Retained::getStreamId)
-          .distinct()
-          .forEach(id -> trim(requireNonNull(streams.find(id))));
+    if (scope == null
+        || request.cursor() <= oldCursor
+        || !retained.mayHaveOutputsAfter(streamId, oldCursor)) {
+      call.replyAfterCommit(new Done());
+      return;
     }
-    call.replyAfterCommit(new Done());
+    leader.log().proposeIfFull();
+    leader.log().append(RecordType.COMMIT_CURSOR, scope, subscriptionId, request.cursor());
+    Runnable reply = () -> call.replyAfterCommit(new Done());
+    if (streamId == PartitionRequest.ALL_STREAMS) {
+      retained.findStreamsWithOutputs(
+          oldCursor, request.cursor(), streamIds -> trims.add(new Trim(streamIds, reply)));
+    } else {
+      addTrim(streamId, reply);
+    }
+  }
+
+  void getSoleBacklog(Call call, GetSoleBacklog request) {
+    getId(request.streamId(), request.subscription());
+    Definitions definitions = directory.getDefinitions();
+    long backlogBytes = 0;
+    for (StreamState held : streams.select(request.streamId())) {
+      StreamDefinition definition = definitions.findStream(held.getId());
+      if (definition != null
+          && definition.subscriptions().size() + definitions.getClusterSubscriptions().size()
+              == 1) {
+        backlogBytes += held.getUsage().get(Resource.BACKLOG_BYTES);
+      }
+    }
+    call.replyAfterConfirmation(new SoleBacklog(backlogBytes));
   }
 
   /** Returns a subscription's committed cursor, or throws {@link ErrorCode#NOT_FOUND}. */
@@ -73,26 +97,55 @@ final class Subscriptions {
         .id();
   }
 
-  /** Refuses a cursor that this partition cannot have issued. */
+  /** Refuses a cursor that is not from this partition's surviving history. */
   void checkCursor(long cursor) {
-    long lastSequence = leader.state().getRetained().getLastSequence();
+    long lastSequence = retained.getLastSequence();
     if (cursor < 0 || cursor > lastSequence) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "cursor "
-              + cursor
-              + " is not from partition "
-              + leader.partitionId()
-              + ", whose last output is "
-              + lastSequence);
+          "cursor %d is not from partition %d, whose last output is %d"
+              .formatted(cursor, leader.partitionId(), lastSequence));
+    }
+    if (leader.state().getLostSequences().contains(cursor)) {
+      throw new PawlException(
+          ErrorCode.CURSOR_EXPIRED,
+          ("cursor %d is from a part of partition %d's history that was lost when an operator"
+                  + " accepted data loss; read without a cursor to continue with what survived")
+              .formatted(cursor, leader.partitionId()));
     }
   }
 
-  /** Drops the outputs of a stream that no subscription still needs. */
+  /** Starts to drop the outputs of a stream that no subscription still needs. */
   void trim(StreamState held) {
-    StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
-    if (definition == null) {
-      return;
+    if (!trimLoadedOutputs(held.getId())) {
+      addTrim(held.getId(), () -> {});
+    }
+  }
+
+  private void addTrim(int streamId, Runnable onDone) {
+    IntHashSet streamIds = new IntHashSet();
+    streamIds.add(streamId);
+    trims.add(new Trim(streamIds, onDone));
+  }
+
+  /** Runs at the end of each turn, and so also after each load of outputs. */
+  void continueTrims() {
+    trims.removeIf(
+        trim -> {
+          trim.streamIds().removeIfInt(this::trimLoadedOutputs);
+          if (trim.streamIds().isEmpty()) {
+            trim.onDone().run();
+          }
+          return trim.streamIds().isEmpty();
+        });
+  }
+
+  /** Returns false if more outputs must be loaded before they can be dropped. */
+  private boolean trimLoadedOutputs(int streamId) {
+    StreamState held = streams.find(streamId);
+    StreamDefinition definition = directory.getDefinitions().findStream(streamId);
+    if (held == null || definition == null || held.getUsage().get(Resource.BACKLOG_BYTES) == 0) {
+      return true;
     }
     long bound = Long.MAX_VALUE;
     for (Subscription subscription : definition.subscriptions()) {
@@ -101,9 +154,11 @@ final class Subscriptions {
     for (Subscription subscription : directory.getDefinitions().getClusterSubscriptions()) {
       bound = Math.min(bound, streams.getAllStreams().getCursor(subscription.id()));
     }
-    List<Retained> passed = held.getOutputs().listAfter(0, bound, Long.MAX_VALUE);
-    if (!passed.isEmpty()) {
-      leader.log().append(RecordType.TRIM_OUTPUTS, held, 0, passed.getLast().getSequence());
+    long lastPassed = retained.findLastLoadedOutput(held, bound);
+    if (lastPassed > 0) {
+      leader.log().proposeIfFull();
+      leader.log().append(RecordType.TRIM_OUTPUTS, held, 0, lastPassed);
     }
+    return retained.requestOutputs(held, bound);
   }
 }

@@ -7,15 +7,17 @@ import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.ModuleWakeups;
 import dev.pawl.engine.state.Wakeup;
 import dev.pawl.engine.state.Wakeups;
 import dev.pawl.protocol.Failure;
 import dev.pawl.sandbox.Callback;
 import java.util.concurrent.TimeUnit;
 
-/** Turns due {@link Wakeup}s into tasks of their tenants, which fire one timer each. */
+/** Gives each module that has due {@link Wakeup}s a task, which fires one timer in each step. */
 final class TimerDispatch {
-  private static final int MAX_WAKEUPS_PER_TURN = 512;
+  private static final int MAX_MODULES_PER_TURN = 512;
+  private static final int PREFETCH_WAKEUP_COUNT = 256;
 
   private static final long STALLED_RETRY_MILLIS = 10;
 
@@ -40,13 +42,12 @@ final class TimerDispatch {
     }
     long nowMillis = leader.log().readTimeMillis();
     for (int count = 0;
-        count < MAX_WAKEUPS_PER_TURN && wakeups.getEarliestMillis() <= nowMillis;
+        count < MAX_MODULES_PER_TURN && wakeups.getEarliestMillis() <= nowMillis;
         count++) {
-      Wakeup wakeup = wakeups.takeEarliest();
-      ActiveStream stream = leader.loop().directory().find(wakeup.streamId());
+      ModuleWakeups due = wakeups.takeEarliest();
+      ActiveStream stream = leader.loop().directory().find(due.getStreamId());
       if (stream != null) {
-        callbacks.requestInstances(stream, Slice.of(wakeup.key()));
-        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeup(wakeup));
+        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeups(due, nowMillis));
       }
     }
   }
@@ -69,24 +70,36 @@ final class TimerDispatch {
         - Math.max(leader.state().getTimeMillis(), leader.loop().clock().getEpochMillis());
   }
 
-  private final class DueWakeup implements Task {
-    private final Wakeup wakeup;
+  /** Handles a module's wake-ups up to a time, and then returns the module to the schedule. */
+  private final class DueWakeups implements Task {
+    private final ModuleWakeups due;
+    private final long throughMillis;
 
-    DueWakeup(Wakeup wakeup) {
-      this.wakeup = wakeup;
+    DueWakeups(ModuleWakeups due, long throughMillis) {
+      this.due = due;
+      this.throughMillis = throughMillis;
     }
 
     @Override
     public Progress run() {
-      ActiveStream stream = leader.loop().directory().find(wakeup.streamId());
+      ActiveStream stream = leader.loop().directory().find(due.getStreamId());
       if (stream != null
           && (!leader.canRunCallbacks(stream) || quotas.areTimersPaused(stream.tenant()))) {
         return Progress.BLOCKED;
       }
-      ActiveModule module = stream == null ? null : stream.findModule(wakeup.moduleId());
+      ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
       if (stream == null || module == null) {
+        // Housekeeping drops the wake-ups of a removed module.
         return Progress.DONE;
       }
+      if (due.getEarliestMillis() > throughMillis) {
+        return finish();
+      }
+      Wakeup wakeup = due.findFirst();
+      return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
+    }
+
+    private Progress handleWakeup(ActiveStream stream, ActiveModule module, Wakeup wakeup) {
       Slice key = Slice.of(wakeup.key());
       Progress progress = callbacks.prepare(stream, module, key);
       if (progress != Progress.DONE) {
@@ -94,11 +107,17 @@ final class TimerDispatch {
       }
       byte[] instance = callbacks.getPrepared(module, key);
       if (Instances.getWakeupMillis(instance) != wakeup.timeMillis()) {
-        return Progress.DONE;
+        if (wakeup.equals(due.findFirst())) {
+          throw new IllegalStateException(
+              "an instance of module %d has wake-up time %d, but is queued for %d"
+                  .formatted(
+                      module.getId(), Instances.getWakeupMillis(instance), wakeup.timeMillis()));
+        }
+        // A conversion has moved the wake-up.
+        return Progress.YIELDED;
       }
-      if (!openEntryAtWakeup()) {
-        wakeups.restore(wakeup);
-        return Progress.DONE;
+      if (!openEntryAt(wakeup.timeMillis())) {
+        return finish();
       }
       Slice timers = Instances.viewTimers(instance, new Slice());
       int earliest = Timers.findEarliest(timers);
@@ -111,32 +130,39 @@ final class TimerDispatch {
             module,
             new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key));
       }
+      return due.getEarliestMillis() > throughMillis ? finish() : Progress.YIELDED;
+    }
+
+    private Progress finish() {
+      wakeups.restore(due);
       return Progress.DONE;
     }
 
-    /** Returns whether the entry's time has reached the wake-up: the clock may have gone back. */
-    private boolean openEntryAtWakeup() {
-      if (leader.state().getTimeMillis() < wakeup.timeMillis()) {
+    /** Returns whether the entry's time has reached a wake-up: the clock may have gone back. */
+    private boolean openEntryAt(long wakeupMillis) {
+      if (leader.state().getTimeMillis() < wakeupMillis) {
         leader.log().propose();
       }
       leader.log().openEntry();
-      return leader.state().getTimeMillis() >= wakeup.timeMillis();
+      return leader.state().getTimeMillis() >= wakeupMillis;
     }
 
     @Override
     public void prefetchInstances() {
       InstanceCache instances = leader.state().getInstances();
       if (instances.canExtendLoad()) {
-        instances.find(wakeup.moduleId(), Slice.of(wakeup.key()));
+        due.listDue(throughMillis, PREFETCH_WAKEUP_COUNT).stream()
+            .takeWhile(_ -> instances.canExtendLoad())
+            .forEach(wakeup -> instances.find(due.getModuleId(), Slice.of(wakeup.key())));
       }
     }
 
     @Override
     public void fail(Failure failure) {
-      wakeups.restore(wakeup);
+      wakeups.restore(due);
     }
 
-    /** The timer quota bounds these tasks, so they take no room from messages. */
+    /** A module has at most one such task, so it takes no room from messages. */
     @Override
     public int getSizeBytes() {
       return 0;

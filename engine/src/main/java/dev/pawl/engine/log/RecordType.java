@@ -47,12 +47,15 @@ public enum RecordType {
   COMMIT_CURSOR,
   /** Drops the stream's outputs up to the sequence {@code value}. */
   TRIM_OUTPUTS,
-  /** Drops the dead letter with the sequence {@code id}. */
+  /** Drops the dead letter with the sequence {@code id} and the charged size {@code value}. */
   REMOVE_DEAD_LETTER,
   /** Drops all instances of module {@code id}. */
   DROP_MODULE,
   DROP_STREAM,
-  /** A leader's first record, whose position is the lowest generation that it shows. */
+  /**
+   * A leader's first record, in history epoch {@code value}. Positions and sequences skip {@code
+   * id} values. The resulting position is the lowest generation that the leader shows.
+   */
   START_TERM,
   /** Changes nothing; its entry carries a newer catalog revision. */
   NOTE_REVISION,

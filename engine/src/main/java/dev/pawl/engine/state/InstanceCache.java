@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the current version of every instance that the table lacks. Store callbacks run in call order, so
  * a load cannot deliver a version older than one that was evicted.
  */
-public final class InstanceCache {
+public final class InstanceCache implements RowKind {
   /** Consecutive keys of a module, and whether no key follows them. */
   public record StoredKeys(List<Slice> keys, boolean isLast) {}
 
@@ -34,8 +33,8 @@ public final class InstanceCache {
 
   private final Replica replica;
   private final MemoryBudget budget;
-  private final IntPredicate isLiveModule;
-  private final Runnable onLoaded;
+  private final Streams streams;
+  private final Runnable onInstancesLoaded;
   private final InstanceTable table;
   private final InstanceCollector collector;
   private final Slice keyView = new Slice();
@@ -63,20 +62,21 @@ public final class InstanceCache {
       Replica replica,
       MemoryBudget budget,
       long hashSeed,
-      IntPredicate isLiveModule,
-      Runnable onLoaded) {
+      Streams streams,
+      Runnable onInstancesLoaded) {
     this.replica = replica;
     this.budget = budget;
-    this.isLiveModule = isLiveModule;
-    this.onLoaded = onLoaded;
+    this.streams = streams;
+    this.onInstancesLoaded = onInstancesLoaded;
     table = new InstanceTable(hashSeed, budget);
     pendingLoads = new InstanceTable(hashSeed, new MemoryBudget(Long.MAX_VALUE));
     collector = new InstanceCollector(table);
   }
 
-  /** Starts to load the store's {@code instanceCount} instances, as far as the budget has room. */
-  void open(long instanceCount) {
-    nonResidentCount = instanceCount;
+  /** Starts to load the store's instances, as far as the budget has room. */
+  @Override
+  public void onLoaded() {
+    nonResidentCount = streams.getTotal().get(Resource.INSTANCES);
     warmCache(Table.INSTANCES.getRange());
   }
 
@@ -116,7 +116,7 @@ public final class InstanceCache {
       table.setFlags(slot, InstanceTable.REFERENCED);
       return table.get(slot);
     }
-    if (isComplete() || !isLiveModule.test(moduleId)) {
+    if (isComplete() || !streams.hasModule(moduleId)) {
       return Instances.ABSENT;
     }
     if (pendingLoads.find(moduleId, key) == InstanceTable.NO_SLOT) {
@@ -162,7 +162,7 @@ public final class InstanceCache {
               }
               meanLoadedBytes = loadedBytes / instances.size();
               isLoadInProgress = false;
-              onLoaded.run();
+              onInstancesLoaded.run();
               startLoads();
             });
   }
@@ -178,7 +178,7 @@ public final class InstanceCache {
 
   private void admit(byte[] instance, int flags) {
     int moduleId = Instances.getModuleId(instance);
-    if (!isLiveModule.test(moduleId)
+    if (!streams.hasModule(moduleId)
         || table.find(moduleId, Instances.viewKey(instance, keyView)) != InstanceTable.NO_SLOT) {
       return;
     }
@@ -193,7 +193,7 @@ public final class InstanceCache {
   /** Reads, in order, the next keys that the store has for a module. */
   public void readStoredKeys(
       int moduleId, byte @Nullable [] afterKey, Consumer<StoredKeys> callback) {
-    KeyRange all = Table.INSTANCES.getModuleRange(moduleId);
+    KeyRange all = Table.INSTANCES.getRange(moduleId);
     KeyRange range =
         afterKey == null
             ? all
@@ -219,13 +219,15 @@ public final class InstanceCache {
   }
 
   /** Drops a module's instances. They stay in the table, unreachable, until the next flush. */
-  void dropModule(int moduleId, long instanceCount) {
+  @Override
+  public void dropModule(StreamState stream, int moduleId) {
     droppedModuleIds.add(moduleId);
-    droppedInstanceCount += instanceCount;
+    droppedInstanceCount += streams.getModuleUsage(stream, moduleId).get(Resource.INSTANCES);
     replica.requestFlush();
   }
 
-  void collectChanges(WriteBatch batch) {
+  @Override
+  public void collectChanges(WriteBatch batch) {
     isFlushInProgress = true;
     if (!droppedModuleIds.isEmpty()) {
       purgeDroppedModules(batch);
@@ -246,13 +248,14 @@ public final class InstanceCache {
     nonResidentCount -= droppedInstanceCount;
     droppedInstanceCount = 0;
     for (int moduleId : droppedModuleIds) {
-      batch.deleteRange(Table.INSTANCES.getModuleRange(moduleId));
-      batch.deleteRange(Table.PAGES.getModuleRange(moduleId));
+      batch.deleteRange(Table.INSTANCES.getRange(moduleId));
+      batch.deleteRange(Table.PAGES.getRange(moduleId));
     }
     droppedModuleIds.clear();
   }
 
-  void onChangesStored() {
+  @Override
+  public void onChangesStored() {
     isFlushInProgress = false;
     table.removeIf(
         slot ->

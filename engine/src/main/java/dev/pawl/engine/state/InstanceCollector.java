@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.Delta;
 import dev.pawl.storage.WriteBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +50,13 @@ final class InstanceCollector {
   /** Returns whether the batch is complete. */
   boolean collectSlice() {
     int endCount = Math.max(0, uncollectedCount - maxSliceInstanceCount);
-    int endBytes = batch == null ? 0 : batch.getSizeBytes() + MAX_SLICE_BYTES;
-    while (uncollectedCount > endCount && requireNonNull(batch).getSizeBytes() < endBytes) {
+    long sliceBytes = 0;
+    while (uncollectedCount > endCount && sliceBytes < MAX_SLICE_BYTES) {
       int slotCount = Math.min(PREFETCH_COUNT, uncollectedCount - endCount);
       findNextSlots(slotCount);
       for (int index = 0; index < slotCount; index++) {
         sweepSlot = slots[index];
-        collect(sweepSlot);
+        sliceBytes += collect(sweepSlot);
       }
     }
     if (uncollectedCount == 0) {
@@ -80,11 +81,14 @@ final class InstanceCollector {
     }
   }
 
-  private void collect(int slot) {
+  /** Returns about how many bytes the batch has gained. */
+  private int collect(int slot) {
     byte[] instance = table.get(slot);
+    int dirtyBytes = Long.bitCount(Instances.getDirtyPages(instance)) * Delta.PAGE_BYTES;
     rows.write(instance, requireNonNull(batch));
     Instances.setDirtyPages(instance, 0);
     table.clearFlags(slot, InstanceTable.UNCOLLECTED);
     uncollectedCount--;
+    return Math.min(dirtyBytes, instance.length);
   }
 }

@@ -5,6 +5,8 @@ import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
+import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
+import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.Replica;
@@ -63,14 +65,15 @@ final class InstanceRecordApplier {
     int addedTimers = (Instances.getTimersSize(after) - oldTimersSize) / Timers.TIMER_BYTES;
     int addedFailures = Boolean.compare(hasFailedUpgrade(after), hadFailedUpgrade);
     if ((addedInstances | addedStateBytes | addedTimers | addedFailures) != 0) {
-      Tally tally = state.getStreams().getModuleTally(editStream(record), record.getModuleId());
-      tally.add(Resource.INSTANCES, addedInstances);
+      ResourceUsage usage =
+          state.getStreams().getModuleUsage(editStream(record), record.getModuleId());
+      usage.add(Resource.INSTANCES, addedInstances);
       if (addedInstances > 0) {
-        tally.lastCreationPosition = state.position;
+        usage.lastCreationPosition = state.position;
       }
-      tally.add(Resource.STATE_BYTES, addedStateBytes);
-      tally.add(Resource.TIMERS, addedTimers);
-      tally.add(Resource.FAILED_UPGRADES, addedFailures);
+      usage.add(Resource.STATE_BYTES, addedStateBytes);
+      usage.add(Resource.TIMERS, addedTimers);
+      usage.add(Resource.FAILED_UPGRADES, addedFailures);
     }
     if (!wasInTable && !Instances.exists(after)) {
       // A stateless callback leaves no row to delete.
@@ -129,20 +132,23 @@ final class InstanceRecordApplier {
     String module = effects.readString();
     String key = record.getKey().decodeText();
     for (int index = 0; index < textCount; index++) {
-      Record body =
-          record.isTrapped()
-              ? new RetainedLog.DeadLetterBody(
-                  module,
-                  key,
-                  record.getModuleVersion(),
-                  record.getCallback(),
-                  record.getArgument(),
-                  record.getTimeMillis(),
-                  record.copyCallbackInput(),
-                  effects.readString())
-              : new RetainedLog.OutputBody(
-                  module, key, generation, record.getTimeMillis(), effects.readSized());
-      state.getRetained().append(stream, body);
+      if (record.isTrapped()) {
+        DeadLetterBody body =
+            new DeadLetterBody(
+                module,
+                key,
+                record.getModuleVersion(),
+                record.getCallback(),
+                record.getArgument(),
+                record.getTimeMillis(),
+                record.copyCallbackInput(),
+                effects.readString());
+        state.getRetained().appendDeadLetter(stream, record.getModuleId(), body);
+      } else {
+        OutputBody body =
+            new OutputBody(module, key, generation, record.getTimeMillis(), effects.readSized());
+        state.getRetained().appendOutput(stream, body);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.state.RowKind.TableLoad;
 import dev.pawl.protocol.FormatVersions;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -10,103 +11,158 @@ import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * All that a partition replicates. Only {@link RecordApplier} changes it, on leader and followers
- * alike. Everything but instances and the bodies of outputs is always in memory.
+ * alike. Streams and source marks are always in memory, and the rest is loaded as it is needed.
+ *
+ * <pre>
+ * header: | format version u8 | position | term start position | time | catalog revision |
+ *         | last sequence | elapsed time | lost positions | lost sequences |
+ * </pre>
+ *
+ * <p>Format 1 lacks the last three fields.
  */
 public final class PartitionState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int LOAD_CHUNK_BYTES = 256 << 10;
+
+  /**
+   * History epochs count seconds, and are below 2^31. So a counter may rise by 4 million per second
+   * without reaching a later epoch's floor, and stays below 2^53, which JavaScript holds exactly.
+   */
+  private static final int HISTORY_EPOCH_SHIFT = 22;
 
   private final StoreReader store;
   private final Streams streams = new Streams();
-  private final Wakeups wakeups = new Wakeups();
+  private final Wakeups wakeups;
   private final SourceMarks marks;
   private final RetainedLog retained;
   private final InstanceCache instances;
+
+  /** In order of loading. Rows are dropped in the reverse order. */
+  private final List<RowKind> rowKinds;
+
+  private final LostRanges lostPositions = new LostRanges();
+  private final LostRanges lostSequences = new LostRanges();
   private boolean isLoaded;
   private long collectedPosition;
   private long storedPosition;
 
-  /** The number of records applied since the partition was created. */
+  /** Rises with every record, and skips values at the start of each term. */
   long position;
 
   long termStartPosition;
   long timeMillis;
+  long elapsedMillis;
   long revision;
 
   /**
    * Starts to load the state from the replica's store.
    *
-   * @param onStoreEvent runs when instances were loaded or a flush became visible
+   * @param onStoreEvent runs when instances or entries of a queue were loaded
    */
   public PartitionState(
       Replica replica, MemoryBudget budget, long hashSeed, Runnable onStoreEvent) {
     store = replica.getStore();
+    StoredQueues queues = new StoredQueues(replica);
+    wakeups = new Wakeups(streams, queues, onStoreEvent);
     marks = new SourceMarks(hashSeed);
-    retained = new RetainedLog(store, streams);
-    instances = new InstanceCache(replica, budget, hashSeed, streams::hasModule, onStoreEvent);
-    Deque<TableLoad> loads = new ArrayDeque<>();
-    loads.add(new TableLoad(Table.HEADER.getRange(), this::loadHeader));
-    loads.add(new TableLoad(Table.STREAMS.getRange(), streams::load));
-    loads.add(new TableLoad(Table.MARKS.getRange(), row -> marks.load(row.value())));
-    loads.add(new TableLoad(Table.WAKEUPS.getRange(), wakeups::load));
-    loads.add(new TableLoad(Table.RETAINED_INDEX.getRange(), retained::load));
-    loadNext(loads);
+    retained = new RetainedLog(replica, streams, queues, onStoreEvent);
+    instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
+    rowKinds = List.of(streams, queues, retained, wakeups, marks, instances);
+    store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
 
-  private record TableLoad(KeyRange range, Consumer<KeyValue> loader) {}
+  private void startLoads(Optional<byte[]> header) {
+    int formatVersion = header.map(this::loadHeader).orElse(FORMAT_VERSION);
+    Deque<TableLoad> loads = new ArrayDeque<>();
+    rowKinds.forEach(kind -> loads.addAll(kind.listLoads(formatVersion)));
+    loadNextTable(loads);
+  }
 
-  private void loadNext(Deque<TableLoad> loads) {
+  private void loadNextTable(Deque<TableLoad> loads) {
     TableLoad load = loads.poll();
     if (load == null) {
       isLoaded = true;
-      instances.open(streams.getTotal().get(Resource.INSTANCES));
-      return;
+      rowKinds.forEach(RowKind::onLoaded);
+    } else {
+      loadRows(load.table().getRange(), load.loader(), () -> loadNextTable(loads));
     }
+  }
+
+  private void loadRows(KeyRange range, Consumer<KeyValue> loader, Runnable onDone) {
     store.read(
-        view -> view.scan(load.range(), LOAD_CHUNK_BYTES),
+        view -> view.scan(range, LOAD_CHUNK_BYTES),
         rows -> {
-          rows.forEach(load.loader());
-          if (!rows.isEmpty()) {
-            loads.addFirst(
-                new TableLoad(load.range().startAfter(rows.getLast().key()), load.loader()));
+          rows.forEach(loader);
+          if (rows.isEmpty()) {
+            onDone.run();
+          } else {
+            loadRows(range.startAfter(rows.getLast().key()), loader, onDone);
           }
-          loadNext(loads);
         });
   }
 
-  private void loadHeader(KeyValue row) {
-    WireReader reader = new WireReader(row.value());
-    FormatVersions.requireSupported("a stored partition", reader.readByte(), FORMAT_VERSION);
+  /** Returns the format version. */
+  private int loadHeader(byte[] header) {
+    WireReader reader = new WireReader(header);
+    int formatVersion =
+        FormatVersions.requireSupported("a stored partition", reader.readByte(), FORMAT_VERSION);
     position = reader.readVarint();
     termStartPosition = reader.readVarint();
     timeMillis = reader.readVarint();
     revision = reader.readVarint();
     retained.lastSequence = reader.readVarint();
+    if (formatVersion == 1) {
+      elapsedMillis = timeMillis;
+    } else {
+      elapsedMillis = reader.readVarint();
+      lostPositions.readFrom(reader);
+      lostSequences.readFrom(reader);
+    }
     storedPosition = position;
+    return formatVersion;
   }
 
   /** Adds a consistent cut of all changes since the last one to {@code batch}. */
   public void collectChanges(WriteBatch batch) {
     WireWriter header = new WireWriter().writeByte(FORMAT_VERSION);
     header.writeVarint(position).writeVarint(termStartPosition).writeVarint(timeMillis);
-    header.writeVarint(revision).writeVarint(retained.lastSequence);
+    header.writeVarint(revision).writeVarint(retained.lastSequence).writeVarint(elapsedMillis);
+    lostPositions.writeTo(header);
+    lostSequences.writeTo(header);
     batch.put(Table.HEADER.createKey(0), header.toByteArray());
-    streams.collectChanges(batch);
-    marks.collectChanges(batch);
-    wakeups.collectChanges(batch);
-    retained.collectChanges(batch);
-    instances.collectChanges(batch);
+    rowKinds.forEach(kind -> kind.collectChanges(batch));
     collectedPosition = position;
   }
 
   public void onChangesStored() {
     storedPosition = collectedPosition;
-    retained.onChangesStored();
-    instances.onChangesStored();
+    rowKinds.forEach(RowKind::onChangesStored);
+  }
+
+  /**
+   * Starts a leader's term. The counters advance by {@code skippedCount} or, in a new history
+   * epoch, past all values that may have been lost.
+   */
+  void startTerm(long skippedCount, long historyEpoch) {
+    long floor = historyEpoch << HISTORY_EPOCH_SHIFT;
+    position = lostPositions.skipTo(position, floor) + skippedCount;
+    retained.lastSequence = lostSequences.skipTo(retained.lastSequence, floor) + skippedCount;
+    termStartPosition = position;
+  }
+
+  void dropModule(StreamState stream, int moduleId) {
+    rowKinds.reversed().forEach(kind -> kind.dropModule(stream, moduleId));
+  }
+
+  void dropStream(StreamState stream) {
+    stream.getModuleIds().forEach(moduleId -> dropModule(stream, moduleId));
+    rowKinds.reversed().forEach(kind -> kind.dropStream(stream));
   }
 
   public void close() {
@@ -139,6 +195,20 @@ public final class PartitionState {
 
   public long getPosition() {
     return position;
+  }
+
+  /** Returns the positions, and so the generations, that were lost with a part of the log. */
+  public LostRanges getLostPositions() {
+    return lostPositions;
+  }
+
+  /** Returns the sequences, and so the cursors, that were lost with a part of the log. */
+  public LostRanges getLostSequences() {
+    return lostSequences;
+  }
+
+  public long getElapsedMillis() {
+    return elapsedMillis;
   }
 
   public Streams getStreams() {

@@ -90,16 +90,15 @@ public final class RecordApplier {
       case EXPIRE_SOURCES -> expireSources(record.getValue());
       case COMMIT_CURSOR ->
           editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
-      case TRIM_OUTPUTS -> trimOutputs(editStream(record), record.getValue());
-      case REMOVE_DEAD_LETTER -> {
-        StreamState stream = editStream(record);
-        state
-            .getRetained()
-            .remove(stream, stream.getDeadLetters(), record.getId() - 1, record.getId());
-      }
-      case DROP_MODULE -> dropModule(editStream(record), (int) record.getId());
-      case DROP_STREAM -> dropStream(editStream(record));
-      case START_TERM -> state.termStartPosition = state.position;
+      case TRIM_OUTPUTS ->
+          state.getRetained().trimOutputs(editStream(record), record.getValue(), state.position);
+      case REMOVE_DEAD_LETTER ->
+          state
+              .getRetained()
+              .removeDeadLetter(editStream(record), record.getId(), record.getValue());
+      case DROP_MODULE -> state.dropModule(editStream(record), (int) record.getId());
+      case DROP_STREAM -> state.dropStream(editStream(record));
+      case START_TERM -> state.startTerm(record.getId(), record.getValue());
       case SUBJECT, NOTE_REVISION -> {}
     }
   }
@@ -121,7 +120,7 @@ public final class RecordApplier {
     if (slot != SourceMarks.NO_SLOT) {
       return slot;
     }
-    editStream(record).getTally().add(Resource.SOURCES, 1);
+    editStream(record).getUsage().add(Resource.SOURCES, 1);
     return marks.insert(record.getStreamId(), record.getId());
   }
 
@@ -132,30 +131,8 @@ public final class RecordApplier {
             return true;
           }
           StreamState stream = requireNonNull(streams.find(marks.getStreamId(slot)));
-          streams.edit(stream).getTally().add(Resource.SOURCES, -1);
+          streams.edit(stream).getUsage().add(Resource.SOURCES, -1);
           return false;
         });
-  }
-
-  private void trimOutputs(StreamState stream, long throughSequence) {
-    state.getRetained().remove(stream, stream.getOutputs(), 0, throughSequence);
-    stream.lastTrimmedSequence = throughSequence;
-    StreamState allStreams = streams.edit(streams.getAllStreams());
-    allStreams.lastTrimmedSequence = Math.max(allStreams.lastTrimmedSequence, throughSequence);
-  }
-
-  private void dropModule(StreamState stream, int moduleId) {
-    long instanceCount = streams.getModuleTally(stream, moduleId).get(Resource.INSTANCES);
-    state.getInstances().dropModule(moduleId, instanceCount);
-    state.getWakeups().dropModule(moduleId);
-    streams.removeModule(stream, moduleId);
-  }
-
-  private void dropStream(StreamState stream) {
-    stream.getModuleIds().forEach(moduleId -> dropModule(stream, moduleId));
-    state.getRetained().remove(stream, stream.getOutputs(), 0, Long.MAX_VALUE);
-    state.getRetained().remove(stream, stream.getDeadLetters(), 0, Long.MAX_VALUE);
-    marks.retain(slot -> marks.getStreamId(slot) != stream.getId());
-    streams.remove(stream);
   }
 }

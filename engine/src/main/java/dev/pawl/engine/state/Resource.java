@@ -1,6 +1,6 @@
 package dev.pawl.engine.state;
 
-/** What a {@link Tally} counts. Ordinals are stored. */
+/** What a {@link ResourceUsage} counts. Ordinals are stored, so new constants go last. */
 public enum Resource {
   INSTANCES,
   STATE_BYTES,

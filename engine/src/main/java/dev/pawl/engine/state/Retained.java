@@ -2,24 +2,32 @@ package dev.pawl.engine.state;
 
 import org.jspecify.annotations.Nullable;
 
-/** An output or a dead letter. Its body stays in memory only until it is stored. */
-public final class Retained {
+/** An output or a dead letter, ordered by sequence. Its body is in memory until it is stored. */
+public final class Retained implements Comparable<Retained> {
+  /** The module id of an output, and of a dead letter that format 1 stored. */
+  public static final int UNKNOWN_MODULE_ID = 0;
+
   /** What an entry costs in memory and in the store besides its body. */
-  private static final int OVERHEAD_BYTES = 96;
+  static final int OVERHEAD_BYTES = 96;
 
   final long sequence;
   final int streamId;
   final boolean isDeadLetter;
   final int bodyBytes;
+  final int moduleId;
   byte @Nullable [] body;
-  boolean isCollected;
-  boolean isRemoved;
 
-  Retained(long sequence, int streamId, boolean isDeadLetter, int bodyBytes) {
+  Retained(long sequence, int streamId, boolean isDeadLetter, int bodyBytes, int moduleId) {
     this.sequence = sequence;
     this.streamId = streamId;
     this.isDeadLetter = isDeadLetter;
     this.bodyBytes = bodyBytes;
+    this.moduleId = moduleId;
+  }
+
+  /** Returns a value to search a queue with. */
+  static Retained createProbe(int streamId, long sequence) {
+    return new Retained(sequence, streamId, false, 0, UNKNOWN_MODULE_ID);
   }
 
   public long getSequence() {
@@ -30,12 +38,18 @@ public final class Retained {
     return streamId;
   }
 
+  /** Returns the module whose callback trapped, or {@link #UNKNOWN_MODULE_ID}. */
+  public int getModuleId() {
+    return moduleId;
+  }
+
   /** Returns the size that counts against the tenant's quota. */
   public int getChargedBytes() {
     return bodyBytes + OVERHEAD_BYTES;
   }
 
-  public boolean isRemoved() {
-    return isRemoved;
+  @Override
+  public int compareTo(Retained other) {
+    return Long.compare(sequence, other.sequence);
   }
 }

@@ -1,13 +1,19 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.engine.state.RetainedLog.DeadLetterBody;
-import dev.pawl.engine.state.RetainedLog.OutputBody;
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
+import dev.pawl.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of outputs and dead letters. Numbers are varints, and text and bytes follow their
+ * The bodies of outputs and dead letters. Numbers are varints, and text and bytes follow their
  * length.
  *
  * <pre>
@@ -15,34 +21,45 @@ import dev.pawl.sandbox.Callback;
  * dead letter  | module | key | version | callback u8 | argument | time | input | reason |
  * </pre>
  */
-final class RetainedBodies {
+public final class RetainedBodies {
+  /** The body of an output. */
+  public record OutputBody(
+      String module, String key, long generation, long timeMillis, byte[] payload) {}
+
+  /** The body of a dead letter. */
+  public record DeadLetterBody(
+      String module,
+      String key,
+      int moduleVersion,
+      Callback callback,
+      int argument,
+      long timeMillis,
+      byte[] input,
+      String reason) {}
+
   private RetainedBodies() {}
 
-  static void write(WireWriter writer, Record body) {
-    if (body instanceof OutputBody output) {
-      writer.writeString(output.module()).writeString(output.key());
-      writer.writeVarint(output.generation()).writeVarint(output.timeMillis());
-      writer.writeSized(output.payload());
-    } else {
-      DeadLetterBody letter = (DeadLetterBody) body;
-      writer.writeString(letter.module()).writeString(letter.key());
-      writer.writeVarint(letter.moduleVersion()).writeByte(letter.callback().ordinal());
-      writer.writeVarint(letter.argument()).writeVarint(letter.timeMillis());
-      writer.writeSized(letter.input()).writeString(letter.reason());
-    }
+  static byte[] encode(OutputBody output) {
+    WireWriter writer = new WireWriter().writeString(output.module()).writeString(output.key());
+    writer.writeVarint(output.generation()).writeVarint(output.timeMillis());
+    return writer.writeSized(output.payload()).toByteArray();
   }
 
-  static <B> B decode(Class<B> type, byte[] body) {
+  static byte[] encode(DeadLetterBody letter) {
+    WireWriter writer = new WireWriter().writeString(letter.module()).writeString(letter.key());
+    writer.writeVarint(letter.moduleVersion()).writeByte(letter.callback().ordinal());
+    writer.writeVarint(letter.argument()).writeVarint(letter.timeMillis());
+    return writer.writeSized(letter.input()).writeString(letter.reason()).toByteArray();
+  }
+
+  static OutputBody decodeOutput(byte[] body) {
     WireReader in = new WireReader(body);
-    return type.cast(type == OutputBody.class ? readOutput(in) : readDeadLetter(in));
-  }
-
-  private static OutputBody readOutput(WireReader in) {
     return new OutputBody(
         in.readString(), in.readString(), in.readVarint(), in.readVarint(), in.readSized());
   }
 
-  private static DeadLetterBody readDeadLetter(WireReader in) {
+  static DeadLetterBody decodeDeadLetter(byte[] body) {
+    WireReader in = new WireReader(body);
     return new DeadLetterBody(
         in.readString(),
         in.readString(),
@@ -52,5 +69,32 @@ final class RetainedBodies {
         in.readVarint(),
         in.readSized(),
         in.readString());
+  }
+
+  /** Passes the bodies of {@code entries} to {@code callback}: at once if all are in memory. */
+  static <B> void read(
+      StoreReader store,
+      List<Retained> entries,
+      Function<byte[], B> decoder,
+      Consumer<List<B>> callback) {
+    List<byte @Nullable []> cached = new ArrayList<>();
+    entries.forEach(entry -> cached.add(entry.body));
+    if (!cached.contains(null)) {
+      callback.accept(cached.stream().map(body -> decoder.apply(requireNonNull(body))).toList());
+      return;
+    }
+    store.read(
+        view -> {
+          List<B> bodies = new ArrayList<>();
+          for (Retained entry : entries) {
+            byte[] body = cached.get(bodies.size());
+            if (body == null) {
+              body = requireNonNull(view.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
+            }
+            bodies.add(decoder.apply(body));
+          }
+          return bodies;
+        },
+        callback);
   }
 }

@@ -1,158 +1,362 @@
 package dev.pawl.engine.state;
 
+import static dev.pawl.engine.state.RetainedRows.DEAD_LETTER_INDEX;
+import static dev.pawl.engine.state.RetainedRows.OUTPUT_INDEX;
+import static dev.pawl.engine.state.RetainedRows.PARTITION_INDEX;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
-import dev.pawl.sandbox.Callback;
+import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
+import dev.pawl.engine.state.RetainedBodies.OutputBody;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.replication.Replica;
 import dev.pawl.storage.KeyValue;
-import dev.pawl.storage.StoreReader;
-import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's outputs and dead letters, which share one rising sequence. */
-public final class RetainedLog {
-  /** The body of an output. */
-  public record OutputBody(
-      String module, String key, long generation, long timeMillis, byte[] payload) {}
+/**
+ * A partition's outputs and dead letters, which share one rising sequence. Each is in two {@link
+ * StoredQueue}s: the partition's, and one of its stream's.
+ *
+ * <p>A record that trims or drops a stream releases its entries at once, and no read returns them
+ * afterwards. Each replica then deletes them and lowers the stream's usage: at once if they are in
+ * memory, and otherwise as it loads them.
+ */
+public final class RetainedLog implements RowKind {
+  /** The entries that follow a sequence, up to and including {@code throughSequence}. */
+  public record Page(List<Retained> entries, long throughSequence) {
+    /** Returns the part that follows a sequence, up to the entry that reaches {@code maxBytes}. */
+    public Page select(long afterSequence, long maxBytes) {
+      List<Retained> selected = new ArrayList<>();
+      long sizeBytes = 0;
+      for (Retained entry : entries) {
+        if (sizeBytes >= maxBytes) {
+          return new Page(selected, selected.getLast().sequence);
+        } else if (entry.sequence > afterSequence) {
+          selected.add(entry);
+          sizeBytes += entry.getChargedBytes();
+        }
+      }
+      return new Page(selected, Math.max(afterSequence, throughSequence));
+    }
+  }
 
-  /** The body of a dead letter. */
-  public record DeadLetterBody(
-      String module,
-      String key,
-      int moduleVersion,
-      Callback callback,
-      int argument,
-      long timeMillis,
-      byte[] input,
-      String reason) {}
+  private static final int SCAN_PAGE_COUNT = 4096;
 
-  private final StoreReader store;
+  private final Replica replica;
   private final Streams streams;
-  private final List<Retained> removedSinceFlush = new ArrayList<>();
-  private List<Retained> addedSinceFlush = new ArrayList<>();
-  private List<Retained> flushing = List.of();
+  private final StoredQueues queues;
+  private final Runnable onHeadLoaded;
+  private final Int2ObjectHashMap<StoredQueue<Retained>> outputsByStreamId =
+      new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<StoredQueue<Retained>> deadLettersByStreamId =
+      new Int2ObjectHashMap<>();
+  private StoredQueue<Retained> allEntries;
   long lastSequence;
 
-  RetainedLog(StoreReader store, Streams streams) {
-    this.store = store;
+  RetainedLog(Replica replica, Streams streams, StoredQueues queues, Runnable onHeadLoaded) {
+    this.replica = replica;
     this.streams = streams;
+    this.queues = queues;
+    this.onHeadLoaded = onHeadLoaded;
+    allEntries = new StoredQueue<>(queues, PARTITION_INDEX, Table.RETAINED_INDEX.getRange(), null);
   }
 
   public long getLastSequence() {
     return lastSequence;
   }
 
-  void append(StreamState stream, Record body) {
-    WireWriter encoded = new WireWriter();
-    RetainedBodies.write(encoded, body);
+  void appendOutput(StreamState stream, OutputBody body) {
+    append(stream, false, Retained.UNKNOWN_MODULE_ID, RetainedBodies.encode(body));
+  }
+
+  void appendDeadLetter(StreamState stream, int moduleId, DeadLetterBody body) {
+    append(stream, true, moduleId, RetainedBodies.encode(body));
+  }
+
+  private void append(StreamState stream, boolean isDeadLetter, int moduleId, byte[] body) {
     Retained entry =
-        new Retained(
-            ++lastSequence, stream.getId(), body instanceof DeadLetterBody, encoded.getSize());
-    entry.body = encoded.toByteArray();
-    addedSinceFlush.add(entry);
-    addToLists(stream, entry);
+        new Retained(++lastSequence, stream.getId(), isDeadLetter, body.length, moduleId);
+    entry.body = body;
+    allEntries.add(entry);
+    getQueue(stream.getId(), isDeadLetter).add(entry);
     charge(stream, entry, 1);
   }
 
-  private void addToLists(StreamState stream, Retained entry) {
-    if (entry.isDeadLetter) {
-      stream.getDeadLetters().add(entry);
-    } else {
-      stream.getOutputs().add(entry);
-      streams.getAllStreams().getOutputs().add(entry);
-    }
+  private void remove(StreamState stream, Retained entry) {
+    allEntries.remove(entry);
+    getQueue(stream.getId(), entry.isDeadLetter).remove(entry);
+    charge(streams.edit(stream), entry, -1);
   }
 
-  private void charge(StreamState stream, Retained entry, long sign) {
-    if (entry.isDeadLetter) {
-      stream.getTally().add(Resource.DEAD_LETTERS, sign);
+  private static void charge(StreamState stream, Retained entry, long sign) {
+    ResourceUsage usage = stream.getUsage();
+    if (!entry.isDeadLetter) {
+      usage.add(Resource.BACKLOG_BYTES, sign * entry.getChargedBytes());
+      return;
     }
-    Resource resource = entry.isDeadLetter ? Resource.DEAD_LETTER_BYTES : Resource.BACKLOG_BYTES;
-    stream.getTally().add(resource, sign * entry.getChargedBytes());
+    usage.add(Resource.DEAD_LETTERS, sign);
+    usage.add(
+        Resource.DEAD_LETTER_BYTES,
+        usage.get(Resource.DEAD_LETTERS) == 0
+            ? -usage.get(Resource.DEAD_LETTER_BYTES)
+            : sign * entry.getChargedBytes());
+  }
+
+  /** Releases a stream's outputs up to {@code throughSequence}, in the record at a position. */
+  void trimOutputs(StreamState stream, long throughSequence, long position) {
+    stream.lastTrimmedSequence = throughSequence;
+    stream.lastTrimPosition = position;
+    StreamState allStreams = streams.edit(streams.getAllStreams());
+    allStreams.lastTrimmedSequence = Math.max(allStreams.lastTrimmedSequence, throughSequence);
+    allStreams.lastTrimPosition = position;
+    deleteReleased(stream);
   }
 
   /**
-   * Removes the entries of {@code list}, one of the stream's, in ({@code after}, {@code through}].
+   * Removes a dead letter that the stream has.
+   *
+   * @param chargedBytes its size, or 0 in a record of format 1. If such a dead letter has left
+   *     memory, the stream's mean size stands in until its last dead letter is removed.
    */
-  void remove(StreamState stream, RetainedList list, long after, long through) {
-    for (Retained entry : list.listAfter(after, through, Long.MAX_VALUE)) {
-      entry.isRemoved = true;
-      list.onRemoved();
-      if (!entry.isDeadLetter) {
-        streams.getAllStreams().getOutputs().onRemoved();
-      }
-      if (entry.isCollected) {
-        removedSinceFlush.add(entry);
-      }
-      entry.body = null;
-      charge(stream, entry, -1);
+  void removeDeadLetter(StreamState stream, long sequence, long chargedBytes) {
+    Retained entry =
+        getQueue(stream.getId(), true).findInMemory(Retained.createProbe(stream.getId(), sequence));
+    if (entry == null) {
+      ResourceUsage usage = stream.getUsage();
+      long sizeBytes =
+          chargedBytes > 0
+              ? chargedBytes
+              : usage.get(Resource.DEAD_LETTER_BYTES) / usage.get(Resource.DEAD_LETTERS);
+      int bodyBytes = (int) sizeBytes - Retained.OVERHEAD_BYTES;
+      entry = new Retained(sequence, stream.getId(), true, bodyBytes, Retained.UNKNOWN_MODULE_ID);
+    }
+    remove(stream, entry);
+  }
+
+  @Override
+  public void dropStream(StreamState stream) {
+    stream.lastDroppedSequence = lastSequence;
+    stream.isDropped = true;
+    deleteReleased(stream);
+  }
+
+  private void deleteReleased(StreamState stream) {
+    boolean areOutputsDeleted = deleteReleased(stream, false);
+    if (deleteReleased(stream, true) && areOutputsDeleted && stream.isDropped) {
+      stream.isDropped = false;
+      outputsByStreamId.remove(stream.getId());
+      deadLettersByStreamId.remove(stream.getId());
+      streams.remove(stream);
+      replica.requestFlush();
     }
   }
 
-  /** Passes the bodies of {@code entries} to {@code callback}: at once if all are in memory. */
-  public <B> void readBodies(
-      List<Retained> entries, Class<B> bodyType, Consumer<List<B>> callback) {
-    List<byte @Nullable []> cached = new ArrayList<>();
-    entries.forEach(entry -> cached.add(entry.body));
-    if (!cached.contains(null)) {
-      callback.accept(
-          cached.stream()
-              .map(body -> RetainedBodies.decode(bodyType, requireNonNull(body)))
-              .toList());
-      return;
+  /** Returns whether no released entry is left. If one may be, it continues after a load. */
+  private boolean deleteReleased(StreamState stream, boolean isDeadLetter) {
+    StoredQueue<Retained> queue = findQueue(stream.getId(), isDeadLetter);
+    if (queue == null) {
+      return true;
     }
-    store.read(
-        view -> {
-          List<B> bodies = new ArrayList<>();
-          for (Retained entry : entries) {
-            byte[] body = cached.get(bodies.size());
-            if (body == null) {
-              body = requireNonNull(view.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
-            }
-            bodies.add(RetainedBodies.decode(bodyType, body));
-          }
-          return bodies;
-        },
+    long throughSequence = stream.getLastReleasedSequence(isDeadLetter);
+    for (Retained first = queue.findFirst();
+        first != null && first.sequence <= throughSequence;
+        first = queue.findFirst()) {
+      remove(stream, first);
+    }
+    return requestHead(stream, queue, throughSequence);
+  }
+
+  /** Returns whether a queue's head reaches a sequence, and starts to extend it if not. */
+  private boolean requestHead(StreamState stream, StoredQueue<Retained> queue, long sequence) {
+    Retained headEnd = queue.findHeadEnd();
+    if (headEnd == null || headEnd.sequence >= sequence) {
+      return true;
+    }
+    queue.loadHead(
+        () -> {
+          deleteReleased(stream);
+          onHeadLoaded.run();
+        });
+    return false;
+  }
+
+  /** Returns the last of a stream's first outputs up to a sequence that is in memory, or 0. */
+  public long findLastLoadedOutput(StreamState stream, long throughSequence) {
+    long lastFound = 0;
+    for (Retained entry : getQueue(stream.getId(), false).getHead()) {
+      if (entry.sequence > throughSequence) {
+        break;
+      }
+      lastFound = entry.sequence;
+    }
+    return lastFound;
+  }
+
+  /**
+   * Returns whether all of a stream's outputs up to a sequence are in memory, and starts to load
+   * more of them if not.
+   */
+  public boolean requestOutputs(StreamState stream, long throughSequence) {
+    return requestHead(stream, getQueue(stream.getId(), false), throughSequence);
+  }
+
+  /** Returns false only if no output of a stream, or of all streams, follows a sequence. */
+  public boolean mayHaveOutputsAfter(int streamId, long sequence) {
+    StoredQueue<Retained> queue = findOutputs(streamId);
+    return queue != null && queue.mayHaveAfter(Retained.createProbe(streamId, sequence));
+  }
+
+  /** Lists outputs of a stream, or of all streams: at once if they are in memory. */
+  public void listOutputs(int streamId, long afterSequence, int maxCount, Consumer<Page> callback) {
+    list(
+        findOutputs(streamId),
+        Retained.createProbe(streamId, afterSequence),
+        false,
+        maxCount,
         callback);
   }
 
-  void load(KeyValue indexRow) {
-    WireReader reader = new WireReader(indexRow.value());
-    Retained entry =
-        new Retained(
-            Table.readId(indexRow.key()),
-            reader.readCount(),
-            reader.readBoolean(),
-            reader.readCount());
-    entry.isCollected = true;
-    addToLists(requireNonNull(streams.find(entry.streamId)), entry);
+  /**
+   * Finds the streams that have outputs in ({@code afterSequence}, {@code throughSequence}]: at
+   * once if those are in memory.
+   */
+  public void findStreamsWithOutputs(
+      long afterSequence, long throughSequence, Consumer<IntHashSet> callback) {
+    addStreamIds(new IntHashSet(), afterSequence, throughSequence, callback);
   }
 
-  void collectChanges(WriteBatch batch) {
-    flushing = addedSinceFlush;
-    addedSinceFlush = new ArrayList<>();
-    for (Retained entry : flushing) {
-      if (entry.body != null) {
-        WireWriter index = new WireWriter().writeVarint(entry.streamId);
-        index.writeBoolean(entry.isDeadLetter).writeVarint(entry.bodyBytes);
-        batch.put(Table.RETAINED_INDEX.createKey(entry.sequence), index.toByteArray());
-        batch.put(Table.RETAINED_BODIES.createKey(entry.sequence), entry.body);
-        entry.isCollected = true;
+  private void addStreamIds(
+      IntHashSet streamIds, long afterSequence, long throughSequence, Consumer<IntHashSet> onDone) {
+    listOutputs(
+        PartitionRequest.ALL_STREAMS,
+        afterSequence,
+        Math.clamp(throughSequence - afterSequence, 1, SCAN_PAGE_COUNT),
+        page -> {
+          for (Retained entry : page.entries()) {
+            if (entry.sequence <= throughSequence) {
+              streamIds.add(entry.streamId);
+            }
+          }
+          if (page.throughSequence() < throughSequence) {
+            addStreamIds(streamIds, page.throughSequence(), throughSequence, onDone);
+          } else {
+            onDone.accept(streamIds);
+          }
+        });
+  }
+
+  /** Lists dead letters of a stream: at once if they are in memory. */
+  public void listDeadLetters(
+      int streamId, long afterSequence, int maxCount, Consumer<Page> callback) {
+    list(
+        findQueue(streamId, true),
+        Retained.createProbe(streamId, afterSequence),
+        true,
+        maxCount,
+        callback);
+  }
+
+  private void list(
+      @Nullable StoredQueue<Retained> queue,
+      Retained after,
+      boolean isDeadLetter,
+      int maxCount,
+      Consumer<Page> callback) {
+    if (queue == null) {
+      callback.accept(new Page(List.of(), lastSequence));
+      return;
+    }
+    queue.list(
+        after,
+        maxCount,
+        page ->
+            callback.accept(
+                new Page(
+                    page.entries().stream()
+                        .filter(entry -> entry.isDeadLetter == isDeadLetter && !isReleased(entry))
+                        .toList(),
+                    page.isLast() ? lastSequence : page.entries().getLast().sequence)));
+  }
+
+  private boolean isReleased(Retained entry) {
+    StreamState stream = requireNonNull(streams.find(entry.streamId));
+    return entry.sequence <= stream.getLastReleasedSequence(entry.isDeadLetter);
+  }
+
+  /** Passes the bodies of entries that were just listed to {@code callback}. */
+  public void readOutputs(List<Retained> entries, Consumer<List<OutputBody>> callback) {
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeOutput, callback);
+  }
+
+  /** Like {@link #readOutputs}. */
+  public void readDeadLetters(List<Retained> entries, Consumer<List<DeadLetterBody>> callback) {
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeDeadLetter, callback);
+  }
+
+  private @Nullable StoredQueue<Retained> findOutputs(int streamId) {
+    return streamId == PartitionRequest.ALL_STREAMS ? allEntries : findQueue(streamId, false);
+  }
+
+  private @Nullable StoredQueue<Retained> findQueue(int streamId, boolean isDeadLetter) {
+    return (isDeadLetter ? deadLettersByStreamId : outputsByStreamId).get(streamId);
+  }
+
+  private StoredQueue<Retained> getQueue(int streamId, boolean isDeadLetter) {
+    StoredQueue<Retained> queue = findQueue(streamId, isDeadLetter);
+    return queue == null ? addQueue(streamId, isDeadLetter, null) : queue;
+  }
+
+  private StoredQueue<Retained> addQueue(
+      int streamId, boolean isDeadLetter, StoredQueue.@Nullable Gap<Retained> gap) {
+    RetainedRows.StreamIndex index = isDeadLetter ? DEAD_LETTER_INDEX : OUTPUT_INDEX;
+    StoredQueue<Retained> queue = new StoredQueue<>(queues, index, index.getRange(streamId), gap);
+    (isDeadLetter ? deadLettersByStreamId : outputsByStreamId).put(streamId, queue);
+    return queue;
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return formatVersion == 1
+        ? List.of(new TableLoad(Table.RETAINED_INDEX, this::addToStreamIndex))
+        : List.of();
+  }
+
+  private void addToStreamIndex(KeyValue format1Row) {
+    Retained entry = PARTITION_INDEX.decode(format1Row);
+    getQueue(entry.streamId, entry.isDeadLetter).add(entry);
+  }
+
+  @Override
+  public void onLoaded() {
+    if (hasEntries(streams.getTotal(), false) || hasEntries(streams.getTotal(), true)) {
+      allEntries =
+          new StoredQueue<>(
+              queues,
+              PARTITION_INDEX,
+              Table.RETAINED_INDEX.getRange(),
+              createGap(PartitionRequest.ALL_STREAMS));
+    }
+    for (StreamState stream : streams.listWithDropped()) {
+      for (boolean isDeadLetter : List.of(false, true)) {
+        if (hasEntries(stream.getUsage(), isDeadLetter)
+            && findQueue(stream.getId(), isDeadLetter) == null) {
+          addQueue(stream.getId(), isDeadLetter, createGap(stream.getId()));
+        }
       }
+      deleteReleased(stream);
     }
-    for (Retained entry : removedSinceFlush) {
-      batch.delete(Table.RETAINED_INDEX.createKey(entry.sequence));
-      batch.delete(Table.RETAINED_BODIES.createKey(entry.sequence));
-    }
-    removedSinceFlush.clear();
   }
 
-  void onChangesStored() {
-    flushing.forEach(entry -> entry.body = null);
-    flushing = List.of();
+  private static boolean hasEntries(ResourceUsage usage, boolean isDeadLetter) {
+    return usage.get(isDeadLetter ? Resource.DEAD_LETTERS : Resource.BACKLOG_BYTES) > 0;
+  }
+
+  private StoredQueue.Gap<Retained> createGap(int streamId) {
+    return new StoredQueue.Gap<>(
+        Retained.createProbe(streamId, 0), Retained.createProbe(streamId, lastSequence));
   }
 }

@@ -6,6 +6,7 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.WriteBatch;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -16,7 +17,7 @@ import java.util.function.IntPredicate;
  * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or time of last use |
  * </pre>
  */
-public final class SourceMarks {
+public final class SourceMarks implements RowKind {
   public static final int NO_SLOT = -1;
 
   private static final int SLOT_BYTES = 32;
@@ -138,8 +139,19 @@ public final class SourceMarks {
     dirtyPages.set(0);
   }
 
+  @Override
+  public void dropStream(StreamState stream) {
+    retain(slot -> getStreamId(slot) != stream.getId());
+    stream.getUsage().add(Resource.SOURCES, -stream.getUsage().get(Resource.SOURCES));
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(new TableLoad(Table.MARKS, row -> load(row.value())));
+  }
+
   /** Adds the marks of a stored page. */
-  void load(byte[] marks) {
+  private void load(byte[] marks) {
     for (int offset = 0; offset < marks.length; offset += SLOT_BYTES) {
       int slot =
           insert(Bytes.getInt(marks, offset), Bytes.getLong(marks, offset + SOURCE_ID_OFFSET));
@@ -147,7 +159,8 @@ public final class SourceMarks {
     }
   }
 
-  void collectChanges(WriteBatch batch) {
+  @Override
+  public void collectChanges(WriteBatch batch) {
     if (!isLayoutStored && !dirtyPages.isEmpty()) {
       batch.deleteRange(Table.MARKS.getRange());
       dirtyPages.clear();

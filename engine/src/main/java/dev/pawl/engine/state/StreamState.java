@@ -5,22 +5,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What a partition holds for one stream, besides its instances and source marks. */
+/** A partition's counters and cursors for one stream. */
 public final class StreamState {
   private final int id;
   private final int tenantId;
-  private final Tally tally;
-  private final RetainedList outputs = new RetainedList();
-  private final RetainedList deadLetters = new RetainedList();
+  private final ResourceUsage usage;
   final List<Integer> moduleIds = new ArrayList<>(1);
   final Map<Integer, Long> cursorsBySubscriptionId = new TreeMap<>();
+
+  /** The last output that was dropped because no subscription needed it. */
   long lastTrimmedSequence;
+
+  /** The position of the record that dropped that output. */
+  long lastTrimPosition;
+
+  /** The partition's last sequence when the stream was dropped, or 0. */
+  long lastDroppedSequence;
+
+  /** Whether this object remains only until the stream's rows are deleted. */
+  boolean isDropped;
+
   boolean isDirty;
 
-  StreamState(int id, int tenantId, Tally tally) {
+  StreamState(int id, int tenantId, ResourceUsage usage) {
     this.id = id;
     this.tenantId = tenantId;
-    this.tally = tally;
+    this.usage = usage;
   }
 
   /** Returns a subscription's committed cursor, or 0 if it has committed none here. */
@@ -41,19 +51,20 @@ public final class StreamState {
     return tenantId;
   }
 
-  public Tally getTally() {
-    return tally;
-  }
-
-  public RetainedList getOutputs() {
-    return outputs;
-  }
-
-  public RetainedList getDeadLetters() {
-    return deadLetters;
+  public ResourceUsage getUsage() {
+    return usage;
   }
 
   public long getLastTrimmedSequence() {
     return lastTrimmedSequence;
+  }
+
+  public long getLastTrimPosition() {
+    return lastTrimPosition;
+  }
+
+  /** Returns the sequence up to which outputs, or dead letters, are gone or being deleted. */
+  long getLastReleasedSequence(boolean isDeadLetter) {
+    return isDeadLetter ? lastDroppedSequence : Math.max(lastDroppedSequence, lastTrimmedSequence);
   }
 }

@@ -7,6 +7,7 @@ import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +15,23 @@ import org.jspecify.annotations.Nullable;
  * A partition's {@link StreamState}s and resource usage. A stream appears with its first record.
  *
  * <pre>
- * row: | tenant | last trimmed sequence | count, then module id and tally | tally |
+ * row: | tenant | last trimmed sequence | last trim position | last dropped sequence |
+ *      | is dropped u8 | count, then module id and usage | usage |
  *      | subscription id and cursor, until the end |
  * </pre>
+ *
+ * <p>Format 1 lacks the third to fifth field.
  */
-public final class Streams {
-  private static final Tally NO_USAGE = new Tally(null);
+public final class Streams implements RowKind {
+  private static final ResourceUsage NO_USAGE = new ResourceUsage(null);
 
-  private final Tally total = new Tally(null);
+  private final ResourceUsage total = new ResourceUsage(null);
   private final Int2ObjectHashMap<StreamState> streamsById = new Int2ObjectHashMap<>();
-  private final Int2ObjectHashMap<Tally> talliesByTenantId = new Int2ObjectHashMap<>();
-  private final Int2ObjectHashMap<Tally> talliesByModuleId = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<ResourceUsage> usagesByTenantId = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<ResourceUsage> usagesByModuleId = new Int2ObjectHashMap<>();
   private final List<StreamState> dirtyStreams = new ArrayList<>();
 
-  /** Holds the outputs of all streams, and the cursors of the subscriptions that cover them all. */
+  /** Holds the cursors of the subscriptions that cover all streams. */
   private final StreamState allStreams = getOrCreate(0, PartitionRequest.ALL_STREAMS);
 
   public @Nullable StreamState find(int streamId) {
@@ -38,33 +42,47 @@ public final class Streams {
     return allStreams;
   }
 
-  /** Returns every real stream. */
+  /** Returns every real stream that has not been dropped. */
   public List<StreamState> list() {
+    return listWithDropped().stream().filter(stream -> !stream.isDropped).toList();
+  }
+
+  /** Returns what {@link #list} has of one stream, or of {@link PartitionRequest#ALL_STREAMS}. */
+  public List<StreamState> select(int streamId) {
+    return streamId == PartitionRequest.ALL_STREAMS
+        ? list()
+        : Stream.ofNullable(find(streamId)).filter(stream -> !stream.isDropped).toList();
+  }
+
+  List<StreamState> listWithDropped() {
     List<StreamState> streams = new ArrayList<>(streamsById.values());
     streams.remove(allStreams);
     return streams;
   }
 
-  public Tally getTotal() {
+  public ResourceUsage getTotal() {
     return total;
   }
 
-  public Tally getTenantTally(int tenantId) {
-    return talliesByTenantId.getOrDefault(tenantId, NO_USAGE);
+  public ResourceUsage getTenantUsage(int tenantId) {
+    return usagesByTenantId.getOrDefault(tenantId, NO_USAGE);
   }
 
   /** Returns the position at which a module last gained an instance since the state was loaded. */
   long getLastCreationPosition(int moduleId) {
-    return talliesByModuleId.getOrDefault(moduleId, NO_USAGE).lastCreationPosition;
+    return usagesByModuleId.getOrDefault(moduleId, NO_USAGE).lastCreationPosition;
   }
 
   boolean hasModule(int moduleId) {
-    return talliesByModuleId.containsKey(moduleId);
+    return usagesByModuleId.containsKey(moduleId);
   }
 
-  /** Returns a stream that the caller is about to change. */
+  /** Returns a stream that a record is about to change. */
   StreamState edit(int tenantId, int streamId) {
-    return edit(getOrCreate(tenantId, streamId));
+    StreamState stream = edit(getOrCreate(tenantId, streamId));
+    // A catalog that has lost its last changes may define a dropped stream again.
+    stream.isDropped = false;
+    return stream;
   }
 
   StreamState edit(StreamState stream) {
@@ -78,48 +96,64 @@ public final class Streams {
   private StreamState getOrCreate(int tenantId, int streamId) {
     StreamState stream = streamsById.get(streamId);
     if (stream == null) {
-      Tally tenantTally = talliesByTenantId.computeIfAbsent(tenantId, (int _) -> new Tally(total));
-      stream = new StreamState(streamId, tenantId, new Tally(tenantTally));
+      ResourceUsage tenantUsage =
+          usagesByTenantId.computeIfAbsent(tenantId, (int _) -> new ResourceUsage(total));
+      stream = new StreamState(streamId, tenantId, new ResourceUsage(tenantUsage));
       streamsById.put(streamId, stream);
     }
     return stream;
   }
 
-  Tally getModuleTally(StreamState stream, int moduleId) {
-    Tally tally = talliesByModuleId.get(moduleId);
-    if (tally == null) {
-      tally = new Tally(stream.getTally());
-      talliesByModuleId.put(moduleId, tally);
+  ResourceUsage getModuleUsage(StreamState stream, int moduleId) {
+    ResourceUsage usage = usagesByModuleId.get(moduleId);
+    if (usage == null) {
+      usage = new ResourceUsage(stream.getUsage());
+      usagesByModuleId.put(moduleId, usage);
       stream.moduleIds.add(moduleId);
     }
-    return tally;
+    return usage;
   }
 
-  void removeModule(StreamState stream, int moduleId) {
-    getModuleTally(stream, moduleId).clear();
-    talliesByModuleId.remove(moduleId);
+  @Override
+  public void dropModule(StreamState stream, int moduleId) {
+    getModuleUsage(stream, moduleId).clear();
+    usagesByModuleId.remove(moduleId);
     stream.moduleIds.remove(Integer.valueOf(moduleId));
   }
 
   void remove(StreamState stream) {
-    stream.getTally().clear();
+    edit(stream).getUsage().clear();
     streamsById.remove(stream.getId());
   }
 
-  void load(KeyValue row) {
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(new TableLoad(Table.STREAMS, row -> load(row, formatVersion)));
+  }
+
+  private void load(KeyValue row, int formatVersion) {
     WireReader reader = new WireReader(row.value());
     StreamState stream = getOrCreate(reader.readCount(), (int) Table.readId(row.key()));
     stream.lastTrimmedSequence = reader.readVarint();
-    for (int moduleCount = reader.readCount(); moduleCount > 0; moduleCount--) {
-      getModuleTally(stream, reader.readCount()).readFrom(reader);
+    if (formatVersion == 1) {
+      // The next flush writes a newer header, and so must rewrite every row.
+      edit(stream).lastTrimPosition = 1;
+    } else {
+      stream.lastTrimPosition = reader.readVarint();
+      stream.lastDroppedSequence = reader.readVarint();
+      stream.isDropped = reader.readBoolean();
     }
-    stream.getTally().readFrom(reader);
+    for (int moduleCount = reader.readCount(); moduleCount > 0; moduleCount--) {
+      getModuleUsage(stream, reader.readCount()).readFrom(reader, formatVersion);
+    }
+    stream.getUsage().readFrom(reader, formatVersion);
     while (reader.hasRemaining()) {
       stream.cursorsBySubscriptionId.put(reader.readCount(), reader.readVarint());
     }
   }
 
-  void collectChanges(WriteBatch batch) {
+  @Override
+  public void collectChanges(WriteBatch batch) {
     for (StreamState stream : dirtyStreams) {
       stream.isDirty = false;
       byte[] rowKey = Table.STREAMS.createKey(stream.getId());
@@ -134,11 +168,13 @@ public final class Streams {
 
   private byte[] encode(StreamState stream) {
     WireWriter row = new WireWriter().writeVarint(stream.getTenantId());
-    row.writeVarint(stream.lastTrimmedSequence).writeVarint(stream.moduleIds.size());
+    row.writeVarint(stream.lastTrimmedSequence).writeVarint(stream.lastTrimPosition);
+    row.writeVarint(stream.lastDroppedSequence).writeBoolean(stream.isDropped);
+    row.writeVarint(stream.moduleIds.size());
     for (int moduleId : stream.moduleIds) {
-      getModuleTally(stream, moduleId).writeTo(row.writeVarint(moduleId));
+      getModuleUsage(stream, moduleId).writeTo(row.writeVarint(moduleId));
     }
-    stream.getTally().writeTo(row);
+    stream.getUsage().writeTo(row);
     stream.cursorsBySubscriptionId.forEach((id, cursor) -> row.writeVarint(id).writeVarint(cursor));
     return row.toByteArray();
   }

@@ -22,7 +22,11 @@ enum Table {
   /** By sequence: the stream and size of an output or dead letter. */
   RETAINED_INDEX('r'),
   /** By sequence: its body. */
-  RETAINED_BODIES('b');
+  RETAINED_BODIES('b'),
+  /** By stream and sequence: the size of an output. */
+  STREAM_OUTPUTS('o'),
+  /** By stream and sequence: the size and module of a dead letter. */
+  STREAM_DEAD_LETTERS('d');
 
   /** The offset in a key of its first field. */
   static final int FIELDS_OFFSET = 1;
@@ -50,7 +54,8 @@ enum Table {
     return KeyRange.ofPrefix(new byte[] {prefix});
   }
 
-  KeyRange getModuleRange(int moduleId) {
-    return KeyRange.ofPrefix(startKey(Integer.BYTES).putInt(moduleId).array());
+  /** Returns the keys whose first field is {@code ownerId}, the id of a module or stream. */
+  KeyRange getRange(int ownerId) {
+    return KeyRange.ofPrefix(startKey(Integer.BYTES).putInt(ownerId).array());
   }
 }

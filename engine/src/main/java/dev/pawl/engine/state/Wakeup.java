@@ -1,18 +1,14 @@
 package dev.pawl.engine.state;
 
 import java.util.Arrays;
-import java.util.Comparator;
 
 /** A time at which an instance must be looked at, because one of its timers may be due. */
 public record Wakeup(long timeMillis, int streamId, int moduleId, byte[] key)
     implements Comparable<Wakeup> {
-  private static final Comparator<Wakeup> ORDER =
-      Comparator.comparingLong(Wakeup::timeMillis)
-          .thenComparingInt(Wakeup::moduleId)
-          .thenComparing(Wakeup::key, Arrays::compareUnsigned);
-
+  /** Orders the wake-ups of one module. */
   @Override
   public int compareTo(Wakeup other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(timeMillis, other.timeMillis);
+    return order == 0 ? Arrays.compareUnsigned(key, other.key) : order;
   }
 }

@@ -1,93 +1,100 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.protocol.WireReader;
-import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.KeyValue;
-import dev.pawl.storage.WriteBatch;
-import java.nio.ByteBuffer;
-import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
 import java.util.TreeSet;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * One {@link Wakeup} for each instance that has timers, whether or not it is in memory.
+ * One {@link Wakeup} for each instance that has timers, whether or not it is in memory. Each module
+ * has its own queue, so the due timers of a tenant that must wait do not hide those of others.
  *
  * <p>A wake-up may precede the instance's earliest deadline. So a guest that postpones a timer with
  * every message, which is the usual way to notice silence, does not touch this index.
  */
-public final class Wakeups {
-  private final TreeSet<Wakeup> scheduled = new TreeSet<>();
+public final class Wakeups implements RowKind {
+  private final Streams streams;
+  private final StoredQueues queues;
+  private final Runnable onHeadLoaded;
+  private final Int2ObjectHashMap<ModuleWakeups> wakeupsByModuleId = new Int2ObjectHashMap<>();
+  private final TreeSet<ModuleWakeups> schedule =
+      new TreeSet<>(
+          Comparator.comparingLong((ModuleWakeups module) -> module.scheduledMillis)
+              .thenComparingInt(ModuleWakeups::getModuleId));
 
-  /** Whether each changed wake-up was added or removed since the last flush. */
-  private final TreeMap<Wakeup, Boolean> changes = new TreeMap<>();
-
-  private final IntHashSet droppedModuleIds = new IntHashSet();
+  Wakeups(Streams streams, StoredQueues queues, Runnable onHeadLoaded) {
+    this.streams = streams;
+    this.queues = queues;
+    this.onHeadLoaded = onHeadLoaded;
+  }
 
   void add(Wakeup wakeup) {
-    scheduled.add(wakeup);
-    recordChange(wakeup, true);
-  }
-
-  void remove(Wakeup wakeup) {
-    scheduled.remove(wakeup);
-    recordChange(wakeup, false);
-  }
-
-  private void recordChange(Wakeup wakeup, boolean isAdded) {
-    if (changes.remove(wakeup) == null) {
-      changes.put(wakeup, isAdded);
+    ModuleWakeups module = wakeupsByModuleId.get(wakeup.moduleId());
+    if (module == null) {
+      module = addModule(wakeup.streamId(), wakeup.moduleId(), /* hasStoredRows= */ false);
+    }
+    module.queue.add(wakeup);
+    if (!module.isTaken && wakeup.timeMillis() < module.scheduledMillis) {
+      reschedule(module, wakeup.timeMillis());
     }
   }
 
+  void remove(Wakeup wakeup) {
+    requireNonNull(wakeupsByModuleId.get(wakeup.moduleId())).queue.remove(wakeup);
+  }
+
+  private ModuleWakeups addModule(int streamId, int moduleId, boolean hasStoredRows) {
+    ModuleWakeups module =
+        new ModuleWakeups(queues, streamId, moduleId, hasStoredRows, onHeadLoaded);
+    wakeupsByModuleId.put(moduleId, module);
+    return module;
+  }
+
+  private void reschedule(ModuleWakeups module, long timeMillis) {
+    schedule.remove(module);
+    module.scheduledMillis = timeMillis;
+    if (timeMillis != Instances.NO_WAKEUP) {
+      schedule.add(module);
+    }
+  }
+
+  /** Returns a time that no wake-up precedes, except those of taken modules. */
   public long getEarliestMillis() {
-    return scheduled.isEmpty() ? Instances.NO_WAKEUP : scheduled.first().timeMillis();
+    return schedule.isEmpty() ? Instances.NO_WAKEUP : schedule.first().scheduledMillis;
   }
 
-  /** Hands the earliest wake-up to the leader, which handles it or calls {@link #restore}. */
-  public Wakeup takeEarliest() {
-    return scheduled.removeFirst();
+  /** Hands the module with the earliest time to the leader, which later calls {@link #restore}. */
+  public ModuleWakeups takeEarliest() {
+    ModuleWakeups module = schedule.first();
+    reschedule(module, Instances.NO_WAKEUP);
+    module.isTaken = true;
+    return module;
   }
 
-  /** Schedules a wake-up that is already stored, or recorded as added. */
-  public void restore(Wakeup wakeup) {
-    scheduled.add(wakeup);
+  /** Schedules a taken module for its first remaining wake-up. */
+  public void restore(ModuleWakeups module) {
+    module.isTaken = false;
+    reschedule(module, module.getEarliestMillis());
   }
 
-  void dropModule(int moduleId) {
-    droppedModuleIds.add(moduleId);
+  @Override
+  public void onLoaded() {
+    for (StreamState stream : streams.list()) {
+      for (int moduleId : stream.moduleIds) {
+        if (streams.getModuleUsage(stream, moduleId).get(Resource.TIMERS) > 0) {
+          restore(addModule(stream.getId(), moduleId, /* hasStoredRows= */ true));
+        }
+      }
+    }
   }
 
-  void load(KeyValue row) {
-    ByteBuffer fields = ByteBuffer.wrap(row.key()).position(Table.FIELDS_OFFSET);
-    int moduleId = fields.getInt();
-    long timeMillis = fields.getLong();
-    byte[] key = new byte[fields.remaining()];
-    fields.get(key);
-    restore(new Wakeup(timeMillis, new WireReader(row.value()).readCount(), moduleId, key));
-  }
-
-  void collectChanges(WriteBatch batch) {
-    changes.forEach(
-        (wakeup, isAdded) -> {
-          byte[] rowKey =
-              Table.WAKEUPS
-                  .startKey(Integer.BYTES + Long.BYTES + wakeup.key().length)
-                  .putInt(wakeup.moduleId())
-                  .putLong(wakeup.timeMillis())
-                  .put(wakeup.key())
-                  .array();
-          if (isAdded) {
-            batch.put(rowKey, new WireWriter().writeVarint(wakeup.streamId()).toByteArray());
-          } else {
-            batch.delete(rowKey);
-          }
-        });
-    changes.clear();
-    if (!droppedModuleIds.isEmpty()) {
-      scheduled.removeIf(wakeup -> droppedModuleIds.contains(wakeup.moduleId()));
-      droppedModuleIds.forEach(
-          moduleId -> batch.deleteRange(Table.WAKEUPS.getModuleRange(moduleId)));
-      droppedModuleIds.clear();
+  @Override
+  public void dropModule(StreamState stream, int moduleId) {
+    ModuleWakeups module = wakeupsByModuleId.remove(moduleId);
+    if (module != null) {
+      reschedule(module, Instances.NO_WAKEUP);
+      module.queue.drop();
     }
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,7 +46,8 @@ final class OutputEndpoints {
     int tenantId = exchange.getPrincipal().tenantId();
     streams.acquire(tenantId, 1);
     try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
-      // The response starts after the first poll, so that a refused read gets its own status.
+      // The response starts after this, so that a refused read gets its own status.
+      consumer.checkStart();
       long keepaliveAtNanos = System.nanoTime();
       while (!consumer.isAtEnd() && exchange.isConnected()) {
         Cursor cursor = consumer.getCursor();
@@ -70,7 +72,7 @@ final class OutputEndpoints {
             .withBufferBytes(0)
             .withStopAtEnd(true);
     try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
-      consumer.commit();
+      PawlClient.await(consumer.commitAsync(cursor));
     }
     exchange.respond(Responses.createEmpty());
   }

@@ -85,6 +85,13 @@ final class Administrator {
         letter.partition(),
         request,
         _ -> environment.addTrace(request + " done in partition " + letter.partition()),
-        failure -> Client.requireExpected(request, failure, ErrorCode.NOT_FOUND));
+        failure -> {
+          boolean isTimerOfResetModule =
+              letter.callback().equals("timer") && failure.message().contains("was reset");
+          if (!isTimerOfResetModule) {
+            Client.requireExpected(
+                request, failure, ErrorCode.NOT_FOUND, ErrorCode.CALLBACK_TRAPPED);
+          }
+        });
   }
 }

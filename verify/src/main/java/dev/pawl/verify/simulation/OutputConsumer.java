@@ -24,6 +24,7 @@ final class OutputConsumer {
   private final long maxPauseMillis;
   private Client client;
   private long cursor;
+  private long checkedPosition;
   private long confirmedCursor;
   private long highestSentCursor;
   private long drainedAtNanos;
@@ -57,7 +58,8 @@ final class OutputConsumer {
 
   private void readPage() {
     int waitMillis = environment.drawBoolean(0.3) ? 0 : WAIT_MILLIS;
-    ReadOutputs request = new ReadOutputs(streamId, subscription, cursor, waitMillis);
+    ReadOutputs request =
+        new ReadOutputs(streamId, subscription, cursor, waitMillis, checkedPosition);
     long startNanos = environment.getNowNanos();
     client.call(
         partition,
@@ -74,7 +76,13 @@ final class OutputConsumer {
         page.outputs().stream()
             .filter(output -> !output.stream().equals(StreamChurn.NAME))
             .toList();
-    OutputPage result = new OutputPage(outputs, page.nextCursor(), page.lastSequence());
+    OutputPage result =
+        new OutputPage(
+            outputs,
+            page.nextCursor(),
+            page.lastSequence(),
+            page.startCursor(),
+            page.checkedPosition());
     for (Output output : outputs) {
       workload.history.addDelivery(workload.topology.getStream(output.stream()).id(), output);
     }
@@ -90,6 +98,7 @@ final class OutputConsumer {
             new Interval(startNanos, environment.getNowNanos()),
             result));
     cursor = result.nextCursor();
+    checkedPosition = result.checkedPosition();
     if (isLinearizable && cursor >= result.lastSequence()) {
       drainedAtNanos = startNanos;
     }

@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resource counters in a tree: a module's add to its stream's, its tenant's and the partition's.
  */
-public final class Tally {
+public final class ResourceUsage {
   private static final Resource[] RESOURCES = Resource.values();
+  private static final int FORMAT_1_AMOUNT_COUNT = 8;
 
   private final long[] amounts = new long[RESOURCES.length];
-  private final @Nullable Tally parent;
+  private final @Nullable ResourceUsage parent;
 
-  /** Of a module's tally: the position at which its instance count last rose. */
+  /** Of a module's usage: the position at which its instance count last rose. */
   long lastCreationPosition;
 
-  Tally(@Nullable Tally parent) {
+  ResourceUsage(@Nullable ResourceUsage parent) {
     this.parent = parent;
   }
 
@@ -25,28 +26,31 @@ public final class Tally {
   }
 
   void add(Resource resource, long amount) {
-    for (Tally tally = this; tally != null; tally = tally.parent) {
-      tally.amounts[resource.ordinal()] += amount;
+    for (ResourceUsage usage = this; usage != null; usage = usage.parent) {
+      usage.amounts[resource.ordinal()] += amount;
     }
   }
 
-  /** Takes all amounts out of this tally and its ancestors. */
+  /** Takes all amounts out of this usage and its ancestors. */
   void clear() {
     for (Resource resource : RESOURCES) {
       add(resource, -get(resource));
     }
   }
 
+  /** Writes the count of amounts and then each, so that a later release can count more. */
   void writeTo(WireWriter writer) {
+    writer.writeVarint(amounts.length);
     for (long amount : amounts) {
       writer.writeVarint(amount);
     }
   }
 
   /** Raises the amounts to those that {@link #writeTo} wrote. */
-  void readFrom(WireReader reader) {
-    for (Resource resource : RESOURCES) {
-      add(resource, reader.readVarint() - get(resource));
+  void readFrom(WireReader reader, int formatVersion) {
+    int count = formatVersion == 1 ? FORMAT_1_AMOUNT_COUNT : reader.readCount();
+    for (int index = 0; index < count; index++) {
+      add(RESOURCES[index], reader.readVarint() - amounts[index]);
     }
   }
 }

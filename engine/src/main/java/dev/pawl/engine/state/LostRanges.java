@@ -1,0 +1,41 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The values that a counter skipped at the start of each history epoch. Clients may have seen some
+ * of them in the history that was lost.
+ */
+public final class LostRanges {
+  /** Both bounds are excluded: one is the last surviving value, the other the epoch's first. */
+  private record Range(long after, long before) {}
+
+  private final List<Range> ranges = new ArrayList<>();
+
+  /** Returns the counter's value in an epoch that starts at {@code floor}. */
+  long skipTo(long value, long floor) {
+    if (value < floor) {
+      ranges.add(new Range(value, floor));
+    }
+    return Math.max(value, floor);
+  }
+
+  public boolean contains(long value) {
+    return !ranges.isEmpty()
+        && ranges.stream().anyMatch(range -> range.after() < value && value < range.before());
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarint(ranges.size());
+    ranges.forEach(range -> writer.writeVarint(range.after()).writeVarint(range.before()));
+  }
+
+  void readFrom(WireReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      ranges.add(new Range(reader.readVarint(), reader.readVarint()));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import org.junit.jupiter.api.Test;
+
+class DeadLettersTest {
+  private static final ResubmitDeadLetter RESUBMIT_FIRST = new ResubmitDeadLetter(1, 1, false);
+
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @Test
+  void resubmissionThatTrapsAgainFailsAndNamesTheNewDeadLetter() {
+    fixture.send(1, "k", "trap always");
+
+    assertThat(fixture.getOutcome(fixture.await(fixture.submitCall(RESUBMIT_FIRST))))
+        .isEqualTo("CALLBACK_TRAPPED: dead letter 1-1 trapped again, and now has id 1-2: always");
+    assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-2");
+  }
+
+  /** A client takes NOT_FOUND to mean that the dead letter is gone. */
+  @Test
+  void deadLetterOfRemovedModuleIsRefusedAndRemains() {
+    fixture.send(1, "k", "trap no");
+    fixture.changeCatalog(catalog -> catalog.removeModules(1));
+
+    assertThat(fixture.getError(RESUBMIT_FIRST)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-1");
+  }
+
+  @Test
+  void timerOfResetModuleDoesNotFireOnTheNewModule() {
+    fixture.send(1, "k", "timer -1 10");
+    fixture.advanceMillis(10);
+    fixture.flush();
+    fixture.restart();
+    fixture.changeCatalog(catalog -> catalog.resetModule(1));
+
+    assertThat(fixture.getError(RESUBMIT_FIRST)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-1");
+  }
+
+  @Test
+  void concurrentRequestsRemoveAStoredDeadLetterOnce() {
+    fixture.send(1, "k", "trap first");
+    fixture.send(1, "k", "trap second");
+    fixture.flush();
+    fixture.restart();
+
+    ResubmitDeadLetter discard = new ResubmitDeadLetter(1, 1, true);
+    long firstId = fixture.submitCall(discard);
+    long secondId = fixture.submitCall(discard);
+    fixture.getReply(firstId, discard);
+
+    assertThat(fixture.getOutcome(fixture.await(secondId))).startsWith("UNAVAILABLE");
+    assertThat(fixture.getError(discard)).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(fixture.getUsage().deadLetterCount()).isOne();
+  }
+}
