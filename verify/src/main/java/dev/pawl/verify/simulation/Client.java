@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Client {
   private static final long MAX_RETRY_DELAY_MILLIS = 100;
+  private static final long LONGER_THAN_ANY_RUN_MILLIS = 3_600_000;
   private static final double FORGET_LEADER_PROBABILITY = 0.1;
   private static final Set<ErrorCode> RETRYABLE_CODES =
       EnumSet.of(
@@ -71,6 +71,10 @@ final class Client {
     pendingByRequestId.clear();
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   void setLeader(int groupId, int nodeId) {
     leaderIdsByGroup.put(groupId, nodeId);
   }
@@ -90,32 +94,16 @@ final class Client {
     scheduleWithin(MAX_RETRY_DELAY_MILLIS, task);
   }
 
-  /** Makes one attempt. */
+  /** Makes one attempt or, for a change, as many as the client library makes. */
   <R extends Record> void call(
       int groupId, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
     if (request.isChange()) {
-      call(
-          groupId,
-          request.createBeginRequest(),
-          changeId -> attempt(groupId, request, changeId, onReply, onFailure),
-          onFailure);
-    } else {
-      attempt(groupId, request, null, onReply, onFailure);
+      callWithRetries(groupId, request, onReply, onFailure);
+      return;
     }
-  }
-
-  private <R extends Record> void attempt(
-      int groupId,
-      Request<R> request,
-      @Nullable ChangeId changeId,
-      Consumer<R> onReply,
-      Consumer<Failure> onFailure) {
     send(
         groupId,
-        requestId ->
-            changeId == null
-                ? Frames.encodeCall(requestId, groupId, request)
-                : Frames.encodeChange(requestId, groupId, request, changeId),
+        requestId -> Frames.encodeCall(requestId, groupId, request),
         new Exchange() {
           @Override
           public boolean onFrame(byte[] frame) {
@@ -130,31 +118,34 @@ final class Client {
         });
   }
 
+  /** Calls through the client library's retry logic, with a timeout that faults often outlast. */
+  <R extends Record> void callWithRetries(
+      int groupId, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    new UnreliableCalls(environment, cluster, this, groupId)
+        .call(request, environment.drawLogUniform(300, 10_000), onReply, onFailure);
+  }
+
   <R extends Record> void callUntilSuccess(int groupId, Request<R> request, Consumer<R> onReply) {
+    Consumer<Failure> onFailure =
+        failure -> {
+          requireExpected(request, failure);
+          scheduleRetry(() -> callUntilSuccess(groupId, request, onReply));
+        };
     if (request.isChange()) {
-      callUntilSuccess(
-          groupId,
-          request.createBeginRequest(),
-          changeId -> attemptUntilSuccess(groupId, request, changeId, onReply));
+      // One call keeps one change id, so it must outlast every fault.
+      new UnreliableCalls(environment, cluster, this, groupId)
+          .call(request, LONGER_THAN_ANY_RUN_MILLIS, onReply, onFailure);
     } else {
-      attemptUntilSuccess(groupId, request, null, onReply);
+      call(groupId, request, onReply, onFailure);
     }
   }
 
-  private <R extends Record> void attemptUntilSuccess(
-      int groupId, Request<R> request, @Nullable ChangeId changeId, Consumer<R> onReply) {
-    attempt(
-        groupId,
-        request,
-        changeId,
-        onReply,
-        failure -> {
-          requireExpected(request, failure);
-          scheduleRetry(
-              failure.isFinal()
-                  ? () -> callUntilSuccess(groupId, request, onReply)
-                  : () -> attemptUntilSuccess(groupId, request, changeId, onReply));
-        });
+  /** Sends a frame whose answer nobody waits for. */
+  void sendAndIgnore(int nodeId, LongFunction<byte[]> encoder) {
+    ClientConnection connection = findConnection(nodeId);
+    if (connection != null) {
+      connection.sendRequest(encoder.apply(++lastRequestId));
+    }
   }
 
   void send(int groupId, LongFunction<byte[]> encoder, Exchange exchange) {

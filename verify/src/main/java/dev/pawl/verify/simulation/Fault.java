@@ -32,6 +32,8 @@ enum Fault {
   ONE_WAY_PARTITION,
   /** Blocks random links, so that two nodes may reach a third but not each other. */
   PARTIAL_PARTITION,
+  /** Blocks only the link between the catalog's leader and one other node. */
+  CUT_CATALOG_LINK,
   CONNECTION_RESET,
   SLOW_NETWORK,
   LOSSY_NETWORK,

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Sources;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -60,7 +61,9 @@ final class FaultInjector {
         .subList(0, Scenario.REPLICA_COUNT)
         .forEach(machine -> firstDiskCopies.put(machine, machine.getDisk().copy()));
     scheduleFault(environment.drawLogUniform(10, 1_000), this::injectAndRepeat);
+    network.hasFaults = true;
     environment.runFor(durationMillis);
+    network.hasFaults = false;
     environment.addTrace("end all faults");
     List.copyOf(repairsByFaultNumber.keySet()).forEach(this::repair);
   }
@@ -111,6 +114,7 @@ final class FaultInjector {
       case PARTITION -> partition(left, right, true);
       case ONE_WAY_PARTITION -> partition(left, right, false);
       case PARTIAL_PARTITION -> partition(List.of(target), right, true);
+      case CUT_CATALOG_LINK -> cutCatalogLink(target);
       case CONNECTION_RESET -> resetConnections(target, others.getFirst());
       case SLOW_NETWORK -> {
         long delayNanos = Environment.toNanos(environment.drawLogUniform(5, 800));
@@ -288,6 +292,15 @@ final class FaultInjector {
   /** The links return one by one, so a deposed leader may reach a follower before its successor. */
   private void blockEachLink(Machine target, List<Machine> others) {
     others.forEach(other -> partition(List.of(target), List.of(other), true));
+  }
+
+  private void cutCatalogLink(Machine target) {
+    for (ReplicaStatus status : cluster.getLeaderStatuses()) {
+      if (status.groupId() == Frames.CATALOG_GROUP && status.leaderId() != target.getId()) {
+        Machine leader = cluster.getMachine(status.leaderId());
+        partition(List.of(leader), List.of(target), true, environment.drawLogUniform(500, 10_000));
+      }
+    }
   }
 
   private void resetConnections(Machine first, Machine second) {

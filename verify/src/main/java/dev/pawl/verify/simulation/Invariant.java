@@ -31,6 +31,11 @@ public enum Invariant {
   SOURCES_FENCE,
   /** The usage that quotas are enforced on equals what the partition holds. */
   USAGE_MATCHES,
+  /**
+   * Administrative answers fit one sequential order, an error that reports no effect had none, and
+   * a removal that succeeded is in force on every partition.
+   */
+  ANSWERS_ARE_TRUE,
   /** No node throws, and no client gets an error that its request cannot cause. */
   NO_UNEXPECTED_ERROR,
   /** Once the faults end, all work completes and every replica recovers. */

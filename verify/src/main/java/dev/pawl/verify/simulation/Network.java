@@ -29,6 +29,9 @@ final class Network {
   private final long delayNanos;
   private final Route[][] routes;
 
+  /** Whether faults are being injected, and so clients' calls may be delayed and duplicated. */
+  boolean hasFaults;
+
   Network(Environment environment, Scenario scenario) {
     this.environment = environment;
     this.delayNanos = scenario.networkDelayNanos();

@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Member;
@@ -16,7 +17,9 @@ import dev.pawl.protocol.Request.Done;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +70,7 @@ final class Operator {
     if (isChanging) {
       return;
     }
+    removeAllNodes();
     boolean canAdd = lastAddedNodeId < cluster.getMachines().size();
     boolean canShrink = activeNodeIds.size() > Scenario.REPLICA_COUNT;
     if (canAdd && (!canShrink || environment.drawBoolean(0.5))) {
@@ -82,6 +86,17 @@ final class Operator {
       sendChange(
           isRemoval ? new RemoveNodes(List.of(nodeId)) : new DrainNodes(List.of(nodeId), true));
     }
+  }
+
+  /** Checks that the catalog has the nodes that the answered changes leave, and no others. */
+  void checkNodes(Nodes listed) {
+    Map<Integer, Boolean> expected = new TreeMap<>();
+    activeNodeIds.forEach(id -> expected.put(id, false));
+    drainingNodeIds.forEach(id -> expected.put(id, true));
+    Map<Integer, Boolean> actual = new TreeMap<>();
+    listed.nodes().forEach(node -> actual.put(node.id(), node.isDraining()));
+    Invariant.ANSWERS_ARE_TRUE.require(
+        actual.equals(expected), "the nodes that drain are %s, but should be %s", actual, expected);
   }
 
   /** Takes the next step to replace {@code nodeIds}, and returns whether they have all left. */
@@ -133,18 +148,20 @@ final class Operator {
   private void sendChange(CatalogRequest<Done> request) {
     isChanging = true;
     environment.addTrace("send " + request);
+    client.callUntilSuccess(Frames.CATALOG_GROUP, request, _ -> isChanging = false);
+  }
+
+  /** Too few nodes would remain, so none of them may be removed. */
+  private void removeAllNodes() {
+    RemoveNodes request =
+        new RemoveNodes(IntStream.rangeClosed(1, cluster.getMachines().size()).boxed().toList());
     client.call(
         Frames.CATALOG_GROUP,
         request,
-        _ -> isChanging = false,
-        failure -> {
-          if (request instanceof RemoveNodes && failure.code() == ErrorCode.NOT_FOUND) {
-            isChanging = false;
-          } else {
-            Client.requireExpected(request, failure);
-            client.scheduleRetry(() -> sendChange(request));
-          }
-        });
+        _ -> Invariant.ANSWERS_ARE_TRUE.require(false, "%s succeeded", request),
+        failure ->
+            Client.requireExpected(
+                request, failure, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND));
   }
 
   private void pollStatus() {

@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -112,6 +113,7 @@ public final class Simulation {
     workload.stop();
     if (scenario.hasStreamChurn()) {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
+      churn.checkAnswers();
     }
     demandProgress(workload);
     new HistoryChecker(workload).checkHistory();
@@ -172,6 +174,7 @@ public final class Simulation {
   private void demandProgress(Workload workload) {
     long healedAtNanos = environment.getNowNanos();
     waitUntil(() -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
+    operator.checkNodes(callAndWait(Frames.CATALOG_GROUP, new ListNodes()));
     waitForDeployers();
     DeadLetterDrain drain = new DeadLetterDrain(workload);
     if (scenario.hasTightQuotas()) {

@@ -1,0 +1,23 @@
+package dev.pawl.verify.simulation.catalog;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one request does to a {@link TenantModel}.
+ *
+ * @param target the object that it names and that must exist, or null if there is none
+ * @param effect runs only if the target exists
+ */
+public record Command(
+    String description, @Nullable String target, Function<TenantModel, Result> effect) {
+  /** The answer of a command whose target does not exist. */
+  public static final String NOT_FOUND = "NOT_FOUND";
+
+  /** The next state, and the answer in a form that can be compared. */
+  public record Result(TenantModel state, String answer) {}
+
+  Result execute(TenantModel state) {
+    return target == null || state.has(target) ? effect.apply(state) : new Result(state, NOT_FOUND);
+  }
+}
