@@ -62,7 +62,7 @@ final class FakeCluster implements AutoCloseable {
 
   private static final int NODE_COUNT = 3;
   private static final int PAGE_SIZE = 50;
-  private static final SourceMark NO_MARK = new SourceMark(0, Sources.NO_SEQUENCE, 0);
+  private static final SourceMark NO_MARK = new SourceMark(0, Sources.NO_SEQUENCE, 0, 0);
 
   private record MarkKey(int partition, int streamId, long sourceId) {}
 
@@ -269,7 +269,7 @@ final class FakeCluster implements AutoCloseable {
       throw new PawlException(ErrorCode.QUOTA_EXCEEDED, "scripted refusal");
     }
     marks.put(
-        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum()));
+        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum(), 0));
     List<Output> outputs = outputsByPartition.get(partition);
     outputs.add(
         new Output(
@@ -308,11 +308,11 @@ final class FakeCluster implements AutoCloseable {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);
       long epoch = Math.max(open.epoch(), mark.epoch());
-      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum()));
+      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());
-      marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0));
+      marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0, 0));
       if (marks.get(key).sequence() != claim.digest()) {
         throw new PawlException(ErrorCode.SOURCE_MISMATCH, "another batch");
       }

@@ -19,7 +19,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param firstOffset where the source first started, or where an operator last moved it forward to
  * @param isFirstOffsetAssumed whether {@code firstOffset} rests on the assumption that the source's
  *     name was new, which a mark in Pawl can refute
- * @param historyId identifies the history of Pawl in which the records were acknowledged
+ * @param historyId the {@link HistoryMonitor history} of Pawl in which the records were
+ *     acknowledged
  */
 record Checkpoint(
     String topicId, long position, long firstOffset, boolean isFirstOffsetAssumed, long historyId) {
@@ -63,6 +64,13 @@ record Checkpoint(
 
   Checkpoint withPosition(long newPosition) {
     return new Checkpoint(topicId, newPosition, firstOffset, isFirstOffsetAssumed, historyId);
+  }
+
+  /** Returns this checkpoint at {@code offset}, which must not be after it. */
+  Checkpoint rewindTo(long offset) {
+    return offset == getOffset()
+        ? this
+        : withPosition(LogPosition.of(LogPosition.NO_EPOCH, offset));
   }
 
   Checkpoint withHistoryId(long newHistoryId) {

@@ -136,10 +136,7 @@ final class CheckpointStore implements AutoCloseable {
       throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
     }
     // The marks decide what is a duplicate, so deleting the group still fills a new stream.
-    long offset = Math.clamp(last.firstOffset(), startOffset, last.getOffset());
-    return offset == last.getOffset()
-        ? last
-        : last.withPosition(LogPosition.of(LogPosition.NO_EPOCH, offset));
+    return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()));
   }
 
   /** Returns the copies, after it has recorded the first start if this is it. */

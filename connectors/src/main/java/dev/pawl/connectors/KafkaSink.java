@@ -4,7 +4,9 @@ import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +91,8 @@ final class KafkaSink {
               .withCursor(committedCursor);
       try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
         copyWhileVerified(consumer, isStopping);
+      } catch (PawlException e) {
+        throw e.getCode() == ErrorCode.CURSOR_EXPIRED ? addRemedy(e) : e;
       }
       if (isStopping.getAsBoolean()) {
         return;
@@ -139,6 +143,13 @@ final class KafkaSink {
     committedCursor = cursor;
     committedRecords = lastRecords;
     return true;
+  }
+
+  private PawlException addRemedy(PawlException cursorError) {
+    return new PawlException(
+        cursorError.getCode(),
+        "sink '%s' cannot continue from its cursor: %s; use another --name to go on from the committed cursor of subscription '%s'"
+            .formatted(options.name(), cursorError.getMessage(), options.subscription()));
   }
 
   private void logCommitError(@Nullable Throwable error) {

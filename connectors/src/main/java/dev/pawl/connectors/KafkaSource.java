@@ -3,6 +3,8 @@ package dev.pawl.connectors;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.Sources;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -107,10 +109,12 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
+    HistoryMonitor history = new HistoryMonitor(context.client());
     long committedAtNanos = System.nanoTime();
     try {
       while (!isStopping.getAsBoolean()) {
         pollRecords();
+        history.pollHistoryId().ifPresent(this::checkHistory);
         forEachBuffer(this::advancePartition);
         context.deadLetters().flush();
         if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
@@ -137,6 +141,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
   }
 
+  private void checkHistory(long historyId) {
+    forEachBuffer((_, buffer) -> buffer.getProgress().checkHistory(historyId));
+  }
+
   /** A restart of one partition does not end the loop, since the others' records are polled. */
   private void forEachBuffer(BiConsumer<TopicPartition, PartitionBuffer> action) {
     for (Map.Entry<TopicPartition, PartitionBuffer> entry : buffers.entrySet()) {
@@ -155,7 +163,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
       return; // The partition was revoked.
     }
     checkpoints.checkTopicId();
-    Checkpoint checkpoint = buffer.getProgress().findResumeCheckpoint(buffer.createCheckpoint());
+    PartitionProgress progress = buffer.getProgress();
+    Checkpoint checkpoint =
+        progress.findResumeCheckpoint(
+            buffer.createCheckpoint(), () -> fetchLowestMark(progress.getSourceName()));
     LOG.warn(
         "Source {} resumes {} at offset {}: {}",
         options.name(),
@@ -163,6 +174,19 @@ final class KafkaSource implements ConsumerRebalanceListener {
         checkpoint.getOffset(),
         reason);
     startPartition(partition, checkpoint);
+  }
+
+  /** With any routing but a fixed stream, only the records say which streams have marks. */
+  private long fetchLowestMark(String sourceName) {
+    if (!(options.router() instanceof RecordRouter.Fixed(String streamName))) {
+      return Sources.NO_SEQUENCE;
+    }
+    Route route = Route.parse(streamName);
+    int streamId = context.client().findStream(route.tenant(), route.stream()).id();
+    return context.producer().openSource(streamId, sourceName).getMarks().stream()
+        .mapToLong(SourceMark::sequence)
+        .min()
+        .orElseThrow();
   }
 
   private void startPartition(TopicPartition partition, Checkpoint checkpoint) {

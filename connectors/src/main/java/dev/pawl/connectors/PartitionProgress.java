@@ -5,6 +5,7 @@ import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class PartitionProgress {
   private final PartitionLog log;
   private final Checkpoint start;
   private final ReadPosition readPosition;
+  private long latestHistoryId;
 
   PartitionProgress(String group, PartitionLog log, Checkpoint checkpoint) {
     this.group = group;
@@ -37,6 +39,7 @@ final class PartitionProgress {
             ? checkpoint.withPosition(log.fetchPosition(checkpoint.getOffset()))
             : checkpoint;
     readPosition = new ReadPosition(log, start.position());
+    latestHistoryId = start.historyId();
   }
 
   PartitionLog getLog() {
@@ -69,6 +72,14 @@ final class PartitionProgress {
         pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition);
   }
 
+  /** Throws {@link RestartRequiredException} if Pawl may have lost acknowledged records. */
+  void checkHistory(long historyId) {
+    latestHistoryId = historyId;
+    if (historyId != start.historyId()) {
+      throw new RestartRequiredException("a partition of Pawl has a new history epoch");
+    }
+  }
+
   /** Throws unless the {@code marks} of {@code route} agree with this partition's checkpoint. */
   void checkMarks(Route route, List<SourceMark> marks) {
     long highestOffset = -1;
@@ -91,15 +102,43 @@ final class PartitionProgress {
         && highestOffset + 1 < start.firstOffset()) {
       throw createExpiryError(group, log.getPartition(), highestOffset + 1, start.firstOffset());
     }
+    // Before any send, which would move a mark past the records that Pawl has lost.
+    checkHistory(HistoryMonitor.computeHistoryId(marks));
   }
 
   /**
-   * Returns the checkpoint from which a read omits no record of the present log, given the latest
-   * {@code checkpoint}. Fails if retention has dropped such records, or if the log has lost the
-   * checkpoint's entire epoch, because Kafka then reports only an upper bound of the divergence.
+   * Returns the checkpoint from which a read omits no record that Kafka has and Pawl lacks.
+   *
+   * @param latest from {@link #createCheckpoint}
+   * @param lowestMark fetches a position up to which Pawl has every record, in a new history
    */
-  Checkpoint findResumeCheckpoint(Checkpoint checkpoint) {
+  Checkpoint findResumeCheckpoint(Checkpoint latest, LongSupplier lowestMark) {
     long startOffset = log.fetchStartOffset();
+    Checkpoint checkpoint = validateCheckpoint(latest, startOffset);
+    if (latestHistoryId == checkpoint.historyId()) {
+      return checkpoint;
+    }
+    long markPosition = lowestMark.getAsLong();
+    long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
+    if (markPosition >= 0 && LogPosition.getOffset(markPosition) >= minOffset) {
+      checkpoint = checkpoint.withPosition(Math.min(markPosition, checkpoint.position()));
+      return validateCheckpoint(checkpoint, startOffset).withHistoryId(latestHistoryId);
+    }
+    if (startOffset > start.firstOffset()) {
+      LOG.error(
+          "Pawl may have lost the effects of {} before offset {}, which Kafka no longer retains",
+          log.getPartition(),
+          startOffset);
+    }
+    return checkpoint.rewindTo(minOffset).withHistoryId(latestHistoryId);
+  }
+
+  /**
+   * Returns {@code checkpoint}, or the offset at which the log diverges from it. Fails if retention
+   * has dropped records after it, or if the log has lost its entire epoch, because Kafka then
+   * reports only an upper bound of the divergence.
+   */
+  private Checkpoint validateCheckpoint(Checkpoint checkpoint, long startOffset) {
     if (checkpoint.getOffset() < startOffset) {
       throw createExpiryError(group, log.getPartition(), checkpoint.getOffset(), startOffset);
     }

@@ -1,16 +1,21 @@
 package dev.pawl.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.client.Cursor;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.local.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,22 @@ class CursorTopicTest {
       waitUntil(() -> tryWithKnownTopic(() -> cursorTopic.createIfMissing(admin, "alerts")));
 
       waitUntil(() -> tryWithKnownTopic(() -> checkCursorTopic(admin)));
+    }
+  }
+
+  @Test
+  void readsTheRecordOfVersion1(@TempDir Path directory) throws IOException {
+    String cursor = "AdC1tPAHAgIBAw"; // Written by the sink of release 0.1.0.
+    try (TestKafka kafka = TestKafka.start(directory, ChildJvm.SMALL_FOOTPRINT);
+        Producer<byte[], byte[]> producer = kafka.getClients().createProducer(Map.of())) {
+      kafka.createTopic(CURSOR_TOPIC, 1);
+      KafkaCluster.await(
+          producer.send(
+              new ProducerRecord<>(
+                  CURSOR_TOPIC, "cursor".getBytes(UTF_8), cursor.getBytes(UTF_8))));
+
+      assertThat(new CursorTopic(kafka.getClients(), "sink").readProgress())
+          .isEqualTo(new CursorTopic.Progress(Cursor.parse(cursor), LastRecords.NONE));
     }
   }
 

@@ -85,7 +85,7 @@ class IntakeTest {
     fixture.restart();
 
     assertThat(fixture.call(new OpenSource(1, source, 6)))
-        .isEqualTo(new SourceMark(6, 0, "append a".hashCode()));
+        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
   }
 

@@ -26,8 +26,18 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record OpenSource(int streamId, long sourceId, long epoch)
       implements PartitionRequest<SourceMark> {}
 
-  /** A source's last applied message here, or {@link Sources#NO_SEQUENCE}. */
-  record SourceMark(long epoch, long sequence, int checksum) {}
+  /**
+   * A source's last applied message here, or {@link Sources#NO_SEQUENCE}.
+   *
+   * @param historyEpoch see {@link HistoryEpoch}
+   */
+  record SourceMark(long epoch, long sequence, int checksum, long historyEpoch) {}
+
+  @Operation(roles = SEND, effect = NONE)
+  record GetHistoryEpoch() implements PartitionRequest<HistoryEpoch> {}
+
+  /** {@code epoch} rises with each operator's override, which may lose acknowledged messages. */
+  record HistoryEpoch(long epoch) {}
 
   /**
    * Binds an idempotency key to the digest of one batch, for as long as an ephemeral source is

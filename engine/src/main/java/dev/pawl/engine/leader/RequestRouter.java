@@ -9,9 +9,11 @@ import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
@@ -81,6 +83,8 @@ final class RequestRouter {
     switch (anyRequest) {
       case OpenSource request ->
           sources.openSource(call, authorize(call, request.streamId(), Role.SEND), request);
+      case GetHistoryEpoch _ ->
+          call.replyAfterCommit(new HistoryEpoch(leader.replica().getHistoryEpoch()));
       case ClaimIdempotencyKey request ->
           sources.claimIdempotencyKey(
               call, authorize(call, request.streamId(), Role.SEND), request);

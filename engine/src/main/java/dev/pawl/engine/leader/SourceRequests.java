@@ -43,7 +43,12 @@ final class SourceRequests {
             request.sourceId(),
             epoch);
     mark = marks.find(stream.id(), request.sourceId());
-    call.replyAfterCommit(new SourceMark(epoch, marks.getSequence(mark), marks.getChecksum(mark)));
+    call.replyAfterCommit(
+        new SourceMark(
+            epoch,
+            marks.getSequence(mark),
+            marks.getChecksum(mark),
+            leader.replica().getHistoryEpoch()));
   }
 
   void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
