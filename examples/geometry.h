@@ -4,9 +4,10 @@
 
 #define METERS_PER_DEGREE 111195.0
 
-/* Returns the shorter way east, in degrees, which may cross the 180th meridian. */
-static inline double wrap_longitude(double degrees) {
-  return degrees - 360 * __builtin_rint(degrees * (1.0 / 360));
+/* Returns the shorter way east, which may cross the 180th meridian. `half_turn` is 180 degrees. */
+static inline double wrap_longitude(double east, double half_turn) {
+  if (__builtin_expect(__builtin_fabs(east) <= half_turn, 1)) return east;
+  return east > 0 ? east - 2 * half_turn : east + 2 * half_turn;
 }
 
 /* Returns the length of a degree of longitude divided by that of a degree of latitude. */

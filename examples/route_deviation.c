@@ -26,7 +26,7 @@ struct State {
 
 _Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
 
-/* Degrees of latitude, east and north of the vehicle. */
+/* Microdegrees of latitude, east and north of the vehicle. */
 typedef struct {
   double x;
   double y;
@@ -41,9 +41,9 @@ static bool is_valid(const Position *position) {
 }
 
 static Point project_waypoint(const Position *waypoint, const Position *origin, double scale) {
-  double east = ((double)waypoint->longitude_microdegrees - origin->longitude_microdegrees) * 1e-6;
-  double north = ((double)waypoint->latitude_microdegrees - origin->latitude_microdegrees) * 1e-6;
-  return (Point){wrap_longitude(east) * scale, north};
+  double east = (double)waypoint->longitude_microdegrees - origin->longitude_microdegrees;
+  double north = (double)waypoint->latitude_microdegrees - origin->latitude_microdegrees;
+  return (Point){wrap_longitude(east, 180e6) * scale, north};
 }
 
 /* Returns the squared distance from the origin to the nearest point of a segment. */
@@ -67,7 +67,7 @@ static uint32_t get_route_distance_meters(const Report *report) {
     nearest = __builtin_wasm_min_f64(nearest, get_squared_distance(start, end));
     start = end;
   }
-  return (uint32_t)(__builtin_sqrt(nearest) * METERS_PER_DEGREE);
+  return (uint32_t)(__builtin_sqrt(nearest) * (METERS_PER_DEGREE * 1e-6));
 }
 
 void detect(State *state, const Report *report, Text *alert) {

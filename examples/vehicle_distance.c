@@ -56,7 +56,7 @@ typedef struct {
 static double get_meters(Fix from, Fix to) {
   double north = to.latitude - from.latitude;
   double scale = get_longitude_scale((from.latitude + to.latitude) / 2);
-  double east = wrap_longitude(to.longitude - from.longitude) * scale;
+  double east = wrap_longitude(to.longitude - from.longitude, 180) * scale;
   return __builtin_sqrt(north * north + east * east) * METERS_PER_DEGREE;
 }
 

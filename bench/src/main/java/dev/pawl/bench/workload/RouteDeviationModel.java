@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class RouteDeviationModel implements DetectorModel {
   private static final int LEAVE_METERS = 200;
   private static final int RETURN_METERS = 100;
-  private static final double METERS_PER_DEGREE = 111195.0;
+  private static final double METERS_PER_MICRODEGREE = 111195.0 * 1e-6;
 
   private record Track(boolean isOffRoute, int changeCount) {}
 
@@ -61,9 +61,9 @@ final class RouteDeviationModel implements DetectorModel {
     double startY = 0;
     for (int index = 0; index < waypointCount; index++) {
       int offset = TelemetryReport.WAYPOINTS_OFFSET + index * TelemetryReport.POSITION_SIZE;
-      double east = (getInt(report, offset + Integer.BYTES) - longitude) * 1e-6;
-      double x = (east - 360 * Math.rint(east * (1.0 / 360))) * scale;
-      double y = (getInt(report, offset) - latitude) * 1e-6;
+      double east = getInt(report, offset + Integer.BYTES) - longitude;
+      double x = (Math.abs(east) <= 180e6 ? east : east - Math.copySign(360e6, east)) * scale;
+      double y = getInt(report, offset) - latitude;
       nearest =
           index == 0
               ? x * x + y * y
@@ -71,7 +71,7 @@ final class RouteDeviationModel implements DetectorModel {
       startX = x;
       startY = y;
     }
-    return (long) (Math.sqrt(nearest) * METERS_PER_DEGREE);
+    return (long) (Math.sqrt(nearest) * METERS_PER_MICRODEGREE);
   }
 
   private static double getSquaredDistance(double startX, double startY, double dx, double dy) {

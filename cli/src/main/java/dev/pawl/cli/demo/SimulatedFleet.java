@@ -22,6 +22,10 @@ final class SimulatedFleet {
 
   private static final int ROUNDS_PER_INCIDENT = 3;
 
+  /** A theft comes last, because its detector must first learn the fuel level. */
+  private static final List<Detector> INCIDENTS =
+      List.of(Detector.DRIVER_FATIGUE, Detector.ROUTE_DEVIATION, Detector.FUEL_THEFT);
+
   /** One message. */
   record Report(String key, byte[] payload) {}
 
@@ -40,13 +44,11 @@ final class SimulatedFleet {
     return modules;
   }
 
-  /** Returns a round's reports. Once the detectors know the vehicles, every third has an alert. */
+  /** Returns a round's reports. In every three rounds, one vehicle has an incident. */
   static List<Report> createReports(int round) {
     int incidentIndex = round / ROUNDS_PER_INCIDENT;
-    Detector[] detectors = Detector.values();
-    Detector incident = detectors[incidentIndex % detectors.length];
-    boolean hasIncident =
-        incidentIndex > 0 && round % ROUNDS_PER_INCIDENT < incident.getIncidentReportCount();
+    Detector incident = INCIDENTS.get(incidentIndex % INCIDENTS.size());
+    boolean hasIncident = round % ROUNDS_PER_INCIDENT < incident.getIncidentReportCount();
     int incidentVehicle =
         hasIncident ? new SplittableRandom(incidentIndex).nextInt(VEHICLE_COUNT) : -1;
     List<Report> reports = new ArrayList<>();
