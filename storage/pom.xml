@@ -8,6 +8,12 @@
   </parent>
   <artifactId>pawl-storage</artifactId>
   <description>Write-ahead log and state store</description>
+  <properties>
+    <!-- The simulated threads are jdk.internal.vm.Continuation, which the release option would hide. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
@@ -27,4 +33,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgument>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</compilerArgument>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -9,7 +9,7 @@ import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.server.ProcessCounters;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
-import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -196,7 +196,7 @@ final class KafkaDeployment implements AutoCloseable {
     processes.forEach(child -> child.process().destroyForcibly());
     processes.forEach(child -> child.process().onExit().join());
     try {
-      FileOperations.deleteRecursively(directory);
+      LocalPlatform.deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

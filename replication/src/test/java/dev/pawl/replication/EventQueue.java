@@ -1,11 +1,12 @@
 package dev.pawl.replication;
 
+import dev.pawl.storage.simulated.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time, and the tasks that are due in it. */
-final class EventQueue {
+final class EventQueue implements Scheduler {
   static final long NANOS_PER_MILLI = 1_000_000;
 
   private record Event(long timeNanos, long sequence, Runnable task) {}
@@ -24,7 +25,18 @@ final class EventQueue {
     return nowNanos / NANOS_PER_MILLI;
   }
 
-  void schedule(long delayNanos, Runnable task) {
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return getNowMillis();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
     events.add(new Event(nowNanos + delayNanos, nextSequence++, task));
   }
 

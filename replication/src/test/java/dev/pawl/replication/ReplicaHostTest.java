@@ -92,6 +92,10 @@ class ReplicaHostTest {
     TestNode leader = cluster.getNode(1);
 
     leader.disk.setFull(true);
+    cluster.waitUntil(
+        "the storage samples its free space",
+        () -> leader.disk.getStorage().getMetrics().freeBytes() <= 16 << 20);
+    assertThat(leader.isLeading(GROUP)).isTrue();
     assertThat(leader.getMachine(GROUP).getReplica().hasCapacity()).isFalse();
 
     leader.disk.setFull(false);

@@ -134,7 +134,7 @@ class SnapshotTest {
     TestCluster cluster = new TestCluster(1, 1, config);
     cluster.bootstrap(GROUP, cluster.getNodes());
 
-    // The simulated log asks for a flush after about 200 entries.
+    // The log of a simulated disk holds about 50 commits.
     cluster.commitCommands(2_000);
 
     assertThat(readStoredCut(cluster.getNode(1), cluster).position().index()).isPositive();
@@ -155,7 +155,6 @@ class SnapshotTest {
   }
 
   private static void trimLeaderLog(TestCluster cluster) {
-    cluster.getNode(1).disk.setTrimProbability(1);
     cluster.commitCommands(500);
     cluster.runFor(5_000);
   }
@@ -163,7 +162,7 @@ class SnapshotTest {
   /** Waits for the flush interval, and returns the cut that would survive a power loss. */
   private static StoreCut readStoredCut(TestNode node, TestCluster cluster) {
     cluster.runFor(10_000);
-    SimulatedDisk copy = new SimulatedDisk(cluster.random, cluster.events::schedule);
+    SimulatedDisk copy = new SimulatedDisk(cluster.random, cluster.events);
     copy.restore(node.disk.copy());
     List<StoreCut> cuts = new ArrayList<>();
     copy.createLoopStorage(Runnable::run).openStore(GROUP).read(StoreCut::readFrom, cuts::add);

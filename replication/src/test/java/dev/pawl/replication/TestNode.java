@@ -27,7 +27,7 @@ final class TestNode implements Clock, ReplicaListener {
   TestNode(TestCluster cluster, int id) {
     this.cluster = cluster;
     this.id = id;
-    disk = new SimulatedDisk(cluster.random, cluster.events::schedule);
+    disk = new SimulatedDisk(cluster.random, cluster.events);
   }
 
   /** Starts a new boot, which opens the groups that it finds on the disk. */

@@ -1,6 +1,7 @@
 package dev.pawl.server;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
@@ -24,6 +25,7 @@ import dev.pawl.server.transport.Transport;
 import dev.pawl.server.transport.TransportConfig;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -70,7 +72,12 @@ final class NodeServer implements AutoCloseable {
     transport = new Transport(createTransportConfig(config), loops);
     config.peers().forEach(transport::setPeerAddress);
     try {
-      storage = NodeStorage.open(config.dataDirectory(), createStorageConfig(config), onFatalError);
+      storage =
+          LocalPlatform.openStorage(
+              config.dataDirectory(),
+              createStorageConfig(config),
+              IdentityStore::checkCatalogCluster,
+              onFatalError);
     } catch (IOException e) {
       transport.close();
       throw e;

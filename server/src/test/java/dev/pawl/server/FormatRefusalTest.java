@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.NodeStorage;
@@ -11,6 +12,7 @@ import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.WriteBatch;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +177,9 @@ class FormatRefusalTest {
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     AtomicBoolean isDurable = new AtomicBoolean();
     StorageConfig config = StorageConfig.DEFAULT.withLogBytes(16 << 20);
-    try (NodeStorage storage = NodeStorage.open(directory, config, Throwable::printStackTrace)) {
+    try (NodeStorage storage =
+        LocalPlatform.openStorage(
+            directory, config, Format1Check.NONE, Throwable::printStackTrace)) {
       change.accept(storage.createLoopStorage(callbacks::add), () -> isDurable.set(true));
       while (!isDurable.get()) {
         callbacks.take().run();

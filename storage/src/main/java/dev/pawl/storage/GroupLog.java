@@ -62,5 +62,10 @@ public interface GroupLog {
   interface HistoryVisitor {
     /** Returns whether to continue with the preceding entry. */
     boolean visit(LogEntry entry);
+
+    /** Ends the visit because the next entry is retained, but damaged or unreadable. */
+    default void onDamage(String description) {
+      throw new IllegalStateException(description);
+    }
   }
 }

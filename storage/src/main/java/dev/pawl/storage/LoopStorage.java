@@ -1,31 +1,34 @@
 package dev.pawl.storage;
 
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.state.StateStore;
 import dev.pawl.storage.wal.LoopWal;
+import dev.pawl.storage.wal.Wal;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 
 /** One loop's access to a {@link NodeStorage}. */
 final class LoopStorage implements Storage {
   private final Executor loop;
+  private final NodeStorage node;
   private final LoopWal wal;
   private final StateStore store;
-  private final Volume volume;
-  private final Set<Integer> recoveredGroupIds;
+  private IntConsumer damageListener =
+      groupId -> {
+        throw new IllegalStateException("group " + groupId + " is damaged, and has no listener");
+      };
 
-  LoopStorage(
-      Executor loop, LoopWal wal, StateStore store, Volume volume, Set<Integer> recoveredGroupIds) {
+  LoopStorage(Executor loop, NodeStorage node, Wal wal, StateStore store) {
     this.loop = loop;
-    this.wal = wal;
+    this.node = node;
+    this.wal = wal.createLoopWal(loop, this::onLogDamaged);
     this.store = store;
-    this.volume = volume;
-    this.recoveredGroupIds = recoveredGroupIds;
   }
 
   @Override
   public Set<Integer> getRecoveredGroupIds() {
-    return recoveredGroupIds;
+    return node.getRecoveredGroupIds();
   }
 
   @Override
@@ -35,7 +38,7 @@ final class LoopStorage implements Storage {
 
   @Override
   public SnapshotStore openStore(int groupId) {
-    return store.openStore(groupId, loop);
+    return store.openStore(groupId, loop, () -> damageListener.accept(groupId));
   }
 
   /** Both halves record the new generation, and recovery empties the half with the lower one. */
@@ -51,6 +54,27 @@ final class LoopStorage implements Storage {
 
   @Override
   public boolean hasFreeSpace() {
-    return volume.hasFreeSpace();
+    return node.hasFreeSpace();
+  }
+
+  @Override
+  public void setOwner(long clusterId, int nodeId) {
+    node.setOwner(clusterId, nodeId);
+  }
+
+  @Override
+  public void setDamageListener(IntConsumer listener) {
+    damageListener = listener;
+  }
+
+  @Override
+  public void deleteQuarantinedData(int groupId) {
+    store.deleteQuarantinedRuns(groupId);
+  }
+
+  /** The store reports the damage once it has kept the group's rows. */
+  private void onLogDamaged(int groupId, DamagedDataException damage) {
+    openStore(groupId);
+    store.reportDamage(groupId, damage);
   }
 }

@@ -1,87 +1,70 @@
 package dev.pawl.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.Preallocation;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.OwnerCheck;
+import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.UnsupportedFormatException;
 import dev.pawl.storage.disk.Volume;
 import dev.pawl.storage.state.StateStore;
 import dev.pawl.storage.wal.Wal;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The locked directory of a node's storage.
  *
  * <pre>
  * storage.lock      held while the storage is open
+ * storage.owner     the node and cluster of data/, which shows if all of data/ was replaced
  * storage.reserve   space that lets the node start on a full disk
  * data/format-2     an empty file whose name has the format version of all of data/
  * data/wal/         WAL segments
  * data/state/       the state store's runs and manifest
- * data/DAMAGED      written when a running node finds damage
- * damaged-N/        an earlier data/, kept until the node has recovered
+ * damaged-N/        see {@link Quarantine}
  * </pre>
  */
 final class NodeDirectory implements Closeable {
   private static final int FORMAT_VERSION = 2;
-  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String FORMAT_PREFIX = "format-";
+  private static final String FORMAT_MARKER = FORMAT_PREFIX + FORMAT_VERSION;
+  private static final String FORMAT_1_MARKER = FORMAT_PREFIX + 1;
+
+  /** Format 1 recorded in this file that a running node had found damage. */
+  private static final String FORMAT_1_DAMAGE_MARKER = "DAMAGED";
+
   private static final long RESERVE_BYTES = 32 << 20;
-  private static final String QUARANTINE_PREFIX = "damaged-";
   private static final String WAL_NAME = "wal";
   private static final String STATE_NAME = "state";
 
-  /** Closing any descriptor of a file drops the process's lock, so none is opened twice. */
-  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
-
+  private final FileSystem files;
   private final Path path;
   private final Path dataPath;
-  private final Path damageMarker;
-  private final Path reservePath;
-  private final FileChannel lockFile;
+  private final Path ownerPath;
+  private final Closeable lock;
 
-  private NodeDirectory(Path path, FileChannel lockFile) {
-    this.path = path;
-    this.dataPath = path.resolve("data");
-    this.damageMarker = dataPath.resolve("DAMAGED");
-    this.reservePath = path.resolve("storage.reserve");
-    this.lockFile = lockFile;
-  }
-
-  static NodeDirectory lock(Path directory) throws IOException {
-    Path path = Files.createDirectories(directory).toRealPath();
-    if (LOCKED_PATHS.add(path)) {
-      try {
-        FileChannel lockFile = FileChannel.open(path.resolve("storage.lock"), CREATE, WRITE);
-        if (lockFile.tryLock() != null) {
-          return new NodeDirectory(path, lockFile);
-        }
-        lockFile.close();
-      } catch (IOException error) {
-        LOCKED_PATHS.remove(path);
-        throw error;
-      }
-      LOCKED_PATHS.remove(path);
+  /** Locks the existing directory {@code path}. */
+  NodeDirectory(FileSystem files, Path path) throws IOException {
+    Closeable acquiredLock = files.tryLock(path.resolve("storage.lock"));
+    if (acquiredLock == null) {
+      throw new IOException("the directory " + path + " is in use by another node");
     }
-    throw new IOException("the directory " + path + " is in use by another node");
+    this.files = files;
+    this.path = path;
+    dataPath = path.resolve("data");
+    ownerPath = path.resolve("storage.owner");
+    lock = acquiredLock;
   }
 
-  Path getPath() {
-    return path;
+  Path getDataPath() {
+    return dataPath;
   }
 
   Path getWalPath() {
@@ -94,91 +77,98 @@ final class NodeDirectory implements Closeable {
 
   /** Gives the reserve file's space to this start if the volume is full, or else restores it. */
   void adjustReserve(Volume volume) throws IOException {
+    Path reservePath = path.resolve("storage.reserve");
     if (!volume.hasFreeSpace()) {
-      if (Files.deleteIfExists(reservePath)) {
-        FileOperations.syncParentDirectory(reservePath);
+      files.delete(reservePath);
+    } else if (volume.getLogDeficitBytes() < -RESERVE_BYTES) {
+      FileSystem.Attributes reserve = files.findAttributes(reservePath);
+      if (reserve == null || reserve.sizeBytes() < RESERVE_BYTES) {
+        files.delete(reservePath);
+        var _ = FileOperations.tryCreateFile(files, reservePath, RESERVE_BYTES);
       }
-    } else if (volume.getLogDeficitBytes() < -RESERVE_BYTES && !Files.exists(reservePath)) {
-      Preallocation.allocateFile(reservePath, RESERVE_BYTES);
     }
   }
 
   /** Atomically creates an empty WAL and store that only their owner can read, if there is none. */
-  void createDataIfAbsent() throws IOException {
-    if (Files.exists(dataPath)) {
-      return;
+  void createDataIfAbsent(RandomGenerator random, StorageContext context) throws IOException {
+    if (!files.exists(dataPath)) {
+      FileOwner owner = FileOwner.ofDirectory(random.nextLong());
+      Path stagingPath = path.resolve("data.new");
+      FileOperations.deleteRecursively(files, stagingPath);
+      files.delete(ownerPath);
+      files.createDirectory(stagingPath);
+      files.createFile(stagingPath.resolve(FORMAT_MARKER));
+      StateStore.create(stagingPath.resolve(STATE_NAME), owner, files);
+      Wal.create(stagingPath.resolve(WAL_NAME), owner, context);
+      files.syncDirectory(stagingPath);
+      files.syncDirectory(Objects.requireNonNullElse(path.getParent(), path));
+      files.rename(stagingPath, dataPath);
     }
-    Path stagingPath = path.resolve("data.new");
-    FileOperations.deleteRecursively(stagingPath);
-    Files.createDirectory(
-        stagingPath,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Files.createFile(stagingPath.resolve(FORMAT_PREFIX + FORMAT_VERSION));
-    StateStore.create(stagingPath.resolve(STATE_NAME));
-    Path walPath = stagingPath.resolve(WAL_NAME);
-    Wal.create(walPath);
-    FileOperations.syncParentDirectory(walPath);
-    FileOperations.renameDurably(stagingPath, dataPath);
-    FileOperations.syncParentDirectory(path);
+    // A killed process may have left the rename unsynced.
+    files.syncDirectory(path);
   }
 
   /** Must precede every other read, to which the files of a newer format would look damaged. */
   void checkFormatVersion() throws IOException {
-    try (DirectoryStream<Path> markers = Files.newDirectoryStream(dataPath, FORMAT_PREFIX + "*")) {
-      for (Path marker : markers) {
-        String version = dataPath.relativize(marker).toString().substring(FORMAT_PREFIX.length());
-        if (!version.equals(Integer.toString(FORMAT_VERSION))
-            && !version.equals(Integer.toString(OLDEST_FORMAT_VERSION))) {
-          throw new UnsupportedFormatException(dataPath, version, FORMAT_VERSION);
-        }
+    for (String name : files.listNames(dataPath)) {
+      if (name.startsWith(FORMAT_PREFIX)
+          && !name.equals(FORMAT_MARKER)
+          && !name.equals(FORMAT_1_MARKER)) {
+        String version = name.substring(FORMAT_PREFIX.length());
+        throw new UnsupportedFormatException(dataPath, version, FORMAT_VERSION);
       }
+    }
+  }
+
+  /**
+   * Must precede recovery, to which the files of another node would look damaged.
+   *
+   * @return whether the state store has format 1, and so names no owner
+   */
+  boolean checkOwners() throws IOException {
+    OwnerCheck check = new OwnerCheck();
+    Wal.checkOwners(getWalPath(), files, check);
+    boolean isStoreFormat1 = StateStore.checkOwners(getStatePath(), files, check);
+    FileOwner recordedOwner = findRecordedOwner();
+    if (recordedOwner != null) {
+      check.checkSameNode(ownerPath, recordedOwner);
+    }
+    return isStoreFormat1;
+  }
+
+  void checkNotMarkedDamaged() throws IOException {
+    Path marker = dataPath.resolve(FORMAT_1_DAMAGE_MARKER);
+    if (files.exists(marker)) {
+      byte[] reason = FileOperations.readFile(files, marker, FileSystem.BLOCK_BYTES);
+      throw new DamagedDataException(
+          "the previous run found damage: " + new String(reason, StandardCharsets.UTF_8));
     }
   }
 
   /** Must precede every write, so that an older release refuses layouts that it cannot read. */
   void raiseFormatVersion() throws IOException {
-    Path marker = dataPath.resolve(FORMAT_PREFIX + FORMAT_VERSION);
-    if (!Files.exists(marker)) {
-      Files.createFile(marker);
+    if (!files.exists(dataPath.resolve(FORMAT_MARKER))) {
+      files.createFile(dataPath.resolve(FORMAT_MARKER));
     }
-    FileOperations.syncParentDirectory(marker);
-    Files.deleteIfExists(dataPath.resolve(FORMAT_PREFIX + OLDEST_FORMAT_VERSION));
+    files.syncDirectory(dataPath);
+    files.delete(dataPath.resolve(FORMAT_1_MARKER));
   }
 
-  void checkNotMarkedDamaged() throws IOException {
-    if (Files.exists(damageMarker)) {
-      String reason = new String(Files.readAllBytes(damageMarker), StandardCharsets.UTF_8);
-      throw new DamagedDataException("the previous run found damage: " + reason);
-    }
-  }
-
-  void markDamaged(DamagedDataException damage) throws IOException {
-    Files.writeString(damageMarker, String.valueOf(damage.getMessage()));
-    FileOperations.syncParentDirectory(damageMarker);
-  }
-
-  /** Moves the data aside, and returns its new path. */
-  Path quarantineData() throws IOException {
-    Path target;
-    int number = 1;
-    do {
-      target = path.resolve(QUARANTINE_PREFIX + number++);
-    } while (Files.exists(target));
-    FileOperations.renameDurably(dataPath, target);
-    return target;
-  }
-
-  List<Path> listQuarantines() throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(file -> path.relativize(file).toString().matches(QUARANTINE_PREFIX + "\\d+"))
-          .toList();
+  /** The file only adds a check, so if it is lost or does not fit, the next start writes it. */
+  void recordOwner(FileOwner owner) throws IOException {
+    if (!owner.equals(findRecordedOwner())) {
+      var _ = FileOperations.tryWriteFile(files, ownerPath, owner.encodeLabel());
     }
   }
 
   @Override
   public void close() throws IOException {
-    lockFile.close();
-    LOCKED_PATHS.remove(path);
+    lock.close();
+  }
+
+  private @Nullable FileOwner findRecordedOwner() throws IOException {
+    return files.exists(ownerPath)
+        ? FileOwner.findInLabel(FileOperations.readFile(files, ownerPath, FileOwner.LABEL_BYTES))
+        : null;
   }
 }

@@ -1,71 +1,85 @@
 package dev.pawl.storage;
 
-import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.Preallocation;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.ForeignDataException;
+import dev.pawl.storage.disk.Platform;
+import dev.pawl.storage.disk.Quarantine;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.state.StateStore;
 import dev.pawl.storage.wal.Wal;
 import dev.pawl.storage.wal.WalMetrics;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's WAL and state store on disk. Thread-safe. */
 public final class NodeStorage implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeStorage.class);
-
   private final NodeDirectory directory;
-  private final Volume volume;
-  private final @Nullable Path quarantineDirectory;
+  private final Quarantine quarantine;
+  private final StorageContext context;
+  private final Threads.Pool ownerThread;
   private final Wal wal;
   private final StateStore store;
   private final Set<Integer> recoveredGroupIds;
+
+  /** The directories of damaged data that existed when this storage had opened. */
+  private final List<Path> recoveredQuarantines;
+
   private boolean closed;
 
   private NodeStorage(
       NodeDirectory directory,
+      Quarantine quarantine,
       StorageConfig config,
-      Volume volume,
-      FileSyncer syncer,
-      BackgroundTasks tasks,
-      @Nullable Path quarantineDirectory)
+      Format1Check format1Check,
+      StorageContext context)
       throws IOException {
     this.directory = directory;
-    this.volume = volume;
-    this.quarantineDirectory = quarantineDirectory;
-    directory.createDataIfAbsent();
+    this.quarantine = quarantine;
+    this.context = context;
+    ownerThread = context.threads().createPool("storage-owner", 1);
     directory.checkFormatVersion();
+    boolean isStoreFormat1 = directory.checkOwners();
     directory.checkNotMarkedDamaged();
-    wal = new Wal(directory.getWalPath(), config, volume, syncer, tasks);
+    wal = new Wal(directory.getWalPath(), config, context);
+    // The store is migrated before the WAL, so this one was put here later.
+    if (isStoreFormat1 && !wal.isFormat1()) {
+      throw new ForeignDataException(
+          "%s has format 1, so it does not belong with %s of %s"
+              .formatted(
+                  directory.getStatePath(), directory.getWalPath(), wal.getRecoveredOwner()));
+    }
+    store =
+        new StateStore(
+            directory.getStatePath(),
+            wal.getRecoveredOwner(),
+            wal.getRequiredStoreSequence(),
+            wal.getGenerations(),
+            quarantine,
+            context);
+    if (isStoreFormat1) {
+      format1Check.checkSameOwner(new RecoveredGroups());
+    }
     try {
-      store =
-          new StateStore(
-              directory.getStatePath(),
-              wal.getRequiredStoreSequence(),
-              wal.getGenerations(),
-              volume,
-              syncer,
-              tasks);
+      directory.raiseFormatVersion();
+      wal.finishRecovery();
+      store.start();
+      recoveredQuarantines = quarantine.listDirectories();
     } catch (IOException error) {
+      store.close();
       wal.close();
       throw error;
     }
-    directory.raiseFormatVersion();
     store.getGenerations().forEach(wal::raiseGeneration);
     Set<Integer> groupIds = new TreeSet<>(wal.getGroupIds());
     groupIds.addAll(store.getRecoveredGroupIds());
@@ -74,44 +88,44 @@ public final class NodeStorage implements Closeable {
   }
 
   /**
-   * Locks and recovers {@code directory}, creating it if needed. Damaged data is moved to {@link
-   * #getQuarantineDirectory}, and the storage then opens empty.
+   * Locks and recovers the existing directory {@code path}. A damaged group opens empty. So do all
+   * groups, if the damage is in the manifest or in the newest WAL segment.
    *
-   * @param onFatalError called at most once, on a storage thread, after a failed write or fsync or
-   *     on damage; it must stop the node, and must not call {@link #close} on that thread
-   * @throws IOException if the directory is in use, has an unknown format version or is unusable
+   * @param onFatalError called at most once, on a storage thread, after a failed I/O; it must stop
+   *     the node, and must not call {@link #close} on that thread
+   * @throws IOException if the directory is in use, has an unknown format version, has files of
+   *     several owners or is unusable
    */
   public static NodeStorage open(
-      Path directory, StorageConfig config, Consumer<Throwable> onFatalError) throws IOException {
-    FileStore fileStore = Files.getFileStore(Files.createDirectories(directory));
-    Volume volume =
-        new Volume(
-            fileStore.getTotalSpace(), fileStore::getUsableSpace, Preallocation::allocateFile);
-    return open(directory, config, onFatalError, volume, FileSyncer.FDATASYNC);
-  }
-
-  static NodeStorage open(
+      Platform platform,
       Path path,
       StorageConfig config,
-      Consumer<Throwable> onFatalError,
-      Volume volume,
-      FileSyncer syncer)
+      Format1Check format1Check,
+      Consumer<Throwable> onFatalError)
       throws IOException {
-    StorageConfig resolvedConfig = config.resolveSizes(volume.getTotalBytes());
-    NodeDirectory directory = NodeDirectory.lock(path);
-    BackgroundTasks tasks =
-        new BackgroundTasks(error -> onFatalError.accept(describeFailure(directory, error)));
+    StorageContext context =
+        StorageContext.create(
+            platform,
+            error ->
+                onFatalError.accept(
+                    new IOException("storage in " + path + " failed: " + error, error)));
+    StorageConfig sizes = config.resolveSizes(context.volume().getTotalBytes());
+    Quarantine quarantine = new Quarantine(platform.files(), path);
+    NodeDirectory directory = new NodeDirectory(platform.files(), path);
     try {
-      directory.adjustReserve(volume);
+      directory.adjustReserve(context.volume());
+      directory.createDataIfAbsent(platform.random(), context);
       try {
-        return new NodeStorage(directory, resolvedConfig, volume, syncer, tasks, null);
+        return new NodeStorage(directory, quarantine, sizes, format1Check, context);
       } catch (DamagedDataException damage) {
-        Path quarantine = directory.quarantineData();
-        LOGGER.error(
-            "Moved damaged data to {}; starting empty, to rebuild replicas from peers. Cause: {}",
-            quarantine,
-            damage.getMessage());
-        return new NodeStorage(directory, resolvedConfig, volume, syncer, tasks, quarantine);
+        Path target = quarantine.moveDirectory(directory.getDataPath());
+        String response =
+            "Moved damaged data to "
+                + target
+                + "; all groups start empty, to be rebuilt from peers";
+        context.damageCounter().record(damage, response);
+        directory.createDataIfAbsent(platform.random(), context);
+        return new NodeStorage(directory, quarantine, sizes, format1Check, context);
       }
     } catch (IOException | RuntimeException error) {
       directory.close();
@@ -129,25 +143,20 @@ public final class NodeStorage implements Closeable {
             // The loop has shut down, so nothing waits for the callback.
           }
         };
-    return new LoopStorage(
-        callbacks, wal.createLoopWal(callbacks), store, volume, recoveredGroupIds);
+    return new LoopStorage(callbacks, this, wal, store);
   }
 
-  /** Returns where this open moved damaged data, if it found any. */
-  public Optional<Path> getQuarantineDirectory() {
-    return Optional.ofNullable(quarantineDirectory);
+  /** Returns whether damaged data was in the quarantine when this storage had opened. */
+  public boolean hasQuarantinedData() {
+    return !recoveredQuarantines.isEmpty();
   }
 
-  /** Deletes all damaged data that was moved aside. Call it once peers have replaced that data. */
+  /**
+   * Deletes the damaged data that was in the quarantine when this storage had opened. Call it once
+   * peers have replaced that data. It blocks.
+   */
   public void deleteQuarantinedData() {
-    try {
-      for (Path quarantine : directory.listQuarantines()) {
-        FileOperations.deleteRecursively(quarantine);
-        LOGGER.info("Deleted {}, since every replica has been rebuilt", quarantine);
-      }
-    } catch (IOException error) {
-      LOGGER.warn("Cannot delete the damaged data in {}", directory.getPath(), error);
-    }
+    recoveredQuarantines.forEach(quarantine::deleteDirectory);
   }
 
   /** Samples the metrics. It never blocks. */
@@ -161,7 +170,9 @@ public final class NodeStorage implements Closeable {
         wal.getSizeBytes(),
         store.getWrittenBytes(),
         store.getSizeBytes(),
-        volume.getFreeBytes());
+        context.volume().getFreeBytes(),
+        wal.getScrubbedBytes() + store.getScrubbedBytes(),
+        context.damageCounter().getCount());
   }
 
   /** Completes the syncs requested so far, stops all threads and unlocks the directory. */
@@ -174,21 +185,36 @@ public final class NodeStorage implements Closeable {
       closed = true;
     }
     try (directory;
-        store) {
+        store;
+        ownerThread) {
       wal.close();
     }
   }
 
-  private static IOException describeFailure(NodeDirectory directory, Throwable error) {
-    if (!(error instanceof DamagedDataException damage)) {
-      return new IOException("storage in " + directory.getPath() + " failed: " + error, error);
+  Set<Integer> getRecoveredGroupIds() {
+    return recoveredGroupIds;
+  }
+
+  boolean hasFreeSpace() {
+    return context.volume().hasFreeSpace();
+  }
+
+  void setOwner(long clusterId, int nodeId) {
+    FileOwner owner = new FileOwner(wal.getRecoveredOwner().directoryId(), clusterId, nodeId);
+    wal.setOwner(owner);
+    store.setOwner(owner);
+    ownerThread.execute(() -> context.tasks().run(() -> directory.recordOwner(owner)));
+  }
+
+  private final class RecoveredGroups implements Format1Check.StoredGroups {
+    @Override
+    public byte[] getHardState(int groupId) {
+      return wal.getHardState(groupId);
     }
-    try {
-      directory.markDamaged(damage);
-    } catch (IOException markerError) {
-      damage.addSuppressed(markerError);
+
+    @Override
+    public byte @Nullable [] findRow(int groupId, byte[] key) throws IOException {
+      return store.findRecoveredRow(groupId, key);
     }
-    return new DamagedDataException(
-        "restart the node to move its damaged data aside and rebuild it from peers", damage);
   }
 }

@@ -1,12 +1,14 @@
 package dev.pawl.storage;
 
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /**
  * One event loop's access to the node's WAL and state store.
  *
  * <p>Only that loop calls this object and those it returns. No method blocks, and every callback
- * runs later on that loop. An I/O error is not reported to callers: it stops the node.
+ * runs later on that loop. An I/O error is not reported to callers: it stops the node. Damage is
+ * reported to the {@linkplain #setDamageListener listener}.
  */
 public interface Storage {
   /** Returns the groups, of any loop, that had a log or a store when the node started. */
@@ -30,4 +32,20 @@ public interface Storage {
 
   /** Returns whether the volume has room for new intake. */
   boolean hasFreeSpace();
+
+  /**
+   * Binds the node's files to it, so that no other node starts on them. Call it in each boot, once
+   * the node's membership of that cluster is durable.
+   */
+  void setOwner(long clusterId, int nodeId);
+
+  /**
+   * Sets the receiver of the id of each open group whose rows or unreleased entries are damaged.
+   * Pending callbacks of that group may never run, and the listener must call {@link #deleteGroup}.
+   * A group whose damage is found at start-up is already deleted.
+   */
+  void setDamageListener(IntConsumer listener);
+
+  /** Deletes what was kept of a damaged group. Call it once peers have rebuilt the group. */
+  void deleteQuarantinedData(int groupId);
 }

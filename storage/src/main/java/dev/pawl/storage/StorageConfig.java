@@ -18,7 +18,7 @@ public record StorageConfig(Duration historyAge, long historyBytes, long logByte
   public static final StorageConfig DEFAULT =
       new StorageConfig(Duration.ofHours(24), AUTOMATIC, AUTOMATIC);
 
-  private static final long MIN_LOG_BYTES = 1 << 20;
+  private static final long MIN_LOG_BYTES = 64 << 10;
   private static final long MAX_AUTOMATIC_LOG_BYTES = 8L << 30;
 
   public StorageConfig {

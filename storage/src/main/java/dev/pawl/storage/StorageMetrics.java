@@ -6,6 +6,8 @@ package dev.pawl.storage;
  * @param fsyncNanos the total duration of WAL commits, each a write and an fsync
  * @param pendingFsyncNanos how long the WAL's current commit has run; 0 if there is none
  * @param storeWrittenBytes the output of batches, merges and snapshot installs
+ * @param scrubbedBytes what the scrubber has read
+ * @param damagedFileCount the damaged files that recovery, reads and the scrubber have found
  */
 public record StorageMetrics(
     long fsyncCount,
@@ -15,4 +17,6 @@ public record StorageMetrics(
     long walSizeBytes,
     long storeWrittenBytes,
     long storeSizeBytes,
-    long freeBytes) {}
+    long freeBytes,
+    long scrubbedBytes,
+    long damagedFileCount) {}

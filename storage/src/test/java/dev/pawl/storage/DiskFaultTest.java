@@ -7,9 +7,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.UnsupportedFormatException;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -26,10 +26,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
   private static final int ENTRY_COUNT = 200;
+  private static final int OTHER_GROUP_ID = 2;
   private static final int PAYLOAD_BYTES = 1000;
   private static final String VALUE = "a value that the test can find in a run";
 
@@ -40,6 +42,7 @@ class DiskFaultTest {
   @BeforeEach
   void openNodeWithData() {
     node = new DiskNode(directory, SMALL_CONFIG);
+    node.getLog(OTHER_GROUP_ID).saveHardState(new byte[] {1});
     node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
     node.syncLogs();
     node.writeDurably(1, createBatch("key", VALUE));
@@ -62,7 +65,7 @@ class DiskFaultTest {
     node.close();
     node.open();
     node.syncer =
-        channel -> {
+        file -> {
           throw new IOException("power loss");
         };
     node.appendEntries(1, 1, 1, PAYLOAD_BYTES);
@@ -71,32 +74,29 @@ class DiskFaultTest {
     node.close();
     flipBit(node.listFiles("wal", ".wal").getLast(), getPayload(ENTRY_COUNT + 1));
 
-    node.syncer = channel -> channel.force(false);
+    node.syncer = FileHandle::sync;
     node.open();
     assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
     node.appendEntries(1, 2, 1, 10);
     node.syncLogs();
     node.restart();
     assertThat(node.readHistory(1, ENTRY_COUNT + 1)).hasSize(ENTRY_COUNT + 1);
-    assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+    assertThat(node.getNodeStorage().hasQuarantinedData()).isFalse();
   }
 
   @Test
-  void stopsOnDamagedEntryThatOnlyAReadFinds() throws IOException {
+  void emptiesGroupWhoseUnreleasedEntryIsDamaged() throws IOException {
     flipBit(node.listFiles("wal", ".wal").getFirst(), getPayload(3));
     List<Object> results = new ArrayList<>();
-    node.getLog(1).read(1, 1 << 20, results::add);
+    node.getLog(1).read(3, 1 << 20, results::add);
 
-    assertThat(node.awaitFatalError())
-        .isInstanceOf(DamagedDataException.class)
-        .hasMessageContainingAll("restart the node", "0000000000.wal", "checksum mismatch");
-    node.closeAndRunCallbacks();
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
     assertThat(results).isEmpty();
-    checkOpensEmptyWithQuarantine();
+    checkGroupIsEmptyWithQuarantine();
   }
 
   @Test
-  void stopsOnDamagedRowEvenIfTheQueryCatchesTheError() throws IOException {
+  void emptiesGroupWithDamagedRowEvenIfTheQueryCatchesTheError() throws IOException {
     WriteBatch batch = new WriteBatch();
     for (int index = 100; index < 200; index++) {
       batch.put(TestNode.encodeText("row" + index), getPayload(index));
@@ -117,27 +117,40 @@ class DiskFaultTest {
             },
             results::add);
 
-    assertThat(node.awaitFatalError()).isInstanceOf(DamagedDataException.class);
-    node.closeAndRunCallbacks();
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
     assertThat(results).isEmpty();
-    checkOpensEmptyWithQuarantine();
+    checkGroupIsEmptyWithQuarantine();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wal", "wal/.wal", "state", "state/.run", "state/MANIFEST"})
+  @ValueSource(strings = {"wal", "state", "state/MANIFEST"})
   void quarantinesDataWithMissingFile(String name) throws IOException {
     node.close();
-    FileOperations.deleteRecursively(findFile(name));
+    LocalPlatform.deleteRecursively(findFile(name));
+    checkOpensEmptyWithQuarantine();
+  }
+
+  @Test
+  void quarantinesDataWithTruncatedManifest() throws IOException {
+    node.close();
+    truncateFile(findFile("state/MANIFEST"));
     checkOpensEmptyWithQuarantine();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wal/.wal", "state/.run", "state/MANIFEST"})
-  void quarantinesDataWithTruncatedFile(String name) throws IOException {
+  @CsvSource({"wal/.wal, true", "wal/.wal, false", "state/.run, true", "state/.run, false"})
+  void emptiesGroupWithMissingOrTruncatedFile(String name, boolean isMissing) throws IOException {
     node.close();
-    byte[] bytes = Files.readAllBytes(findFile(name));
-    Files.write(findFile(name), Arrays.copyOf(bytes, bytes.length / 2));
-    checkOpensEmptyWithQuarantine();
+    if (isMissing) {
+      Files.delete(findFile(name));
+    } else {
+      truncateFile(findFile(name));
+    }
+    node.open();
+    node.getLog(1).read(ENTRY_COUNT / 5, 1, _ -> {});
+
+    node.waitUntil(() -> node.getLog(1).getLastIndex() == 0);
+    checkGroupIsEmptyWithQuarantine();
   }
 
   @Test
@@ -152,7 +165,7 @@ class DiskFaultTest {
     node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
     node.syncLogs();
     node.close();
-    FileOperations.deleteRecursively(findFile("state"));
+    LocalPlatform.deleteRecursively(findFile("state"));
     Files.move(oldState, findFile("state"));
     checkOpensEmptyWithQuarantine();
   }
@@ -160,8 +173,8 @@ class DiskFaultTest {
   @Test
   void confirmsNothingAfterFailedFsync() {
     node.syncer =
-        channel -> {
-          node.syncer = laterChannel -> laterChannel.force(false);
+        file -> {
+          node.syncer = FileHandle::sync;
           throw new IOException("Input/output error");
         };
     List<String> confirmations = new ArrayList<>();
@@ -180,7 +193,7 @@ class DiskFaultTest {
   @Test
   void reportsHungFsyncAndConfirmsOnlyAfterIt() {
     CompletableFuture<Void> hangEnded = new CompletableFuture<>();
-    node.syncer = channel -> hangEnded.join();
+    node.syncer = file -> hangEnded.join();
     List<String> confirmations = new ArrayList<>();
     node.appendEntries(1, 1, 1, 10);
     node.getStorage().sync(() -> confirmations.add("durable"));
@@ -215,23 +228,34 @@ class DiskFaultTest {
     node.close();
     ByteBuffer manifest = ByteBuffer.allocate(2 * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     CRC32C checksum = new CRC32C();
-    checksum.update(manifest.putInt(2).array(), 0, Integer.BYTES);
+    checksum.update(manifest.putInt(3).array(), 0, Integer.BYTES);
     Files.write(findFile("state/MANIFEST"), manifest.putInt((int) checksum.getValue()).array());
     assertThatThrownBy(node::open)
         .cause()
         .isInstanceOf(UnsupportedFormatException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
     assertThat(directory.resolve("damaged-1")).doesNotExist();
+  }
+
+  private void checkGroupIsEmptyWithQuarantine() {
+    node.syncLogs();
+    node.restart();
+    assertThat(node.getStorage().getRecoveredGroupIds()).containsExactly(OTHER_GROUP_ID);
+    assertThat(node.readRows(1)).isEmpty();
+    checkGroupIsUsableAndQuarantineIsKept();
   }
 
   private void checkOpensEmptyWithQuarantine() {
     node.open();
-    assertThat(node.getNodeStorage().getQuarantineDirectory().orElseThrow()).isNotEmptyDirectory();
     assertThat(node.getStorage().getRecoveredGroupIds()).isEmpty();
+    checkGroupIsUsableAndQuarantineIsKept();
+  }
+
+  private void checkGroupIsUsableAndQuarantineIsKept() {
     node.appendEntries(1, 1, 1, 10);
     node.syncLogs();
     node.restart();
-    assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+    assertThat(directory.resolve("damaged-2")).doesNotExist();
     assertThat(node.getLog(1).getLastIndex()).isEqualTo(1);
     assertThat(directory.resolve("damaged-1")).isNotEmptyDirectory();
     node.getNodeStorage().deleteQuarantinedData();
@@ -248,6 +272,11 @@ class DiskFaultTest {
 
   private static byte[] getPayload(long index) {
     return createEntry(index, 1, PAYLOAD_BYTES).payload();
+  }
+
+  private static void truncateFile(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
   }
 
   private static void flipBit(Path file, byte[] within) throws IOException {

@@ -2,11 +2,13 @@ package dev.pawl.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.Preallocation;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.Platform;
+import dev.pawl.storage.local.LocalFileSystem;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A {@link NodeStorage} on real files, with a mock volume size and an injectable fsync. */
@@ -26,11 +29,16 @@ final class DiskNode extends TestNode {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** Stands in for {@link FileHandle#sync}. */
+  interface Syncer {
+    void sync(FileHandle file) throws IOException;
+  }
+
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   volatile long freeBytes = VOLUME_BYTES;
   volatile boolean isAllocationRefused;
   final AtomicInteger refusedAllocationCount = new AtomicInteger();
-  volatile FileSyncer syncer = FileSyncer.FDATASYNC;
+  volatile Syncer syncer = FileHandle::sync;
 
   private final Path directory;
   private final StorageConfig config;
@@ -48,14 +56,14 @@ final class DiskNode extends TestNode {
     callbacks.clear();
     fatalErrors.clear();
     try {
-      Volume volume = new Volume(VOLUME_BYTES, () -> freeBytes, this::allocateFile);
+      Platform platform = LocalPlatform.create(new FaultyFileSystem());
       nodeStorage =
-          NodeStorage.open(
-              directory, config, fatalErrors::add, volume, channel -> syncer.sync(channel));
+          NodeStorage.open(platform, directory, config, Format1Check.NONE, fatalErrors::add);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
     storage = nodeStorage.createLoopStorage(callbacks::add);
+    deleteGroupsOnDamage();
   }
 
   NodeStorage getNodeStorage() {
@@ -112,14 +120,6 @@ final class DiskNode extends TestNode {
     runCallbacksUntil(callbacks::isEmpty);
   }
 
-  private boolean allocateFile(Path path, long sizeBytes) throws IOException {
-    if (isAllocationRefused) {
-      refusedAllocationCount.incrementAndGet();
-      return false;
-    }
-    return Preallocation.allocateFile(path, sizeBytes);
-  }
-
   void runCallbacksUntil(BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
@@ -132,6 +132,73 @@ final class DiskNode extends TestNode {
       } catch (InterruptedException error) {
         throw new AssertionError(error);
       }
+    }
+  }
+
+  private final class FaultyFileSystem extends LocalFileSystem {
+    FaultyFileSystem() throws IOException {
+      super(directory);
+    }
+
+    @Override
+    public long getTotalBytes() {
+      return VOLUME_BYTES;
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return freeBytes;
+    }
+
+    @Override
+    public boolean tryAllocate(Path file, long offset, long end) throws IOException {
+      if (isAllocationRefused) {
+        refusedAllocationCount.incrementAndGet();
+        return false;
+      }
+      return super.tryAllocate(file, offset, end);
+    }
+
+    @Override
+    public FileHandle open(Path file, Access access) throws IOException {
+      return new FaultyFile(super.open(file, access), () -> syncer);
+    }
+  }
+
+  private record FaultyFile(FileHandle file, Supplier<Syncer> syncer) implements FileHandle {
+    @Override
+    public void sync() throws IOException {
+      syncer.get().sync(file);
+    }
+
+    @Override
+    public long getSizeBytes() throws IOException {
+      return file.getSizeBytes();
+    }
+
+    @Override
+    public int read(long offset, byte[] target, int length) throws IOException {
+      return file.read(offset, target, length);
+    }
+
+    @Override
+    public void prefetch(long offset, int length) throws IOException {
+      file.prefetch(offset, length);
+    }
+
+    @Override
+    public void write(ByteBuffer bytes, long offset) throws IOException {
+      file.write(bytes, offset);
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      file.truncate(sizeBytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
     }
   }
 }

@@ -5,6 +5,7 @@ import static dev.pawl.storage.TestNode.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ class KilledProcessTest {
     for (int round = 1; round <= 3; round++) {
       long[] confirmedIndexes = runAndKillChild(round * 1500);
       try (DiskNode node = new DiskNode(directory, CONFIG)) {
-        assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+        assertThat(node.getNodeStorage().hasQuarantinedData()).isFalse();
         for (int groupId = 0; groupId < LOOP_COUNT; groupId++) {
           checkGroup(node, groupId, confirmedIndexes[groupId]);
         }
@@ -84,7 +85,11 @@ class KilledProcessTest {
   record Child(Storage storage, int groupId) {
     public static void main(String[] arguments) throws IOException {
       NodeStorage node =
-          NodeStorage.open(Path.of(arguments[0]), CONFIG, error -> Runtime.getRuntime().halt(1));
+          LocalPlatform.openStorage(
+              Path.of(arguments[0]),
+              CONFIG,
+              Format1Check.NONE,
+              error -> Runtime.getRuntime().halt(1));
       for (int groupId = 0; groupId < LOOP_COUNT; groupId++) {
         ExecutorService loop = Executors.newSingleThreadExecutor();
         loop.execute(new Child(node.createLoopStorage(loop), groupId)::appendNextEntry);

@@ -12,13 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeDirectoryTest {
   @Test
   void onlyOwnerCanReadData(@TempDir Path root) throws IOException {
-    try (NodeDirectory directory = NodeDirectory.lock(root)) {
-      directory.createDataIfAbsent();
+    new DiskNode(root, DiskNode.SMALL_CONFIG).close();
 
-      for (Path path : new Path[] {directory.getWalPath(), directory.getStatePath()}) {
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path.getParent())))
-            .isEqualTo("rwx------");
-      }
-    }
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("data"))))
+        .isEqualTo("rwx------");
   }
 }

@@ -1,9 +1,15 @@
 package dev.pawl.storage;
 
-import static dev.pawl.storage.TestNode.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,20 +23,29 @@ class SimulatedDiskTest extends StorageContract<SimulatedNode> {
   }
 
   @Test
-  void crashKeepsIndependentPrefixesOfLogAndStore() {
-    Set<List<Long>> outcomes = new HashSet<>();
+  void crashKeepsAnySubsetOfUnsyncedSectorsAndNames() throws IOException {
+    Path first = Path.of("/first");
+    Path second = Path.of("/second");
+    Set<String> contents = new HashSet<>();
+    Set<List<Path>> names = new HashSet<>();
     for (int seed = 0; seed < 200; seed++) {
-      node = new SimulatedNode(seed);
-      node.appendEntries(1, 1, 2, 1);
-      node.getStore(1).write(createBatch("a", ""), () -> {}, () -> {});
-      node.awaitCallback(
-          onVisible -> node.getStore(1).write(createBatch("b", ""), onVisible, () -> {}));
-      node.restart();
-      Set<String> keys = node.readRows(1).keySet();
-      assertThat(keys).isNotEqualTo(Set.of("b"));
-      outcomes.add(List.of(node.getLog(1).getLastIndex(), (long) keys.size()));
+      SimulatedDisk disk = new SimulatedNode(seed).getDisk();
+      FileSystem files = disk.createPlatform().files();
+      assertThat(FileOperations.tryWriteFile(files, first, new byte[1024])).isTrue();
+      files.syncDirectory(first.getRoot());
+      try (FileHandle file = files.open(first, FileSystem.Access.WRITE)) {
+        file.write(ByteBuffer.wrap(new byte[] {1}), 0);
+        file.write(ByteBuffer.wrap(new byte[] {1}), 512);
+      }
+      files.rename(first, second);
+      files.createFile(Path.of("/third"));
+      disk.crash();
+      names.add(disk.listFiles(first.getRoot()));
+      byte[] bytes = disk.readFile(disk.listFiles(first.getRoot()).getFirst());
+      contents.add(bytes[0] + "," + bytes[512]);
     }
-    assertThat(outcomes).hasSize(9);
+    assertThat(contents).containsExactlyInAnyOrder("0,0", "0,1", "1,0", "1,1");
+    assertThat(names).hasSize(4);
   }
 
   @Test
@@ -39,20 +54,32 @@ class SimulatedDiskTest extends StorageContract<SimulatedNode> {
     node.getStorage().sync(() -> events.add("before crash"));
     node.restart();
     node.getDisk().setHung(true);
+    node.appendEntries(1, 1, 1, 1);
     node.getStorage().sync(() -> events.add("after crash"));
-    node.runUntilIdle();
+    node.runFor(Duration.ofSeconds(10));
     assertThat(events).isEmpty();
 
     node.getDisk().setHung(false);
-    node.runUntilIdle();
+    node.runFor(Duration.ofSeconds(10));
     assertThat(events).containsExactly("after crash");
   }
 
   @Test
   void slowDiskDelaysSyncs() {
     node.getDisk().setExtraLatencyNanos(1_000_000_000);
+    node.appendEntries(1, 1, 1, 1);
     node.syncLogs();
-    assertThat(node.getNowNanos()).isGreaterThan(1_000_000_000);
+    assertThat(node.getMonotonicNanos()).isGreaterThan(1_000_000_000);
+  }
+
+  /** Otherwise the first commit in that file would wait for all of its zeros. */
+  @Test
+  void preparedSegmentFileIsSynced() {
+    node.getStorage();
+    node.runFor(Duration.ofSeconds(1));
+    assertThat(node.listFiles("data/wal", ".spare"))
+        .isNotEmpty()
+        .noneMatch(node.getDisk()::hasUnsyncedChanges);
   }
 
   @Test
@@ -77,7 +104,7 @@ class SimulatedDiskTest extends StorageContract<SimulatedNode> {
     SimulatedNode other = createNode();
     new LogModelChecker(node, 5).runOperations(500);
     new LogModelChecker(other, 5).runOperations(500);
-    assertThat(other.getNowNanos()).isPositive().isEqualTo(node.getNowNanos());
+    assertThat(other.getMonotonicNanos()).isPositive().isEqualTo(node.getMonotonicNanos());
     assertThat(other.getLog(0).getBaseIndex()).isEqualTo(node.getLog(0).getBaseIndex());
   }
 }

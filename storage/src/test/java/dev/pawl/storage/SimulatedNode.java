@@ -1,14 +1,30 @@
 package dev.pawl.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** A {@link SimulatedDisk} with its own event queue. */
-final class SimulatedNode extends TestNode {
+/** A {@link SimulatedDisk} with its own event queue and clock. */
+final class SimulatedNode extends TestNode implements Scheduler {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Ends a test's operation after a failed I/O, as the node's exit would. */
+  static final class StoppedException extends RuntimeException {
+    StoppedException(Throwable cause) {
+      super(cause);
+    }
+  }
+
   private record Event(long dueNanos, Runnable task) {}
 
   private final PriorityQueue<Event> events =
@@ -18,37 +34,74 @@ final class SimulatedNode extends TestNode {
   private long nowNanos;
   private Storage storage;
 
+  /** The storage opens at its first use, in this and each later boot. */
   SimulatedNode(long seed) {
-    disk =
-        new SimulatedDisk(
-            new SplittableRandom(seed),
-            (delayNanos, task) -> events.add(new Event(nowNanos + delayNanos, task)));
-    storage = disk.createLoopStorage(callbacks::add);
+    disk = new SimulatedDisk(new SplittableRandom(seed), this);
+    disk.setFatalErrorHandler(
+        error -> {
+          throw new StoppedException(error);
+        });
   }
 
   SimulatedDisk getDisk() {
     return disk;
   }
 
-  long getNowNanos() {
+  /** Returns the files below {@code directory} of the node's whose names end in {@code suffix}. */
+  List<Path> listFiles(String directory, String suffix) {
+    return disk.listFiles(SimulatedDisk.DIRECTORY.resolve(directory)).stream()
+        .filter(path -> path.toString().endsWith(suffix))
+        .toList();
+  }
+
+  long getDamagedFileCount() {
+    return disk.getStorage().getMetrics().damagedFileCount();
+  }
+
+  void runFor(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
+    events.add(new Event(endNanos, () -> {}));
+    waitUntil(() -> nowNanos >= endNanos);
+  }
+
+  /** Ends the process, without a power loss. */
+  void kill() {
+    disk.kill();
+    storage = null;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, task));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
     return nowNanos;
   }
 
-  void runUntilIdle() {
-    waitUntil(() -> events.isEmpty() && callbacks.isEmpty());
+  @Override
+  public long getEpochMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
   }
 
   @Override
   public Storage getStorage() {
+    if (storage == null) {
+      storage = disk.createLoopStorage(callbacks::add);
+      deleteGroupsOnDamage();
+    }
     return storage;
   }
 
   @Override
   public void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = nowNanos + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (callbacks.isEmpty()) {
         Event event = events.remove();
         nowNanos = event.dueNanos;
+        assertThat(nowNanos).as("the simulated time").isLessThan(deadlineNanos);
         event.task.run();
       } else {
         callbacks.remove().run();
@@ -59,7 +112,7 @@ final class SimulatedNode extends TestNode {
   @Override
   public void restart() {
     disk.crash();
-    storage = disk.createLoopStorage(callbacks::add);
+    storage = null;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.pawl.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -74,9 +75,10 @@ final class StateStoreBenchmark {
 
   private void open() throws IOException {
     node =
-        NodeStorage.open(
+        LocalPlatform.openStorage(
             directory,
             StorageConfig.DEFAULT,
+            Format1Check.NONE,
             error -> {
               error.printStackTrace();
               Runtime.getRuntime().halt(1);

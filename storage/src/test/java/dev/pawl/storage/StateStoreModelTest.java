@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.SnapshotStore.SnapshotSink;
 import dev.pawl.storage.SnapshotStore.SnapshotSource;
-import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.FileSyncer;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,11 +102,12 @@ class StateStoreModelTest {
       node.closeAndRunCallbacks();
       damageRandomFile();
       node.open();
-      if (node.getNodeStorage().getQuarantineDirectory().isPresent() || !checkRowsUnlessDamaged()) {
+      if (node.getNodeStorage().hasQuarantinedData() || !checkRowsUnlessDamaged()) {
         detectedCount++;
       }
       node.close();
-      FileOperations.deleteRecursively(directory.resolve("data"));
+      LocalPlatform.deleteRecursively(directory.resolve("data"));
+      LocalPlatform.deleteRecursively(directory.resolve("damaged-1"));
       openNode(random.nextLong());
     }
     // A spare file and a run's padding hold no row, so not all damage is detected.
@@ -228,13 +228,13 @@ class StateStoreModelTest {
     node.syncLogs();
     AtomicInteger remainingCount = new AtomicInteger(1 + random.nextInt(6));
     node.syncer =
-        channel -> {
+        file -> {
           boolean isStoreThread = Thread.currentThread().getName().startsWith("pawl-store");
           if (isStoreThread && remainingCount.decrementAndGet() == 0) {
-            channel.truncate(0);
+            file.truncate(0);
             throw new IOException("power loss");
           }
-          FileSyncer.FDATASYNC.sync(channel);
+          file.sync();
         };
     for (int count = 0; count < 6; count++) {
       writeBatch(groupId);
@@ -246,13 +246,13 @@ class StateStoreModelTest {
     }
     assertThat(node.awaitFatalError()).hasMessageContaining("power loss");
     node.closeAndRunCallbacks();
-    node.syncer = FileSyncer.FDATASYNC;
+    node.syncer = FileHandle::sync;
   }
 
   private void reopenAndCheckPrefix() {
     snapshotChecks.clear();
     node.open();
-    assertThat(node.getNodeStorage().getQuarantineDirectory()).isEmpty();
+    assertThat(node.getNodeStorage().hasQuarantinedData()).isFalse();
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       List<String> actual = describeRows(readSnapshot(node.getStore(groupId).openSnapshot()));
       List<NavigableMap<byte[], byte[]>> states = models.get(groupId).states;
@@ -281,17 +281,16 @@ class StateStoreModelTest {
   /** Checks every answer of a full scan, and returns false if the node reported damage. */
   private boolean checkRowsUnlessDamaged() {
     List<List<KeyValue>> answers = new ArrayList<>();
-    while (answers.size() < GROUP_COUNT && node.fatalErrors.isEmpty()) {
+    while (answers.size() < GROUP_COUNT && node.damagedGroupIds.isEmpty()) {
       int groupId = answers.size();
       node.getStore(groupId)
           .read(view -> view.scan(TestNode.ALL_KEYS, Integer.MAX_VALUE), answers::add);
-      node.runCallbacksUntil(() -> answers.size() > groupId || !node.fatalErrors.isEmpty());
+      node.waitUntil(() -> answers.size() > groupId || !node.damagedGroupIds.isEmpty());
     }
     for (int groupId = 0; groupId < answers.size(); groupId++) {
       assertThat(describeRows(answers.get(groupId))).isEqualTo(describeState(getRows(groupId)));
     }
-    assertThat(node.fatalErrors).allMatch(DamagedDataException.class::isInstance);
-    return node.fatalErrors.isEmpty();
+    return node.damagedGroupIds.isEmpty();
   }
 
   private static NavigableMap<byte[], byte[]> getRange(

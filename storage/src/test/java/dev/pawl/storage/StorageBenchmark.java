@@ -1,5 +1,6 @@
 package dev.pawl.storage;
 
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,9 @@ final class StorageBenchmark {
   }
 
   private void open() throws IOException {
-    node = NodeStorage.open(directory, StorageConfig.DEFAULT, Throwable::printStackTrace);
+    node =
+        LocalPlatform.openStorage(
+            directory, StorageConfig.DEFAULT, Format1Check.NONE, Throwable::printStackTrace);
     storage = node.createLoopStorage(callbacks::add);
   }
 

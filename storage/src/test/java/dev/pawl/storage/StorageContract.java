@@ -93,12 +93,9 @@ abstract class StorageContract<N extends TestNode> {
   @Test
   void stopsHistoryWhenVisitorReturnsFalse() {
     node.appendEntries(1, 1, 10, 10);
-    List<Long> visited = new ArrayList<>();
-    node.awaitCallback(
-        onDone ->
-            node.getLog(1)
-                .readHistory(8, entry -> visited.add(entry.index()) && entry.index() > 6, onDone));
-    assertThat(visited).containsExactly(8L, 7L, 6L);
+    assertThat(node.visitHistory(1, 8, 6).entries)
+        .extracting(LogEntry::index)
+        .containsExactly(8L, 7L, 6L);
   }
 
   @Test

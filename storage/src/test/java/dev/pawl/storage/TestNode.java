@@ -1,6 +1,7 @@
 package dev.pawl.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
 /** A node with one loop, which is the test's thread, and blocking forms of the storage calls. */
 public abstract class TestNode implements AutoCloseable {
   static final KeyRange ALL_KEYS = new KeyRange(new byte[0], new byte[] {-1, -1});
+
+  /** The groups that the storage has reported damaged, in all boots. */
+  final List<Integer> damagedGroupIds = new ArrayList<>();
 
   public abstract Storage getStorage();
 
@@ -65,6 +69,16 @@ public abstract class TestNode implements AutoCloseable {
     return texts;
   }
 
+  /** Call it in each boot. */
+  void deleteGroupsOnDamage() {
+    Storage storage = getStorage();
+    storage.setDamageListener(
+        groupId -> {
+          damagedGroupIds.add(groupId);
+          storage.deleteGroup(groupId);
+        });
+  }
+
   public GroupLog getLog(int groupId) {
     return getStorage().openLog(groupId);
   }
@@ -104,9 +118,16 @@ public abstract class TestNode implements AutoCloseable {
 
   /** Returns the retained entries up to {@code lastIndex}, oldest first. */
   public List<LogEntry> readHistory(int groupId, long lastIndex) {
-    List<LogEntry> entries = new ArrayList<>();
-    awaitCallback(onDone -> getLog(groupId).readHistory(lastIndex, entries::add, onDone));
-    return entries.reversed();
+    HistoryCollector history = visitHistory(groupId, lastIndex, 0);
+    assertThat(history.damage).isNull();
+    return history.entries.reversed();
+  }
+
+  /** Visits the retained entries from {@code lastIndex} down to {@code firstIndex}. */
+  HistoryCollector visitHistory(int groupId, long lastIndex, long firstIndex) {
+    HistoryCollector history = new HistoryCollector(firstIndex);
+    awaitCallback(onDone -> getLog(groupId).readHistory(lastIndex, history, onDone));
+    return history;
   }
 
   public void writeDurably(int groupId, WriteBatch batch) {

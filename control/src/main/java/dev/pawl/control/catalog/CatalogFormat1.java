@@ -39,7 +39,7 @@ public final class CatalogFormat1 {
     return reader.readList(in -> new Mutation(readRow(in), in.readBoolean()));
   }
 
-  static Row readRow(WireReader in) {
+  public static Row readRow(WireReader in) {
     String kind = in.readString();
     return switch (kind) {
       case "ClusterRow" -> new ClusterRow(in.readVarint(), readPartitioner(in), in.readCount());

@@ -2,18 +2,24 @@ package dev.pawl.control.node;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogFormat1;
+import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.FormatVersions;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.Storage;
+import dev.pawl.storage.disk.ForeignDataException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +58,30 @@ public final class IdentityStore {
       requireEqual("node id", stored.nodeId(), nodeId);
       requireEqual("loop count", stored.identity().loopCount(), loopCount);
       identity = stored.identity();
+      storage.setOwner(identity.clusterId(), nodeId);
+    }
+  }
+
+  /** A {@link Format1Check}: the catalog in the store must be of the cluster that the WAL names. */
+  public static void checkCatalogCluster(Format1Check.StoredGroups groups) throws IOException {
+    byte[] row = groups.findRow(Frames.CATALOG_GROUP, "cluster".getBytes(StandardCharsets.UTF_8));
+    if (row == null) {
+      return;
+    }
+    WireReader reader = new WireReader(row);
+    FormatVersions.requireSupported("the catalog", reader.readByte(), 1);
+    long storeClusterId = ((ClusterRow) CatalogFormat1.readRow(reader)).clusterId();
+    byte[] hardState = groups.getHardState(GROUP_ID);
+    long walClusterId =
+        hardState.length == 0
+            ? NodeStatus.NO_CLUSTER
+            : readStored(new WireReader(hardState)).identity().clusterId();
+    if (storeClusterId != walClusterId) {
+      throw new ForeignDataException(
+          "data/state belongs to cluster %x, but data/wal belongs to %s"
+              .formatted(
+                  storeClusterId,
+                  hardState.length == 0 ? "none" : "cluster " + Long.toHexString(walClusterId)));
     }
   }
 
@@ -126,7 +156,11 @@ public final class IdentityStore {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, new Stored(nodeId, next));
     log.saveHardState(writer.toByteArray());
-    storage.sync(onDurable);
+    storage.sync(
+        () -> {
+          storage.setOwner(next.clusterId(), nodeId);
+          onDurable.run();
+        });
   }
 
   void publishAddresses() {

@@ -165,6 +165,10 @@ final class Metrics {
         sample.storeWrittenBytes());
     writeMetric(text, "store_size_bytes", "Size of the store", sample.storeSizeBytes());
     writeMetric(text, "disk_free_bytes", "Free space of the data directory", sample.freeBytes());
+    writeMetric(
+        text, "scrubbed_bytes_total", "Bytes read to find latent damage", sample.scrubbedBytes());
+    writeMetric(
+        text, "damaged_files_total", "Damaged files that were found", sample.damagedFileCount());
   }
 
   private long sumEngines(Function<EngineMetrics, Counter> selector) {

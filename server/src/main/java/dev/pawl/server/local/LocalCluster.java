@@ -11,7 +11,7 @@ import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.Credentials;
 import dev.pawl.server.config.NodeConfig;
-import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -121,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
       LocalConfiguration.addMissingNodes(new ClusterDirectory(root), spec);
       return new LocalCluster(root, true);
     } catch (IOException | RuntimeException e) {
-      FileOperations.deleteRecursively(root);
+      LocalPlatform.deleteRecursively(root);
       throw e;
     }
   }
@@ -232,7 +232,7 @@ public final class LocalCluster implements AutoCloseable {
     if (findProcess(nodeId).isPresent()) {
       throw new IllegalStateException("node " + nodeId + " is running");
     }
-    FileOperations.deleteRecursively(getDataDirectory(nodeId));
+    LocalPlatform.deleteRecursively(getDataDirectory(nodeId));
   }
 
   /** Kills and deletes a temporary cluster. Any other keeps running. */
@@ -308,7 +308,7 @@ public final class LocalCluster implements AutoCloseable {
       isDestroyed = true;
       try {
         killAll();
-        FileOperations.deleteRecursively(directory);
+        LocalPlatform.deleteRecursively(directory);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,7 +1,5 @@
 package dev.pawl.storage.disk;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -15,11 +13,6 @@ public final class BackgroundTasks {
 
   public BackgroundTasks(Consumer<Throwable> onFatalError) {
     this.onFatalError = onFatalError;
-  }
-
-  public static ExecutorService createPool(String name, int threadCount) {
-    return Executors.newFixedThreadPool(
-        threadCount, Thread.ofPlatform().daemon().name("pawl-" + name + "-", 0).factory());
   }
 
   /** Runs {@code task} on the calling thread, unless a task has failed. */

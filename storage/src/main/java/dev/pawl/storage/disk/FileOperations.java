@@ -1,36 +1,63 @@
 package dev.pawl.storage.disk;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
-/** File system operations that {@link Files} lacks. */
+/** Sequences of {@link FileSystem} calls. */
 public final class FileOperations {
   private FileOperations() {}
 
-  /** Renames a file or directory within its parent, atomically and durably. */
-  public static void renameDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncParentDirectory(target);
+  /** Creates a file of {@code sizeBytes}. Returns false, leaving no file, if it does not fit. */
+  public static boolean tryCreateFile(FileSystem files, Path path, long sizeBytes)
+      throws IOException {
+    files.createFile(path);
+    boolean isAllocated = files.tryAllocate(path, 0, sizeBytes);
+    if (!isAllocated) {
+      files.delete(path);
+    }
+    return isAllocated;
   }
 
-  public static void syncParentDirectory(Path path) throws IOException {
-    try (FileChannel directory = FileChannel.open(path.toAbsolutePath().resolveSibling("."))) {
-      directory.force(true);
+  /** Replaces a file, not atomically, and syncs its content. Returns whether it fits. */
+  public static boolean tryWriteFile(FileSystem files, Path path, byte[] content)
+      throws IOException {
+    files.delete(path);
+    if (!tryCreateFile(files, path, content.length)) {
+      return false;
+    }
+    try (FileHandle file = files.open(path, FileSystem.Access.WRITE)) {
+      file.write(ByteBuffer.wrap(content), 0);
+      file.sync();
+    }
+    return true;
+  }
+
+  /** Opens a file that must exist. */
+  public static FileHandle openStored(FileSystem files, Path path, FileSystem.Access access)
+      throws IOException {
+    try {
+      return files.open(path, access);
+    } catch (NoSuchFileException missing) {
+      throw new DamagedDataException(path + " is missing");
     }
   }
 
-  public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
+  /** Returns up to {@code maxBytes} from the start of a file that must exist. */
+  public static byte[] readFile(FileSystem files, Path path, int maxBytes) throws IOException {
+    try (FileHandle file = openStored(files, path, FileSystem.Access.READ)) {
+      return file.readBytes(0, maxBytes);
+    }
+  }
+
+  public static void deleteRecursively(FileSystem files, Path path) throws IOException {
+    FileSystem.Attributes attributes = files.findAttributes(path);
+    if (attributes != null && attributes.isDirectory()) {
+      for (String name : files.listNames(path)) {
+        deleteRecursively(files, path.resolve(name));
       }
     }
+    files.delete(path);
   }
 }

@@ -1,7 +1,6 @@
 package dev.pawl.storage.disk;
 
 import java.io.IOException;
-import java.nio.file.Path;
 
 /** The size and free space of the file system that holds a node's directory. Thread-safe. */
 public final class Volume {
@@ -9,23 +8,17 @@ public final class Volume {
   private static final long MAX_HEADROOM_BYTES = 16L << 30;
 
   private final long totalBytes;
-  private final FreeSpaceProbe probe;
-  private final FileAllocator allocator;
+  private final FileSystem files;
   private volatile long freeBytes;
 
-  public Volume(long totalBytes, FreeSpaceProbe probe, FileAllocator allocator) throws IOException {
-    this.totalBytes = totalBytes;
-    this.probe = probe;
-    this.allocator = allocator;
+  Volume(FileSystem files) throws IOException {
+    this.files = files;
+    totalBytes = files.getTotalBytes();
     refresh();
   }
 
   public void refresh() throws IOException {
-    freeBytes = probe.getFreeBytes();
-  }
-
-  public FileAllocator getAllocator() {
-    return allocator;
+    freeBytes = files.getFreeBytes();
   }
 
   public long getTotalBytes() {
@@ -53,15 +46,5 @@ public final class Volume {
 
   private long getReserveBytes() {
     return Math.min(MAX_RESERVE_BYTES, totalBytes / 16);
-  }
-
-  /** See {@link Preallocation#allocateFile}. */
-  public interface FileAllocator {
-    boolean allocateFile(Path path, long sizeBytes) throws IOException;
-  }
-
-  /** Asks the file system for its free space. */
-  public interface FreeSpaceProbe {
-    long getFreeBytes() throws IOException;
   }
 }

@@ -1,4 +1,4 @@
-/** Files, free space and failure handling that the WAL and the state store share. */
+/** The interfaces to files and threads, and the handling of space, failure and ownership. */
 @NullMarked
 package dev.pawl.storage.disk;
 

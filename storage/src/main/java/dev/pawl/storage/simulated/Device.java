@@ -1,63 +1,87 @@
 package dev.pawl.storage.simulated;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The timing of a simulated disk: random latencies, slowness and hangs. */
+/** The timing and the errors of a simulated disk. They outlast a process. */
 final class Device {
+  /** A kind of I/O, with its typical latency. */
+  enum Operation {
+    READ(50_000),
+    WRITE(100_000),
+    METADATA(20_000),
+    SYNC(300_000);
+
+    private final long typicalNanos;
+
+    Operation(long typicalNanos) {
+      this.typicalNanos = typicalNanos;
+    }
+  }
+
   private final RandomGenerator random;
   private final Scheduler scheduler;
-  private final List<Runnable> stalledTasks = new ArrayList<>();
+  private final List<Runnable> stalledThreads = new ArrayList<>();
   private long extraLatencyNanos;
-  private boolean hung;
-  private int bootNumber;
+  private boolean isHung;
+  private boolean failsNextSync;
+  private long changeCount;
+  private long maxChangeCount = Long.MAX_VALUE;
 
   Device(RandomGenerator random, Scheduler scheduler) {
     this.random = random;
     this.scheduler = scheduler;
   }
 
-  RandomGenerator getRandom() {
-    return random;
-  }
-
-  int getBootNumber() {
-    return bootNumber;
-  }
-
-  /** Runs {@code task} after about {@code typicalNanos}, unless the node crashes first. */
-  void schedule(long typicalNanos, Runnable task) {
-    long maxNanos = typicalNanos * (random.nextInt(50) == 0 ? 10 : 2);
-    int scheduledBootNumber = bootNumber;
-    scheduler.schedule(
-        random.nextLong(typicalNanos / 4, maxNanos) + extraLatencyNanos,
-        () -> {
-          if (scheduledBootNumber != bootNumber) {
-            return;
-          }
-          if (hung) {
-            stalledTasks.add(task);
-          } else {
-            task.run();
-          }
-        });
+  /** Takes the time of an operation, if the caller can block, and then throws if it must fail. */
+  void perform(Operation operation, SimulatedThreads threads) throws IOException {
+    if (threads.canBlock()) {
+      threads.sleep(Duration.ofNanos(drawLatencyNanos(operation)));
+      while (isHung) {
+        threads.block(stalledThreads::add);
+      }
+    }
+    if (operation == Operation.SYNC && failsNextSync) {
+      failsNextSync = false;
+      throw new IOException("Input/output error in a simulated fsync");
+    }
+    if (operation != Operation.READ && ++changeCount > maxChangeCount) {
+      throw new IOException("Input/output error on a simulated disk that has failed");
+    }
   }
 
   void setExtraLatencyNanos(long extraLatencyNanos) {
     this.extraLatencyNanos = extraLatencyNanos;
   }
 
-  void setHung(boolean hung) {
-    this.hung = hung;
-    if (!hung) {
-      stalledTasks.forEach(task -> schedule(100_000, task));
-      stalledTasks.clear();
+  void setHung(boolean isHung) {
+    this.isHung = isHung;
+    if (!isHung) {
+      stalledThreads.forEach(
+          wakeUp -> scheduler.schedule(drawLatencyNanos(Operation.READ), wakeUp));
+      stalledThreads.clear();
     }
   }
 
-  void dropPendingTasks() {
-    bootNumber++;
-    stalledTasks.clear();
+  void failNextSync() {
+    failsNextSync = true;
+  }
+
+  void failAfterChanges(long count) {
+    maxChangeCount = changeCount + count;
+  }
+
+  void clearFailures() {
+    failsNextSync = false;
+    maxChangeCount = Long.MAX_VALUE;
+  }
+
+  private long drawLatencyNanos(Operation operation) {
+    long maxNanos = operation.typicalNanos * (random.nextInt(50) == 0 ? 10 : 2);
+    return random.nextLong(operation.typicalNanos / 4, maxNanos)
+        + (operation == Operation.SYNC ? extraLatencyNanos : 0);
   }
 }

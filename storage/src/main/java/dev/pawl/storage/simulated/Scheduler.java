@@ -1,7 +1,9 @@
 package dev.pawl.storage.simulated;
 
-/** The simulation's event queue. */
-public interface Scheduler {
+import dev.pawl.protocol.Clock;
+
+/** The simulation's event queue, and the time in it. */
+public interface Scheduler extends Clock {
   /** Runs {@code task} after {@code delayNanos} of simulated time, never inside this call. */
   void schedule(long delayNanos, Runnable task);
 }

@@ -1,137 +1,226 @@
 package dev.pawl.storage.simulated;
 
+import dev.pawl.storage.Format1Check;
+import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.Storage;
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.Platform;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One node's disk in a single-threaded, deterministic simulation.
+ * One node's disk in a single-threaded, deterministic simulation, with the real {@link NodeStorage}
+ * on it.
  *
- * <p>A boot calls {@link #createLoopStorage} once per loop, and ends with {@link #crash}, {@link
- * #wipe} or {@link #restore}. Objects of an ended boot write nothing and run no callback. Slowness,
- * a hang and fullness outlast a boot.
+ * <p>A process calls {@link #createLoopStorage} once per loop, and ends with {@link #kill}, {@link
+ * #crash}, {@link #wipe} or {@link #restore}. Objects of an ended process write nothing and run no
+ * callback. Slowness, a hang and fullness outlast a process.
  */
 public final class SimulatedDisk {
+  /** The node's directory. */
+  public static final Path DIRECTORY = Path.of("/node");
+
+  /** Budgets so small that a test reaches flushes, snapshots and the reuse of segments. */
+  public static final StorageConfig SMALL_CONFIG =
+      new StorageConfig(Duration.ofDays(1), 4 << 20, 256 << 10);
+
+  private static final long TOTAL_BYTES = 1 << 30;
+
+  /** Below the reserve at which intake stops, and enough for all other writes. */
+  private static final long FULL_DISK_FREE_BYTES = 16 << 20;
+
+  private final RandomGenerator random;
+  private final Scheduler scheduler;
   private final Device device;
-  private final Map<Integer, GroupImage> durableImages = new TreeMap<>();
-  private final List<UnsyncedWrites> unsyncedWrites = new ArrayList<>();
-  private Set<Integer> recoveredGroupIds = Set.of();
-  private double trimProbability = 0.5;
-  private boolean full;
+  private FileTree tree = new FileTree(new DirectoryInode());
+  private SimulatedThreads threads;
+  private @Nullable NodeStorage storage;
+  private StorageConfig config = SMALL_CONFIG;
+  private long capacityBytes = TOTAL_BYTES;
+  private Consumer<Throwable> onFatalError =
+      error -> {
+        throw new IllegalStateException(error);
+      };
 
   public SimulatedDisk(RandomGenerator random, Scheduler scheduler) {
-    this.device = new Device(random, scheduler);
+    this.random = random;
+    this.scheduler = scheduler;
+    device = new Device(random, scheduler);
+    threads = new SimulatedThreads(random, scheduler);
+  }
+
+  /** Sets the budgets of later processes. */
+  public void setConfig(StorageConfig config) {
+    this.config = config;
+  }
+
+  /** See {@link NodeStorage#open}. By default, the error is thrown from the event queue. */
+  public void setFatalErrorHandler(Consumer<Throwable> handler) {
+    onFatalError = handler;
+  }
+
+  /** Returns the storage of the current process. The first call recovers it, in no time. */
+  public NodeStorage getStorage() {
+    if (storage == null) {
+      Platform platform = createPlatform();
+      try {
+        if (!platform.files().exists(DIRECTORY)) {
+          platform.files().createDirectory(DIRECTORY);
+        }
+        storage =
+            NodeStorage.open(
+                platform,
+                DIRECTORY,
+                config,
+                Format1Check.NONE,
+                error -> onFatalError.accept(error));
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+    return storage;
   }
 
   /** Returns the storage of one loop. {@code loop} runs callbacks in order, inline or later. */
   public Storage createLoopStorage(Executor loop) {
-    return new SimulatedStorage(this, device, loop);
+    SimulatedThreads process = threads;
+    return getStorage()
+        .createLoopStorage(
+            task ->
+                loop.execute(
+                    () -> {
+                      if (!process.isStopped()) {
+                        task.run();
+                      }
+                    }));
   }
 
-  /** Cuts the power: each loop's log and each store lose a random suffix of unsynced writes. */
+  /**
+   * Returns the files and threads of the current process. Outside those threads, I/O is instant.
+   */
+  public Platform createPlatform() {
+    FileSystem files =
+        new SimulatedFileSystem(tree, device, threads, scheduler, TOTAL_BYTES, this::getFreeBytes);
+    return new Platform(files, threads, scheduler, random);
+  }
+
+  /** Ends the process. Its unsynced changes stay readable, and a later power loss may lose them. */
+  public void kill() {
+    threads.stop();
+    threads = new SimulatedThreads(random, scheduler);
+    storage = null;
+    device.clearFailures();
+  }
+
+  /** Cuts the power, which loses, reorders and tears unsynced changes. */
   public void crash() {
-    unsyncedWrites.forEach(writes -> writes.persistRandomPrefix(getRandom()));
-    restore(copy());
+    kill();
+    tree = tree.cutPower(new PowerLoss(random));
   }
 
-  /** Ends the boot and empties the disk. */
+  /** Ends the process and empties the disk. */
   public void wipe() {
-    restore(new Copy(Map.of()));
+    restore(new Copy(new DirectoryInode()));
   }
 
-  /** Returns what is durable now. The boot continues. */
+  /** Returns what is durable now. The process continues. */
   public Copy copy() {
-    return new Copy(durableImages);
+    return new Copy(tree.getRoot().copyDurable());
   }
 
-  /** Ends the boot and replaces the disk's content with {@code copy}. */
+  /** Ends the process and replaces the disk's content with {@code copy}. */
   public void restore(Copy copy) {
-    device.dropPendingTasks();
-    unsyncedWrites.clear();
-    durableImages.clear();
-    copy.images.forEach((groupId, image) -> durableImages.put(groupId, image.copy()));
-    Set<Integer> groupIds = new TreeSet<>();
-    durableImages.forEach(
-        (groupId, image) -> {
-          if (!image.isEmpty()) {
-            groupIds.add(groupId);
-          }
-        });
-    recoveredGroupIds = Collections.unmodifiableSet(groupIds);
+    kill();
+    tree = new FileTree(copy.root.copyDurable());
   }
 
-  /** Makes the disk slow, by adding {@code extraLatencyNanos} to each later I/O; 0 heals it. */
+  /** Makes the disk slow, by adding {@code extraLatencyNanos} to each later sync; 0 heals it. */
   public void setExtraLatencyNanos(long extraLatencyNanos) {
     device.setExtraLatencyNanos(extraLatencyNanos);
   }
 
-  /** While the disk is hung, no I/O completes. */
+  /** While the disk is hung, no I/O of a storage thread completes. */
   public void setHung(boolean hung) {
     device.setHung(hung);
   }
 
-  /** While the disk is full, {@link Storage#hasFreeSpace} is false; writes use the reserve. */
+  /** Fills the disk so far that the storage, once it notices, refuses intake; or frees it. */
   public void setFull(boolean full) {
-    this.full = full;
+    setFreeBytes(full ? FULL_DISK_FREE_BYTES : TOTAL_BYTES);
   }
 
-  /** Sets the probability that a release trims the log and its history; 0.5 by default. */
-  public void setTrimProbability(double trimProbability) {
-    this.trimProbability = trimProbability;
+  /** Lets other users of the volume take all but {@code freeBytes} of it. */
+  public void setFreeBytes(long freeBytes) {
+    capacityBytes = Math.min(TOTAL_BYTES, tree.getRoot().getSizeBytes() + freeBytes);
   }
 
-  boolean isFull() {
-    return full;
+  /** Makes this process's next sync of a file or directory fail. */
+  public void failNextSync() {
+    device.failNextSync();
   }
 
-  double getTrimProbability() {
-    return trimProbability;
+  /** Lets this process complete {@code count} more changes and syncs, and fails all later ones. */
+  public void failAfterChanges(long count) {
+    device.failAfterChanges(count);
   }
 
-  RandomGenerator getRandom() {
-    return device.getRandom();
-  }
-
-  Set<Integer> getRecoveredGroupIds() {
-    return recoveredGroupIds;
-  }
-
-  UnsyncedWrites createUnsyncedWrites() {
-    UnsyncedWrites writes = new UnsyncedWrites();
-    unsyncedWrites.add(writes);
-    return writes;
-  }
-
-  GroupImage copyDurableImage(int groupId) {
-    return durableImages.getOrDefault(groupId, new GroupImage(0)).copy();
-  }
-
-  /** Applies a write. The first one of a generation removes both log and store of older ones. */
-  void updateDurableImage(int groupId, int generation, Consumer<GroupImage> change) {
-    GroupImage image = durableImages.get(groupId);
-    if (image == null || image.generation() < generation) {
-      image = new GroupImage(generation);
-      durableImages.put(groupId, image);
+  /** Returns the files below {@code directory}, sorted. */
+  public List<Path> listFiles(Path directory) {
+    List<Path> paths = new ArrayList<>();
+    switch (tree.find(directory)) {
+      case null -> {}
+      case FileInode _ -> paths.add(directory);
+      case DirectoryInode inode ->
+          inode
+              .currentEntries
+              .keySet()
+              .forEach(name -> paths.addAll(listFiles(directory.resolve(name))));
     }
-    if (image.generation() == generation) {
-      change.accept(image);
+    return paths;
+  }
+
+  public byte[] readFile(Path path) {
+    FileInode file = getFile(path);
+    byte[] bytes = new byte[(int) file.getSizeBytes()];
+    file.read(0, bytes, bytes.length);
+    return bytes;
+  }
+
+  public boolean hasUnsyncedChanges(Path path) {
+    return getFile(path).hasUnsyncedChanges();
+  }
+
+  /** Flips a random bit of the byte at {@code offset}, in the page cache and on the device. */
+  public void flipBit(Path path, long offset) {
+    getFile(path).flipBit(offset * Byte.SIZE + random.nextInt(Byte.SIZE));
+  }
+
+  private long getFreeBytes() {
+    return Math.max(0, capacityBytes - tree.getRoot().getSizeBytes());
+  }
+
+  private FileInode getFile(Path path) {
+    if (tree.find(path) instanceof FileInode file) {
+      return file;
     }
+    throw new IllegalArgumentException(path + " is not a file");
   }
 
   /** An immutable copy of a disk's durable content. */
   public static final class Copy {
-    private final Map<Integer, GroupImage> images = new TreeMap<>();
+    private final DirectoryInode root;
 
-    private Copy(Map<Integer, GroupImage> source) {
-      source.forEach((groupId, image) -> images.put(groupId, image.copy()));
+    private Copy(DirectoryInode root) {
+      this.root = root;
     }
   }
 }

@@ -1,4 +1,4 @@
-/** A deterministic in-memory disk with fault injection, for the simulator and for tests. */
+/** Deterministic files and threads with fault injection, on which the real storage runs. */
 @NullMarked
 package dev.pawl.storage.simulated;
 

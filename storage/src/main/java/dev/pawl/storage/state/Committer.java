@@ -17,7 +17,7 @@ final class Committer {
   /** Coalesces requested commits, each of which takes three fsyncs. */
   private static final Duration REQUESTED_DELAY = Duration.ofMillis(20);
 
-  private record GroupState(int generation, List<Run> runs) {}
+  record GroupState(int generation, List<Run> runs) {}
 
   private final RunFiles files;
   private final StoreThreads threads;
@@ -31,19 +31,14 @@ final class Committer {
   private boolean hasChanges;
   private boolean isRequested;
 
-  /** Opens the runs of {@code manifest}. */
-  Committer(Manifest manifest, RunFiles files, StoreThreads threads) throws IOException {
+  /** Takes over the references to the runs in {@code recovered}. */
+  Committer(
+      long sequence, Map<Integer, GroupState> recovered, RunFiles files, StoreThreads threads) {
     this.files = files;
     this.threads = threads;
-    durableSequence = manifest.sequence();
-    nextSequence = manifest.sequence() + 1;
-    for (Manifest.Group group : manifest.groups()) {
-      List<Run> runs = new ArrayList<>();
-      for (Run.Descriptor descriptor : group.runs()) {
-        runs.add(Run.open(files, descriptor));
-      }
-      groups.put(group.groupId(), new GroupState(group.generation(), runs));
-    }
+    durableSequence = sequence;
+    nextSequence = sequence + 1;
+    groups.putAll(recovered);
     durableRuns = retainAllRuns();
   }
 
@@ -75,6 +70,17 @@ final class Committer {
       isRequested = true;
       scheduleCommit(REQUESTED_DELAY);
     }
+  }
+
+  /** Requests a commit although no group has changed. */
+  synchronized void rewriteManifest() {
+    recordChange();
+    requestCommit();
+  }
+
+  /** Commits on the calling thread. Call it only before the first change. */
+  void commitNow() throws IOException {
+    commit(durableSequence + 1);
   }
 
   private void recordChange() {
@@ -110,7 +116,7 @@ final class Committer {
       committedCallbacks = List.copyOf(callbacks);
       callbacks.clear();
     }
-    files.replaceManifest(new Manifest(sequence, entries).encode());
+    files.replaceManifest(new Manifest(files.getOwner(), sequence, entries).encode());
     threads.checkNotClosed();
     durableSequence = sequence;
     durableRuns.forEach(Run::release);

@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +20,14 @@ final class GroupRuns {
   private final RunFiles files;
   private final Committer committer;
   private final StoreThreads threads;
+  private final DamagedGroups damagedGroups;
+  private volatile boolean isDamaged;
 
   // Guarded by this. The committer holds the references to the runs.
   private List<Run> runs;
   private boolean isDeleted;
+  private boolean isQuarantined;
+  private Runnable damageListener = () -> {};
   private boolean isMerging;
   private boolean needsMergeCheck;
 
@@ -32,7 +37,9 @@ final class GroupRuns {
       List<Run> runs,
       RunFiles files,
       Committer committer,
-      StoreThreads threads) {
+      StoreThreads threads,
+      DamagedGroups damagedGroups) {
+    this.damagedGroups = damagedGroups;
     this.groupId = groupId;
     this.generation = generation;
     this.runs = runs;
@@ -45,6 +52,11 @@ final class GroupRuns {
     return generation;
   }
 
+  /** Returns the current runs without references, so their files may be reused at any time. */
+  synchronized List<Run> getRuns() {
+    return runs;
+  }
+
   /** Returns the current runs, each with a reference that the caller must release. */
   synchronized List<Run> retainRuns() {
     runs.forEach(Run::retain);
@@ -53,7 +65,7 @@ final class GroupRuns {
 
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
   void write(BatchBuffer batch) throws IOException {
-    while (getRunCount() >= MAX_RUN_COUNT) {
+    while (getRuns().size() >= MAX_RUN_COUNT && !isDamaged) {
       threads.pause(StoreThreads.POLL_INTERVAL);
     }
     List<Run> written;
@@ -87,12 +99,43 @@ final class GroupRuns {
     }
   }
 
-  private synchronized int getRunCount() {
-    return runs.size();
+  /** Returns whether damage was found. The runs then no longer change, until the deletion. */
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** {@code listener} runs once the runs of a damaged group are in the quarantine, or at once. */
+  synchronized void setDamageListener(Runnable listener) {
+    damageListener = listener;
+    if (isQuarantined) {
+      listener.run();
+    }
+  }
+
+  /** Moves all runs aside and tells the listener, unless the group is deleted or has done so. */
+  void quarantineRuns(DamagedDataException damage) throws IOException {
+    List<Run> retainedRuns;
+    synchronized (this) {
+      if (isDeleted || isDamaged) {
+        return;
+      }
+      isDamaged = true;
+      retainedRuns = retainRuns();
+    }
+    List<Run.Descriptor> descriptors = retainedRuns.stream().map(Run::getDescriptor).toList();
+    damagedGroups.quarantineGroup(
+        new Manifest.Group(groupId, generation, descriptors),
+        retainedRuns.stream().map(Run::getFile).toList(),
+        damage);
+    retainedRuns.forEach(Run::release);
+    synchronized (this) {
+      isQuarantined = true;
+      damageListener.run();
+    }
   }
 
   private void replaceRuns(int start, int end, List<Run> replacement) {
-    if (!isDeleted) {
+    if (!isDeleted && !isDamaged) {
       List<Run> changed = new ArrayList<>(runs);
       changed.subList(start, end).clear();
       changed.addAll(start, replacement);
@@ -111,11 +154,15 @@ final class GroupRuns {
     Optional<Merge> merge = MergePolicy.chooseMerge(retainedRuns);
     boolean lacksSpace = merge.isPresent() && !files.hasSpaceToMerge(merge.get().expectedBytes());
     if (merge.isPresent() && !lacksSpace) {
-      finishMerge(merge.get().getInputs(), merge.get().writeOutput(files, threads));
+      try {
+        finishMerge(merge.get().getInputs(), merge.get().writeOutput(files, threads));
+      } catch (DamagedDataException damage) {
+        quarantineRuns(damage);
+      }
     }
     retainedRuns.forEach(Run::release);
     synchronized (this) {
-      isMerging = lacksSpace || needsMergeCheck;
+      isMerging = !isDamaged && (lacksSpace || needsMergeCheck);
       if (isMerging) {
         Duration delay = lacksSpace ? RETRY_DELAY : Duration.ZERO;
         threads.schedule(StoreThreads.Pool.MERGE, delay, this::mergeOnce);

@@ -5,6 +5,7 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.SnapshotStore;
 import dev.pawl.storage.WriteBatch;
+import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.state.StoreThreads.Pool;
 import java.io.IOException;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ final class GroupStore implements SnapshotStore {
   private final SerialExecutor executor;
   private final RunFiles files;
   private final Committer committer;
+
+  /** Drops the callbacks of a damaged group, whose changes have no effect. */
   private final Executor loop;
 
   GroupStore(
@@ -32,7 +35,12 @@ final class GroupStore implements SnapshotStore {
     this.executor = executor;
     this.files = files;
     this.committer = committer;
-    this.loop = loop;
+    this.loop =
+        callback -> {
+          if (!group.isDamaged()) {
+            loop.execute(callback);
+          }
+        };
   }
 
   @Override
@@ -41,9 +49,8 @@ final class GroupStore implements SnapshotStore {
         Pool.READ,
         () -> {
           List<Run> runs = group.retainRuns();
-          T result = QueryView.runQuery(runs, query);
+          runQuery(runs, query, callback);
           runs.forEach(Run::release);
-          loop.execute(() -> callback.accept(result));
         });
   }
 
@@ -75,6 +82,17 @@ final class GroupStore implements SnapshotStore {
     return new Sink();
   }
 
+  private <T> void runQuery(
+      List<Run> runs, Function<? super QueryView, T> query, Consumer<T> callback)
+      throws IOException {
+    try {
+      T result = QueryView.runQuery(runs, query);
+      loop.execute(() -> callback.accept(result));
+    } catch (DamagedDataException damage) {
+      group.quarantineRuns(damage);
+    }
+  }
+
   /** A snapshot is a list of runs whose files are kept. */
   private final class Source implements SnapshotSource {
     private @Nullable List<Run> runs;
@@ -88,12 +106,7 @@ final class GroupStore implements SnapshotStore {
             if (runs == null) {
               throw new IllegalStateException("readChunk was called on a closed snapshot");
             }
-            List<KeyValue> chunk =
-                QueryView.runQuery(runs, view -> view.scan(nextKey, null, maxBytes));
-            if (!chunk.isEmpty()) {
-              nextKey = Arrays.copyOf(chunk.getLast().key(), chunk.getLast().key().length + 1);
-            }
-            loop.execute(() -> callback.accept(chunk));
+            runQuery(runs, view -> scanNextChunk(view, maxBytes), callback);
           });
     }
 
@@ -107,6 +120,14 @@ final class GroupStore implements SnapshotStore {
               runs = null;
             }
           });
+    }
+
+    private List<KeyValue> scanNextChunk(QueryView view, int maxBytes) {
+      List<KeyValue> chunk = view.scan(nextKey, null, maxBytes);
+      if (!chunk.isEmpty()) {
+        nextKey = Arrays.copyOf(chunk.getLast().key(), chunk.getLast().key().length + 1);
+      }
+      return chunk;
     }
   }
 

@@ -4,27 +4,35 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.UnsupportedFormatException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that lists every group's runs. It is replaced whole, by a rename.
  *
  * <pre>
- * manifest  format version 4 | sequence | group count | groups | CRC32C 4
+ * manifest  format version 4 | owner | sequence | group count | groups | CRC32C 4
  * group     id | generation | run count | runs, newest first
- * run       file number | data bytes | index bytes | index checksum 4
+ * run       file number | data bytes | index bytes | index checksum 4 | data offset
  * </pre>
  *
+ * Format 1 has no owner and no data offsets.
+ *
+ * @param owner null in format 1
  * @param sequence the count of earlier manifests
  */
-record Manifest(long sequence, List<Group> groups) {
-  private static final int FORMAT_VERSION = 1;
+record Manifest(@Nullable FileOwner owner, long sequence, List<Group> groups) {
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * One group's rows.
@@ -37,12 +45,12 @@ record Manifest(long sequence, List<Group> groups) {
     return directory.resolve("MANIFEST");
   }
 
-  static Manifest read(Path directory) throws IOException {
+  static Manifest read(FileSystem files, Path directory) throws IOException {
     Path path = getPath(directory);
-    if (!Files.exists(path)) {
-      throw new DamagedDataException(path + " is missing");
-    }
-    byte[] bytes = Files.readAllBytes(path);
+    return decode(FileOperations.readFile(files, path, Integer.MAX_VALUE), path);
+  }
+
+  static Manifest decode(byte[] bytes, Path path) throws IOException {
     int length = bytes.length - Integer.BYTES;
     if (length < 0 || Checksums.compute(bytes, 0, length) != Bytes.getInt(bytes, length)) {
       throw new DamagedDataException(path + " has a checksum mismatch");
@@ -50,15 +58,17 @@ record Manifest(long sequence, List<Group> groups) {
     try {
       WireReader reader = new WireReader(bytes, 0, length);
       int version = reader.readInt();
-      if (version != FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw new UnsupportedFormatException(path, version, FORMAT_VERSION);
       }
+      FileOwner owner = version == 1 ? null : FileOwner.decode(reader);
       long sequence = reader.readVarint();
       List<Group> groups = new ArrayList<>();
       for (int count = reader.readCount(); count > 0; count--) {
-        groups.add(new Group((int) reader.readVarint(), reader.readCount(), decodeRuns(reader)));
+        groups.add(
+            new Group((int) reader.readVarint(), reader.readCount(), decodeRuns(reader, version)));
       }
-      return new Manifest(sequence, groups);
+      return new Manifest(owner, sequence, groups);
     } catch (MalformedDataException error) {
       throw new DamagedDataException(path + " is invalid", error);
     }
@@ -66,6 +76,7 @@ record Manifest(long sequence, List<Group> groups) {
 
   byte[] encode() {
     WireWriter writer = new WireWriter().writeInt(FORMAT_VERSION);
+    Objects.requireNonNull(owner).encode(writer);
     writer.writeVarint(sequence).writeVarint(groups.size());
     for (Group group : groups) {
       writer.writeVarint(group.groupId).writeVarint(group.generation);
@@ -73,17 +84,22 @@ record Manifest(long sequence, List<Group> groups) {
       for (Run.Descriptor run : group.runs) {
         writer.writeVarint(run.fileNumber()).writeVarint(run.dataBytes());
         writer.writeVarint(run.indexBytes()).writeInt(run.indexChecksum());
+        writer.writeVarint(run.dataOffset());
       }
     }
     return writer.writeInt(Checksums.compute(writer.getArray(), 0, writer.getSize())).toByteArray();
   }
 
-  private static List<Run.Descriptor> decodeRuns(WireReader reader) {
+  private static List<Run.Descriptor> decodeRuns(WireReader reader, int version) {
     List<Run.Descriptor> runs = new ArrayList<>();
     for (int count = reader.readCount(); count > 0; count--) {
       runs.add(
           new Run.Descriptor(
-              reader.readVarint(), reader.readVarint(), reader.readCount(), reader.readInt()));
+              reader.readVarint(),
+              reader.readVarint(),
+              reader.readCount(),
+              reader.readInt(),
+              version == 1 ? 0 : reader.readCount()));
     }
     return runs;
   }

@@ -3,6 +3,7 @@ package dev.pawl.storage.state;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.Checksums;
 import java.util.Arrays;
 
 /**

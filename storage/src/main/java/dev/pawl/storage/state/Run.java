@@ -2,21 +2,27 @@ package dev.pawl.storage.state;
 
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * An immutable file of sorted rows: blocks, then their index. Its range tombstones apply to older
- * runs only. Thread-safe.
+ * An immutable file of sorted rows: its owner's label, blocks, then their index. Its range
+ * tombstones apply to older runs only. Thread-safe.
  *
  * <p>The manifest has the checksum of the index, and the index has those of the blocks, so the old
  * content of a recycled file is never valid. The file is recycled with the last reference.
  */
 final class Run {
-  /** What the manifest records of a run. */
-  record Descriptor(long fileNumber, long dataBytes, int indexBytes, int indexChecksum) {}
+  /**
+   * What the manifest records of a run.
+   *
+   * @param dataOffset where the blocks start; 0 in format 1, which has no label
+   */
+  record Descriptor(
+      long fileNumber, long dataBytes, int indexBytes, int indexChecksum, int dataOffset) {}
 
   private final RunFiles files;
   private final RunFiles.RunFile file;
@@ -35,11 +41,12 @@ final class Run {
   static Run open(RunFiles files, Descriptor descriptor) throws IOException {
     RunFiles.RunFile file = files.getRecoveredFile(descriptor.fileNumber);
     Path path = file.getPath();
-    if (file.getSizeBytes() < RunWriter.alignUp(descriptor.dataBytes + descriptor.indexBytes)) {
+    if (file.getSizeBytes()
+        < RunWriter.alignUp(descriptor.dataOffset + descriptor.dataBytes + descriptor.indexBytes)) {
       throw new DamagedDataException(path + " is truncated to " + file.getSizeBytes() + " bytes");
     }
     byte[] bytes = new byte[descriptor.indexBytes];
-    try (RunFileReader reader = new RunFileReader(path)) {
+    try (RunFileReader reader = files.createReader(path, descriptor.dataOffset)) {
       reader.read(descriptor.dataBytes, bytes, bytes.length);
     }
     if (Checksums.compute(bytes, 0, bytes.length) != descriptor.indexChecksum) {
@@ -58,6 +65,14 @@ final class Run {
 
   Path getPath() {
     return file.getPath();
+  }
+
+  RunFiles.RunFile getFile() {
+    return file;
+  }
+
+  RunFileReader createReader() {
+    return files.createReader(getPath(), descriptor.dataOffset);
   }
 
   Descriptor getDescriptor() {

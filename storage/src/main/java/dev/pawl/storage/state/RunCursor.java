@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +37,7 @@ final class RunCursor implements Closeable {
   RunCursor(Run run) {
     path = run.getPath();
     index = run.getIndex();
-    reader = new RunFileReader(path);
+    reader = run.createReader();
     block = index.getBlockCount();
   }
 

@@ -1,11 +1,11 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -14,38 +14,31 @@ import org.jspecify.annotations.Nullable;
  * are bounded by the count of threads and not by that of runs.
  */
 final class RunFileReader implements Closeable {
-  /** Bounds the native buffer that the JDK keeps for each thread. */
-  private static final int MAX_READ_BYTES = 256 << 10;
-
+  private final FileSystem files;
   private final Path path;
-  private @Nullable FileChannel channel;
+  private final int dataOffset;
+  private @Nullable FileHandle file;
 
-  RunFileReader(Path path) {
+  RunFileReader(FileSystem files, Path path, int dataOffset) {
+    this.files = files;
     this.path = path;
+    this.dataOffset = dataOffset;
   }
 
-  /** Fills the first {@code length} bytes of {@code target} from the file's {@code offset}. */
+  /** Fills the first {@code length} bytes of {@code target}. The first block has offset 0. */
   void read(long offset, byte[] target, int length) throws IOException {
-    if (channel == null) {
-      try {
-        channel = FileChannel.open(path);
-      } catch (NoSuchFileException error) {
-        throw new DamagedDataException(path + " is missing");
-      }
+    if (file == null) {
+      file = FileOperations.openStored(files, path, FileSystem.Access.READ);
     }
-    ByteBuffer buffer = ByteBuffer.wrap(target);
-    while (buffer.position() < length) {
-      buffer.limit(Math.min(length, buffer.position() + MAX_READ_BYTES));
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new DamagedDataException(path + " is truncated before offset " + (offset + length));
-      }
+    if (file.read(dataOffset + offset, target, length) < length) {
+      throw new DamagedDataException(path + " is truncated before offset " + (offset + length));
     }
   }
 
   @Override
   public void close() throws IOException {
-    if (channel != null) {
-      channel.close();
+    if (file != null) {
+      file.close();
     }
   }
 }

@@ -1,28 +1,34 @@
 package dev.pawl.storage.state;
 
+import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.DirectIo;
+import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.Preallocation;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class RunFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunFiles.class);
   private static final String SUFFIX = ".run";
+  private static final Pattern NAME_PATTERN = Pattern.compile("[0-9]{12}\\" + SUFFIX);
 
   /** A run's file is at most this many times larger than the run. */
   private static final double MAX_SIZE_RATIO = 1.5;
@@ -52,6 +59,7 @@ final class RunFiles {
     private final Path path;
     private long sizeBytes;
     private long recycledNanos;
+    private volatile boolean isMovedOut;
 
     private RunFile(long number, Path path) {
       this.number = number;
@@ -73,10 +81,19 @@ final class RunFiles {
 
   private final Path directory;
   private final Volume volume;
-  private final FileSyncer syncer;
+  private final FileSystem files;
+  private final Clock clock;
   private final StoreThreads threads;
-  private final boolean isDirect;
   private final Map<Long, RunFile> recoveredFiles = new HashMap<>();
+  private final Set<Long> claimedNumbers = new HashSet<>();
+  private volatile FileOwner owner;
+
+  /**
+   * At most one per concurrent write. Threads do not own them, because idle threads end, and only a
+   * collection of the old generation would free their native memory.
+   */
+  private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
+
   private final AtomicLong lastFileNumber = new AtomicLong();
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
@@ -85,28 +102,41 @@ final class RunFiles {
   private final Deque<RunFile> spares = new ArrayDeque<>();
   private boolean isTrimScheduled;
 
-  RunFiles(Path directory, Volume volume, FileSyncer syncer, StoreThreads threads)
+  RunFiles(Path directory, FileOwner owner, StorageContext context, StoreThreads threads)
       throws IOException {
     this.directory = directory;
-    this.volume = volume;
-    this.syncer = syncer;
+    this.owner = owner;
     this.threads = threads;
-    isDirect = DirectIo.isSupported(Manifest.getPath(directory));
-    try (DirectoryStream<Path> paths =
-        Files.newDirectoryStream(directory, "[0-9]".repeat(12) + SUFFIX)) {
-      for (Path path : paths) {
-        long number = Long.parseLong(String.valueOf(path.getFileName()).replace(SUFFIX, ""));
-        RunFile file = new RunFile(number, path);
-        setSize(file, Files.size(path));
-        recoveredFiles.put(number, file);
-        lastFileNumber.accumulateAndGet(number, Math::max);
-      }
+    volume = context.volume();
+    files = context.files();
+    clock = context.clock();
+    for (Path path : listPaths(files, directory)) {
+      long number = Long.parseLong(String.valueOf(path.getFileName()).replace(SUFFIX, ""));
+      RunFile file = new RunFile(number, path);
+      setSize(file, Objects.requireNonNull(files.findAttributes(path)).sizeBytes());
+      recoveredFiles.put(number, file);
+      lastFileNumber.accumulateAndGet(number, Math::max);
     }
   }
 
-  /** Claims a file that existed when the store opened. */
+  static List<Path> listPaths(FileSystem files, Path directory) throws IOException {
+    return files.listNames(directory).stream()
+        .filter(NAME_PATTERN.asMatchPredicate())
+        .map(directory::resolve)
+        .toList();
+  }
+
+  /** Keeps the files of {@code runs} from becoming spares, and returns those that exist. */
+  List<RunFile> claimRecoveredFiles(List<Run.Descriptor> runs) {
+    runs.forEach(run -> claimedNumbers.add(run.fileNumber()));
+    return runs.stream()
+        .flatMap(run -> Stream.ofNullable(recoveredFiles.get(run.fileNumber())))
+        .toList();
+  }
+
+  /** Returns a file that existed when the store opened. */
   RunFile getRecoveredFile(long number) throws DamagedDataException {
-    RunFile file = recoveredFiles.remove(number);
+    RunFile file = recoveredFiles.get(number);
     if (file == null) {
       throw new DamagedDataException(getPath(number) + " is missing");
     }
@@ -116,9 +146,42 @@ final class RunFiles {
   /** Recycles the files that no run has claimed. */
   void finishRecovery() throws IOException {
     // A killed process may have renamed the manifest without syncing the directory.
-    FileOperations.syncParentDirectory(Manifest.getPath(directory));
+    files.syncDirectory(directory);
+    recoveredFiles.keySet().removeAll(claimedNumbers);
     recoveredFiles.values().forEach(this::recycle);
     recoveredFiles.clear();
+    claimedNumbers.clear();
+  }
+
+  FileOwner getOwner() {
+    return owner;
+  }
+
+  void setOwner(FileOwner owner) {
+    this.owner = owner;
+  }
+
+  RunFileReader createReader(Path path, int dataOffset) {
+    return new RunFileReader(files, path, dataOffset);
+  }
+
+  /** Returns a buffer of at least {@link RunWriter#WRITE_BYTES}. */
+  ByteBuffer acquireBuffer() {
+    return Objects.requireNonNullElseGet(
+        freeBuffers.poll(), () -> files.allocateBuffer(RunWriter.WRITE_BYTES));
+  }
+
+  void releaseBuffer(ByteBuffer buffer) {
+    freeBuffers.add(buffer);
+  }
+
+  /** Moves the file of a retained run into {@code target}, if it exists. It is never recycled. */
+  void moveOut(RunFile file, Path target) throws IOException {
+    file.isMovedOut = true;
+    setSize(file, 0);
+    if (files.exists(file.path)) {
+      files.rename(file.path, target.resolve(directory.relativize(file.path)));
+    }
   }
 
   long getTotalBytes() {
@@ -140,14 +203,17 @@ final class RunFiles {
       long number = lastFileNumber.incrementAndGet();
       file = new RunFile(number, getPath(number));
       Path path = file.path;
-      awaitSpace(() -> volume.getAllocator().allocateFile(path, DirectIo.ALIGNMENT_BYTES));
-      setSize(file, DirectIo.ALIGNMENT_BYTES);
+      awaitSpace(() -> FileOperations.tryCreateFile(files, path, FileSystem.BLOCK_BYTES));
+      setSize(file, FileSystem.BLOCK_BYTES);
     }
     return new Output(file, expectedBytes);
   }
 
   synchronized void recycle(RunFile file) {
-    file.recycledNanos = System.nanoTime();
+    if (file.isMovedOut) {
+      return;
+    }
+    file.recycledNanos = clock.getMonotonicNanos();
     spares.addLast(file);
     if (!isTrimScheduled) {
       isTrimScheduled = true;
@@ -158,14 +224,11 @@ final class RunFiles {
   /** Replaces the manifest atomically and durably, after the names of its runs are durable. */
   void replaceManifest(byte[] content) throws IOException {
     Path staged = directory.resolve("MANIFEST.new");
-    Files.deleteIfExists(staged);
-    awaitSpace(() -> volume.getAllocator().allocateFile(staged, content.length));
-    try (FileChannel channel = FileChannel.open(staged, StandardOpenOption.WRITE)) {
-      writeFully(channel, ByteBuffer.wrap(content), 0);
-      syncer.sync(channel);
-    }
-    FileOperations.syncParentDirectory(staged);
-    FileOperations.renameDurably(staged, Manifest.getPath(directory));
+    awaitSpace(() -> FileOperations.tryWriteFile(files, staged, content));
+    writtenBytes.addAndGet(content.length);
+    files.syncDirectory(directory);
+    files.rename(staged, Manifest.getPath(directory));
+    files.syncDirectory(directory);
   }
 
   private Path getPath(long number) {
@@ -204,7 +267,8 @@ final class RunFiles {
         !spares.isEmpty()
             && (needsSpace
                 || spareBytes > totalBytes.get() * MAX_SPARE_FRACTION
-                || System.nanoTime() - spares.getFirst().recycledNanos > MAX_SPARE_AGE.toNanos());
+                || clock.getMonotonicNanos() - spares.getFirst().recycledNanos
+                    > MAX_SPARE_AGE.toNanos());
     return hasExcess ? spares.removeFirst() : null;
   }
 
@@ -213,11 +277,11 @@ final class RunFiles {
     long freedBytes = Math.min(spare.sizeBytes, maxBytes);
     setSize(spare, spare.sizeBytes - freedBytes);
     if (spare.sizeBytes == 0) {
-      Files.deleteIfExists(spare.path);
+      files.delete(spare.path);
       return freedBytes;
     }
-    try (FileChannel channel = FileChannel.open(spare.path, StandardOpenOption.WRITE)) {
-      channel.truncate(spare.sizeBytes);
+    try (FileHandle handle = files.open(spare.path, FileSystem.Access.WRITE)) {
+      handle.truncate(spare.sizeBytes);
     }
     synchronized (this) {
       spares.addFirst(spare);
@@ -247,12 +311,6 @@ final class RunFiles {
     file.sizeBytes = sizeBytes;
   }
 
-  private void writeFully(FileChannel channel, ByteBuffer bytes, long offset) throws IOException {
-    while (bytes.hasRemaining()) {
-      writtenBytes.addAndGet(channel.write(bytes, offset + bytes.position()));
-    }
-  }
-
   private interface Allocation {
     boolean tryAllocate() throws IOException;
   }
@@ -261,16 +319,14 @@ final class RunFiles {
   final class Output implements Closeable {
     private final RunFile file;
     private final long expectedBytes;
-    private final FileChannel channel;
+    private final FileHandle handle;
+    private boolean isOpen = true;
     private long offset;
 
     private Output(RunFile file, long expectedBytes) throws IOException {
       this.file = file;
       this.expectedBytes = expectedBytes;
-      channel =
-          isDirect
-              ? DirectIo.open(file.path)
-              : FileChannel.open(file.path, StandardOpenOption.WRITE);
+      handle = files.open(file.path, FileSystem.Access.DIRECT);
     }
 
     /** Appends an aligned buffer whose position is 0. On a full disk it waits for space. */
@@ -279,29 +335,32 @@ final class RunFiles {
       if (end > file.sizeBytes) {
         awaitSpace(() -> tryExtend(end));
       }
-      long startNanos = System.nanoTime();
-      writeFully(channel, bytes, offset);
+      long startNanos = clock.getMonotonicNanos();
+      handle.write(bytes, offset);
+      writtenBytes.addAndGet(end - offset);
       offset = end;
       if (bytes.limit() == RunWriter.WRITE_BYTES) {
-        threads.yieldDisk(Duration.ofNanos(System.nanoTime() - startNanos));
+        threads.yieldDisk(Duration.ofNanos(clock.getMonotonicNanos() - startNanos));
       }
     }
 
     /** Makes the content durable, and passes the file to the caller. */
     RunFile finish() throws IOException {
       if (file.sizeBytes > offset * MAX_SIZE_RATIO) {
-        channel.truncate(offset);
+        handle.truncate(offset);
         setSize(file, offset);
       }
-      syncer.sync(channel);
-      channel.close();
+      handle.sync();
+      isOpen = false;
+      handle.close();
       return file;
     }
 
     @Override
     public void close() throws IOException {
-      if (channel.isOpen()) {
-        channel.close();
+      if (isOpen) {
+        isOpen = false;
+        handle.close();
         recycle(file);
       }
     }
@@ -310,7 +369,7 @@ final class RunFiles {
     private boolean tryExtend(long requiredBytes) throws IOException {
       long aheadBytes = Math.max(expectedBytes, RunWriter.alignUp(requiredBytes + offset / 16));
       long sizeBytes = aheadBytes < volume.getFreeBytes() / 2 ? aheadBytes : requiredBytes;
-      if (!Preallocation.extendFile(file.path, file.sizeBytes, sizeBytes)) {
+      if (!files.tryAllocate(file.path, file.sizeBytes, sizeBytes)) {
         return false;
       }
       setSize(file, sizeBytes);

@@ -3,15 +3,13 @@ package dev.pawl.storage.state;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
-import dev.pawl.storage.disk.DirectIo;
-import dev.pawl.storage.disk.WriteBuffers;
+import dev.pawl.storage.disk.Checksums;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows, in ascending key order, as a new run. One thread at a time calls it. */
@@ -21,18 +19,12 @@ final class RunWriter implements Closeable {
 
   private static final int BLOCK_BYTES = 8 << 10;
 
-  /**
-   * At most one per concurrent write. Threads do not own them, because idle threads end, and only a
-   * collection of the old generation would free their native memory.
-   */
-  private static final Queue<ByteBuffer> FREE_BUFFERS = new ConcurrentLinkedQueue<>();
-
   private final RunFiles files;
   private final long expectedBytes;
   private final RunIndex.Builder index = new RunIndex.Builder();
   private final Row lastRow = new Row();
 
-  /** The bytes that follow the first {@link #writtenBytes} of the run. */
+  /** The bytes that follow the first {@link #writtenBytes} of the file. */
   private final WireWriter pending;
 
   private long writtenBytes;
@@ -45,10 +37,12 @@ final class RunWriter implements Closeable {
     this.files = files;
     this.expectedBytes = expectedBytes;
     pending = new WireWriter(Math.clamp(expectedBytes, 0, WRITE_BYTES) + 2 * BLOCK_BYTES);
+    pending.writeRaw(files.getOwner().encodeLabel(), 0, FileOwner.LABEL_BYTES);
+    blockStart = pending.getSize();
   }
 
   static long alignUp(long sizeBytes) {
-    return Math.ceilDiv(sizeBytes, DirectIo.ALIGNMENT_BYTES) * DirectIo.ALIGNMENT_BYTES;
+    return Math.ceilDiv(sizeBytes, FileSystem.BLOCK_BYTES) * FileSystem.BLOCK_BYTES;
   }
 
   void add(Row row) throws IOException {
@@ -73,7 +67,7 @@ final class RunWriter implements Closeable {
       finishBlock();
     }
     int indexStart = pending.getSize();
-    long dataBytes = writtenBytes + indexStart;
+    long dataBytes = writtenBytes + indexStart - FileOwner.LABEL_BYTES;
     index.encode(pending);
     int indexBytes = pending.getSize() - indexStart;
     int checksum = Checksums.compute(pending.getArray(), indexStart, indexBytes);
@@ -84,7 +78,8 @@ final class RunWriter implements Closeable {
     writePending(pending.getSize());
     RunFiles.RunFile file = getOutput().finish();
     Run.Descriptor descriptor =
-        new Run.Descriptor(file.getNumber(), dataBytes, indexBytes, checksum);
+        new Run.Descriptor(
+            file.getNumber(), dataBytes, indexBytes, checksum, FileOwner.LABEL_BYTES);
     return List.of(new Run(files, file, descriptor, runIndex));
   }
 
@@ -108,14 +103,12 @@ final class RunWriter implements Closeable {
 
   private void writePending(int length) throws IOException {
     byte[] bytes = pending.getArray();
-    ByteBuffer buffer =
-        Objects.requireNonNullElseGet(
-            FREE_BUFFERS.poll(), () -> WriteBuffers.allocate(WRITE_BYTES));
+    ByteBuffer buffer = files.acquireBuffer();
     for (int offset = 0; offset < length; offset += WRITE_BYTES) {
       buffer.clear().put(bytes, offset, Math.min(WRITE_BYTES, length - offset));
       getOutput().append(buffer.flip());
     }
-    FREE_BUFFERS.add(buffer);
+    files.releaseBuffer(buffer);
     writtenBytes += length;
     System.arraycopy(bytes, length, bytes, 0, pending.getSize() - length);
     pending.truncate(pending.getSize() - length);

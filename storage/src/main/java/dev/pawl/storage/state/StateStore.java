@@ -1,21 +1,25 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.storage.SnapshotStore;
-import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.OwnerCheck;
+import dev.pawl.storage.disk.Quarantine;
+import dev.pawl.storage.disk.Scrubber;
+import dev.pawl.storage.disk.StorageContext;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The key spaces of all of a node's groups, in one directory. Thread-safe. */
 public final class StateStore implements AutoCloseable {
@@ -24,49 +28,122 @@ public final class StateStore implements AutoCloseable {
 
   private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
   private final List<Integer> recoveredGroupIds = new ArrayList<>();
+  private final List<StoreRecovery.Damage> recoveredDamages;
+  private final boolean isFormat1;
   private final StoreThreads threads;
   private final RunFiles files;
   private final Committer committer;
+  private final DamagedGroups damagedGroups;
+  private final Scrubber scrubber;
+  private final StoreVerifier verifier;
 
   /**
-   * Recovers the store in {@code path}.
+   * Recovers the store in {@code path}. A group with a damaged run is empty, in its next
+   * generation. Nothing is written yet, and no thread starts.
    *
+   * @param walOwner the owner that the WAL names
    * @param minSequence a value that {@link #getDurableSequence} returned in an earlier run
    * @param minGenerations the groups' generations in the WAL; rows of older ones are deleted
    */
   public StateStore(
       Path path,
+      FileOwner walOwner,
       long minSequence,
       Map<Integer, Integer> minGenerations,
-      Volume volume,
-      FileSyncer syncer,
-      BackgroundTasks tasks)
+      Quarantine quarantine,
+      StorageContext context)
       throws IOException {
-    Manifest manifest = Manifest.read(path);
+    Manifest manifest = Manifest.read(context.files(), path);
     if (manifest.sequence() < minSequence) {
       throw new DamagedDataException(
           "the state store in %s ends at sequence %d, but %d was durable"
               .formatted(path, manifest.sequence(), minSequence));
     }
-    threads = new StoreThreads(tasks);
-    files = new RunFiles(path, volume, syncer, threads);
-    committer = new Committer(manifest, files, threads);
-    files.finishRecovery();
-    for (Manifest.Group entry : manifest.groups()) {
-      recoverGroup(entry, minGenerations.getOrDefault(entry.groupId(), 0));
-    }
-    minGenerations.forEach(this::getOrCreateGroup);
+    isFormat1 = manifest.owner() == null;
+    threads = new StoreThreads(context);
+    files =
+        new RunFiles(
+            path, Objects.requireNonNullElse(manifest.owner(), walOwner), context, threads);
+    StoreRecovery recovery = StoreRecovery.recover(manifest, minGenerations, files);
+    recoveredDamages = recovery.damages();
+    committer = new Committer(manifest.sequence(), recovery.groups(), files, threads);
+    damagedGroups = new DamagedGroups(files, quarantine, context);
+    scrubber = new Scrubber("store-scrubber", context);
+    verifier = new StoreVerifier(path, this::listGroups, committer, context.damageCounter());
+    recovery.groups().forEach(this::addRecoveredGroup);
   }
 
   /** Creates the directory {@code path} with an empty store. */
-  public static void create(Path path) throws IOException {
-    Path manifestPath = Manifest.getPath(Files.createDirectory(path));
-    Files.write(
-        manifestPath,
-        new Manifest(0, List.of()).encode(),
-        StandardOpenOption.CREATE_NEW,
-        StandardOpenOption.SYNC);
-    FileOperations.syncParentDirectory(manifestPath);
+  public static void create(Path path, FileOwner owner, FileSystem files) throws IOException {
+    files.createDirectory(path);
+    byte[] manifest = new Manifest(owner, 0, List.of()).encode();
+    if (!FileOperations.tryWriteFile(files, Manifest.getPath(path), manifest)) {
+      throw new IOException("no space left for the state store in " + path);
+    }
+    files.syncDirectory(path);
+  }
+
+  /**
+   * Adds the manifest and each run that names its owner to {@code check}.
+   *
+   * @return whether the manifest is intact and has format 1
+   */
+  public static boolean checkOwners(Path path, FileSystem files, OwnerCheck check)
+      throws IOException {
+    boolean isFormat1 = false;
+    try {
+      FileOwner owner = Manifest.read(files, path).owner();
+      isFormat1 = owner == null;
+      if (owner != null) {
+        check.addFile(Manifest.getPath(path), owner);
+      }
+    } catch (DamagedDataException damage) {
+      // Recovery reports it.
+    }
+    for (Path run : RunFiles.listPaths(files, path)) {
+      byte[] label = FileOperations.readFile(files, run, FileOwner.LABEL_BYTES);
+      FileOwner owner = FileOwner.findInLabel(label);
+      if (owner != null) {
+        check.addFile(run, owner);
+      }
+    }
+    return isFormat1;
+  }
+
+  /** Reads a row on the calling thread, and returns null if it is absent or damaged. */
+  public byte @Nullable [] findRecoveredRow(int groupId, byte[] key) throws IOException {
+    try (QueryView view = new QueryView(committer.getRuns(groupId))) {
+      return view.get(key);
+    } catch (UncheckedIOException error) {
+      if (error.getCause() instanceof DamagedDataException) {
+        return null;
+      }
+      throw error;
+    }
+  }
+
+  /**
+   * Makes what was recovered durable in the current format, and starts merging and scrubbing. The
+   * generations that the WAL recovered must be durable, since the runs of older ones are reused.
+   */
+  public void start() throws IOException {
+    for (StoreRecovery.Damage damage : recoveredDamages) {
+      damagedGroups.quarantineGroup(damage.group(), damage.files(), damage.cause());
+    }
+    if (isFormat1) {
+      committer.commitNow();
+    }
+    files.finishRecovery();
+    recoveredGroupIds.forEach(groupId -> getOrCreateGroup(groupId).runs.requestMerge());
+    scrubber.start(verifier);
+  }
+
+  /** Names {@code owner} in all later files, and soon in the manifest. */
+  public void setOwner(FileOwner owner) {
+    if (!owner.equals(files.getOwner())) {
+      files.setOwner(owner);
+      committer.rewriteManifest();
+    }
   }
 
   /** Returns the groups that had rows when the store opened. */
@@ -80,13 +157,37 @@ public final class StateStore implements AutoCloseable {
     return generations;
   }
 
-  public SnapshotStore openStore(int groupId, Executor loop) {
-    Group group = getOrCreateGroup(groupId, 0);
+  /** {@code onDamaged} runs on {@code loop} if the group turns out damaged before its deletion. */
+  public SnapshotStore openStore(int groupId, Executor loop, Runnable onDamaged) {
+    Group group = getOrCreateGroup(groupId);
+    group.runs.setDamageListener(
+        () ->
+            loop.execute(
+                () -> {
+                  if (getOrCreateGroup(groupId).equals(group)) {
+                    onDamaged.run();
+                  }
+                }));
     return new GroupStore(group.runs, group.executor, files, committer, loop);
   }
 
+  /** Treats a group as damaged because its log is. */
+  public void reportDamage(int groupId, DamagedDataException damage) {
+    Group group = getOrCreateGroup(groupId);
+    group.executor.submit(StoreThreads.Pool.READ, () -> group.runs.quarantineRuns(damage));
+  }
+
+  /** Deletes the files that this process moved aside because the group was damaged. */
+  public void deleteQuarantinedRuns(int groupId) {
+    if (damagedGroups.hasDirectories(groupId)) {
+      getOrCreateGroup(groupId)
+          .executor
+          .submit(StoreThreads.Pool.MERGE, () -> damagedGroups.deleteDirectories(groupId));
+    }
+  }
+
   public void deleteStore(int groupId, int newGeneration) {
-    Group old = getOrCreateGroup(groupId, 0);
+    Group old = getOrCreateGroup(groupId);
     old.executor.submit(
         StoreThreads.Pool.READ,
         () -> {
@@ -109,31 +210,35 @@ public final class StateStore implements AutoCloseable {
     return files.getTotalBytes();
   }
 
+  public long getScrubbedBytes() {
+    return scrubber.getScrubbedBytes();
+  }
+
   /** Stops without a commit: as after a crash, the log replays what was not durable. */
   @Override
   public void close() {
+    scrubber.close();
     threads.close();
   }
 
-  private void recoverGroup(Manifest.Group entry, int minGeneration) {
-    int groupId = entry.groupId();
-    GroupRuns runs = createRuns(groupId, entry.generation(), committer.getRuns(groupId));
+  private void addRecoveredGroup(int groupId, Committer.GroupState state) {
+    GroupRuns runs = createRuns(groupId, state.generation(), state.runs());
     groups.put(groupId, new Group(runs, new SerialExecutor(threads)));
-    if (entry.generation() < minGeneration) {
-      deleteStore(groupId, minGeneration);
-    } else if (!entry.runs().isEmpty()) {
+    if (!state.runs().isEmpty()) {
       recoveredGroupIds.add(groupId);
-      runs.requestMerge();
     }
   }
 
-  private Group getOrCreateGroup(int groupId, int generation) {
+  private List<GroupRuns> listGroups() {
+    return groups.values().stream().map(Group::runs).toList();
+  }
+
+  private Group getOrCreateGroup(int groupId) {
     return groups.computeIfAbsent(
-        groupId,
-        id -> new Group(createRuns(id, generation, List.of()), new SerialExecutor(threads)));
+        groupId, id -> new Group(createRuns(id, 0, List.of()), new SerialExecutor(threads)));
   }
 
   private GroupRuns createRuns(int groupId, int generation, List<Run> runs) {
-    return new GroupRuns(groupId, generation, runs, files, committer, threads);
+    return new GroupRuns(groupId, generation, runs, files, committer, threads, damagedGroups);
   }
 }

@@ -1,49 +1,41 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * The store's thread pools. Threads end when idle. A task's failure stops the node, and tasks that
- * are queued when the store closes are dropped, as in a crash. Thread-safe.
+ * The store's thread pools. A task's failure stops the node, and tasks that are queued when the
+ * store closes are dropped, as in a crash. Thread-safe.
  */
 final class StoreThreads implements AutoCloseable {
   /** How often a thread that waits for disk space or for merges checks again. */
   static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration MAX_YIELD = Duration.ofMillis(2);
 
   /** Each kind of work has its own threads, so that slow writes delay no other group's reads. */
   enum Pool {
-    /** A read of a cold block occupies its thread, so this count is the disk's queue depth. */
-    READ(Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16)),
-    WRITE(2),
-    MERGE(2),
-    COMMIT(1);
-
-    private final int threadCount;
-
-    Pool(int threadCount) {
-      this.threadCount = threadCount;
-    }
+    READ,
+    WRITE,
+    MERGE,
+    COMMIT
   }
 
-  private final List<ScheduledThreadPoolExecutor> executors =
-      Stream.of(Pool.values()).map(StoreThreads::createExecutor).toList();
+  private final List<Threads.Pool> pools;
+  private final Threads threads;
   private final BackgroundTasks tasks;
   private volatile boolean isClosed;
 
-  StoreThreads(BackgroundTasks tasks) {
-    this.tasks = tasks;
+  StoreThreads(StorageContext context) {
+    threads = context.threads();
+    tasks = context.tasks();
+    pools = Stream.of(Pool.values()).map(this::createPool).toList();
   }
 
   void submit(Pool pool, BackgroundTasks.Task task) {
@@ -51,8 +43,7 @@ final class StoreThreads implements AutoCloseable {
   }
 
   void schedule(Pool pool, Duration delay, BackgroundTasks.Task task) {
-    Runnable guardedTask = () -> tasks.run(() -> runUnlessClosed(task));
-    var _ = getExecutor(pool).schedule(guardedTask, delay.toNanos(), TimeUnit.NANOSECONDS);
+    getPool(pool).schedule(delay, () -> tasks.run(() -> runUnlessClosed(task)));
   }
 
   /** Ends the calling task if the store has closed or failed. */
@@ -64,25 +55,24 @@ final class StoreThreads implements AutoCloseable {
 
   void pause(Duration duration) {
     checkNotClosed();
-    LockSupport.parkNanos(duration.toNanos());
+    threads.sleep(duration);
   }
 
   /** Leaves the disk to the WAL for as long as a write used it, unless other writes are queued. */
   void yieldDisk(Duration writeDuration) {
     boolean hasBacklog =
-        !getExecutor(Pool.WRITE).getQueue().isEmpty()
-            || !getExecutor(Pool.MERGE).getQueue().isEmpty();
+        getPool(Pool.WRITE).hasQueuedTasks() || getPool(Pool.MERGE).hasQueuedTasks();
     pause(hasBacklog ? Duration.ZERO : Collections.min(List.of(writeDuration, MAX_YIELD)));
   }
 
   @Override
   public void close() {
     isClosed = true;
-    executors.forEach(ScheduledThreadPoolExecutor::close);
+    pools.forEach(Threads.Pool::close);
   }
 
-  private ScheduledThreadPoolExecutor getExecutor(Pool pool) {
-    return executors.get(pool.ordinal());
+  private Threads.Pool getPool(Pool pool) {
+    return pools.get(pool.ordinal());
   }
 
   private void runUnlessClosed(BackgroundTasks.Task task) throws Exception {
@@ -94,17 +84,15 @@ final class StoreThreads implements AutoCloseable {
     }
   }
 
-  private static ScheduledThreadPoolExecutor createExecutor(Pool pool) {
-    String name = "pawl-store-" + pool.name().toLowerCase(Locale.ROOT) + "-";
-    ScheduledThreadPoolExecutor executor =
-        new ScheduledThreadPoolExecutor(
-            pool.threadCount,
-            Thread.ofPlatform().daemon().name(name, 0).factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    executor.setKeepAliveTime(IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    executor.allowCoreThreadTimeOut(true);
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    return executor;
+  private Threads.Pool createPool(Pool pool) {
+    int threadCount =
+        switch (pool) {
+          // A read of a cold block occupies its thread, so this count is the disk's queue depth.
+          case READ -> Math.clamp(2L * threads.getProcessorCount(), 4, 16);
+          case WRITE, MERGE -> 2;
+          case COMMIT -> 1;
+        };
+    return threads.createPool("store-" + pool.name().toLowerCase(Locale.ROOT), threadCount);
   }
 
   private static final class StoreClosedException extends RuntimeException {}

@@ -20,6 +20,7 @@ final class EntryCursor {
   private final GroupIndex group;
   private final RecordReader reader;
   private final ArrayDeque<Node> path = new ArrayDeque<>();
+  private long lastReadOrdinal;
 
   /** Reads {@code group}, which must be a copy that the writer no longer changes. */
   EntryCursor(GroupIndex group, RecordReader reader) {
@@ -53,7 +54,13 @@ final class EntryCursor {
     return node == null ? null : node.entry;
   }
 
+  /** Returns the entry at which {@link #find} failed. It is the requested one, or a newer one. */
+  long getLastReadOrdinal() {
+    return lastReadOrdinal;
+  }
+
   private @Nullable Node descend(long ordinal, long position) throws IOException {
+    lastReadOrdinal = ordinal;
     RecordCodec.Decoded decoded = reader.read(position);
     if (decoded == null) {
       return null;

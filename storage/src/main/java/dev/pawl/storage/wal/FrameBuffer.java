@@ -8,17 +8,24 @@ import static dev.pawl.storage.wal.SegmentFormat.RECORD_HEADER_BYTES;
 import static dev.pawl.storage.wal.SegmentFormat.RECORD_LENGTH_OFFSET;
 
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.disk.WriteBuffers;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 
-/** Builds one frame at a time in aligned native memory. Writer thread only. */
+/** Builds one frame at a time in aligned memory. Writer thread only. */
 final class FrameBuffer {
   private static final byte[] PADDING = new byte[BLOCK_BYTES];
 
   private final CRC32C checksum = new CRC32C();
-  private ByteBuffer buffer = WriteBuffers.allocate(16 * BLOCK_BYTES);
+  private final IntFunction<ByteBuffer> allocator;
+  private ByteBuffer buffer;
   private int sizeBytes = FRAME_HEADER_BYTES;
+
+  /** See {@link dev.pawl.storage.disk.FileSystem#allocateBuffer}. */
+  FrameBuffer(IntFunction<ByteBuffer> allocator) {
+    this.allocator = allocator;
+    buffer = allocator.apply(16 * BLOCK_BYTES);
+  }
 
   boolean isEmpty() {
     return sizeBytes == FRAME_HEADER_BYTES;
@@ -34,7 +41,8 @@ final class FrameBuffer {
     int bodyBytes = fields.getSize() + payload.length;
     sizeBytes += RECORD_HEADER_BYTES + bodyBytes;
     if (sizeBytes > buffer.capacity()) {
-      buffer = WriteBuffers.allocate(sizeBytes + sizeBytes / 2).put(0, buffer.clear(), 0, start);
+      int capacityBytes = SegmentFormat.roundUpToBlock(sizeBytes + sizeBytes / 2);
+      buffer = allocator.apply(capacityBytes).put(0, buffer.clear(), 0, start);
     }
     buffer.clear().position(start + RECORD_LENGTH_OFFSET);
     buffer.putInt(bodyBytes).put(fields.getArray(), 0, fields.getSize()).put(payload);
@@ -42,9 +50,10 @@ final class FrameBuffer {
   }
 
   /** Returns the padded frame, valid until the next call, and starts an empty one. */
-  ByteBuffer finish(long stamp) {
+  ByteBuffer finish(long stamp, int confirmedOffset) {
     int paddedBytes = SegmentFormat.roundUpToBlock(sizeBytes);
     buffer.clear().putLong(0, stamp).putInt(FRAME_LENGTH_OFFSET, sizeBytes - FRAME_HEADER_BYTES);
+    buffer.putInt(SegmentFormat.FRAME_CONFIRMED_OFFSET, confirmedOffset);
     buffer.putInt(
         FRAME_CHECKSUM_OFFSET, computeChecksum(FRAME_LENGTH_OFFSET) ^ Long.hashCode(stamp));
     buffer.clear().put(sizeBytes, PADDING, 0, paddedBytes - sizeBytes);

@@ -1,18 +1,21 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 
 /** The writer thread. All batches that arrive during one commit share the next. */
 final class GroupCommitter {
-  private static final long TAIL_MARK_DELAY_MILLIS = 100;
-  private static final long WINDOW_INTERVAL_MILLIS = 250;
+  private static final Duration TAIL_MARK_DELAY = Duration.ofMillis(100);
+  private static final Duration WINDOW_INTERVAL = Duration.ofMillis(250);
 
   /** What a loop needs from the writer thread after a batch of records. */
   interface Completion {
@@ -25,7 +28,9 @@ final class GroupCommitter {
 
   private record Batch(List<WalRecord> records, Completion completion) {}
 
-  private final BlockingQueue<Batch> queue = new LinkedBlockingQueue<>();
+  private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
+  private final Threads.Signal submissions;
+  private final Clock clock;
   private final List<Completion> uncommittedCompletions = new ArrayList<>();
   private final WalIndex index;
   private final Segments segments;
@@ -33,8 +38,8 @@ final class GroupCommitter {
   private final SegmentWriter writer;
   private final SparePool spares;
   private final SegmentReclaimer reclaimer;
-  private long segmentStartNanos = System.nanoTime();
-  private long windowAdvanceNanos = System.nanoTime();
+  private long segmentStartNanos;
+  private long windowAdvanceNanos;
   private boolean stopped;
 
   GroupCommitter(
@@ -42,18 +47,24 @@ final class GroupCommitter {
       LogWindow window,
       SegmentWriter writer,
       SparePool spares,
-      SegmentReclaimer reclaimer) {
+      SegmentReclaimer reclaimer,
+      StorageContext context) {
+    this.submissions = context.threads().createSignal();
+    this.clock = context.clock();
     this.index = recovery.tail().index();
     this.segments = recovery.segments();
     this.window = window;
     this.writer = writer;
     this.spares = spares;
     this.reclaimer = reclaimer;
+    segmentStartNanos = clock.getMonotonicNanos();
+    windowAdvanceNanos = segmentStartNanos;
   }
 
   /** Queues a batch from any thread, and takes ownership of {@code records}. */
   void submit(List<WalRecord> records, Completion completion) {
     queue.add(new Batch(records, completion));
+    submissions.raise();
   }
 
   /** Ends the thread once the batches submitted so far are durable. */
@@ -66,27 +77,27 @@ final class GroupCommitter {
       throws IOException, InterruptedException {
     List<Batch> batches = new ArrayList<>();
     while (!stopped) {
-      long timeoutMillis = writer.isTailMarked() ? WINDOW_INTERVAL_MILLIS : TAIL_MARK_DELAY_MILLIS;
-      Batch first = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      submissions.await(writer.isTailMarked() ? WINDOW_INTERVAL : TAIL_MARK_DELAY);
       if (tasks.hasFailed()) {
         return;
       }
-      if (first != null) {
-        batches.add(first);
-        queue.drainTo(batches);
-        commitBatches(batches, durableStoreSequence);
-        batches.clear();
+      if (writer.isHeaderOutdated()
+          || segments.getLastDamagedNumber() >= writer.getSegmentNumber()) {
+        rollSegment(durableStoreSequence.getAsLong());
       }
-      long sinceAdvanceNanos = System.nanoTime() - windowAdvanceNanos;
-      if (TimeUnit.NANOSECONDS.toMillis(sinceAdvanceNanos) >= WINDOW_INTERVAL_MILLIS
+      for (Batch batch = queue.poll(); batch != null; batch = queue.poll()) {
+        batches.add(batch);
+      }
+      commitBatches(batches, durableStoreSequence);
+      batches.clear();
+      if (clock.getMonotonicNanos() - windowAdvanceNanos >= WINDOW_INTERVAL.toNanos()
           && advanceWindow(durableStoreSequence.getAsLong())) {
         writer.addCheckpoint(index);
         writer.commit();
         onCheckpointDurable();
       }
-      long idleNanos = writer.getIdleNanos();
       if (!writer.isTailMarked()
-          && (stopped || TimeUnit.NANOSECONDS.toMillis(idleNanos) >= TAIL_MARK_DELAY_MILLIS)) {
+          && (stopped || writer.getIdleNanos() >= TAIL_MARK_DELAY.toNanos())) {
         writer.markTail();
       }
     }
@@ -100,6 +111,8 @@ final class GroupCommitter {
           commitFrame();
         }
         if (writer.isSegmentFull()) {
+          spares.recordWriteRate(
+              writer.getSegmentBytes(), clock.getMonotonicNanos() - segmentStartNanos);
           rollSegment(durableStoreSequence.getAsLong());
         }
         writer.addRecord(record, index.getGroup(record.groupId()));
@@ -118,20 +131,19 @@ final class GroupCommitter {
 
   private void rollSegment(long storeSequence) throws IOException {
     int sizeBytes = writer.getSegmentBytes();
-    long nowNanos = System.nanoTime();
-    spares.recordWriteRate(sizeBytes, nowNanos - segmentStartNanos);
-    segmentStartNanos = nowNanos;
+    segmentStartNanos = clock.getMonotonicNanos();
     advanceWindow(storeSequence);
-    writer.startSegment(spares, index);
-    segments.sealActive(sizeBytes, System.currentTimeMillis());
+    writer.startSegment(index);
+    segments.sealActive(sizeBytes, clock.getEpochMillis());
     window.onSegmentStarted();
     onCheckpointDurable();
   }
 
   private boolean advanceWindow(long storeSequence) {
-    windowAdvanceNanos = System.nanoTime();
+    windowAdvanceNanos = clock.getMonotonicNanos();
     index.setStoreSequence(storeSequence);
-    return window.advance(reclaimer.getForcedLogStart());
+    long firstIntact = Math.min(segments.getLastDamagedNumber() + 1, writer.getSegmentNumber());
+    return window.advance(Math.max(reclaimer.getForcedLogStart(), firstIntact));
   }
 
   private void onCheckpointDurable() {

@@ -1,6 +1,7 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.disk.DamagedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's access to the WAL. It collects records, and the writer thread copies payloads. */
 public final class LoopWal {
+  /** Learns, on the loop, that an entry which a group has not released is damaged. */
+  public interface DamageListener {
+    void onLogDamaged(int groupId, DamagedDataException damage);
+  }
+
   private final Executor loop;
+  private final DamageListener damageListener;
   private final GroupCommitter committer;
   private final WalReaders readers;
   private final Map<Integer, LogState> unopenedStates;
@@ -21,10 +28,12 @@ public final class LoopWal {
 
   LoopWal(
       Executor loop,
+      DamageListener damageListener,
       GroupCommitter committer,
       WalReaders readers,
       Map<Integer, LogState> unopenedStates) {
     this.loop = loop;
+    this.damageListener = damageListener;
     this.committer = committer;
     this.readers = readers;
     this.unopenedStates = unopenedStates;
@@ -53,6 +62,10 @@ public final class LoopWal {
 
   void execute(Runnable task) {
     loop.execute(task);
+  }
+
+  void reportDamage(int groupId, DamagedDataException damage) {
+    damageListener.onLogDamaged(groupId, damage);
   }
 
   WalReaders getReaders() {

@@ -1,8 +1,7 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.disk.FileHandle;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.collections.Hashing;
 
@@ -14,19 +13,22 @@ import org.agrona.collections.Hashing;
  */
 final class Prefetcher {
   private static final int EXTENT_BYTES = 256 << 10;
-  private static final int REMEMBERED_EXTENT_COUNT = 1 << 16;
+  private static final int MAX_EXTENT_COUNT = 1 << 16;
 
-  private final AtomicLongArray loadedExtents = new AtomicLongArray(REMEMBERED_EXTENT_COUNT);
+  private final AtomicLongArray loadedExtents;
 
-  // The content is discarded, so threads may overwrite each other's.
-  private final ByteBuffer discarded = ByteBuffer.allocateDirect(EXTENT_BYTES);
+  /** Remembers about twice as many extents as a log of {@code logBytes} has. */
+  Prefetcher(long logBytes) {
+    int extentCount = Math.clamp(2 * logBytes / EXTENT_BYTES, 1, MAX_EXTENT_COUNT);
+    loadedExtents = new AtomicLongArray(Integer.highestOneBit(extentCount));
+  }
 
-  void prefetch(FileChannel segment, long position) throws IOException {
+  void prefetch(FileHandle segment, long position) throws IOException {
     long extentEnd = position | (EXTENT_BYTES - 1);
-    int slot = Hashing.hash(extentEnd, REMEMBERED_EXTENT_COUNT - 1);
+    int slot = Hashing.hash(extentEnd, loadedExtents.length() - 1);
     if (loadedExtents.get(slot) != extentEnd) {
       loadedExtents.set(slot, extentEnd);
-      segment.read(discarded.duplicate(), SegmentFormat.getOffset(position) & -EXTENT_BYTES);
+      segment.prefetch(SegmentFormat.getOffset(position) & -EXTENT_BYTES, EXTENT_BYTES);
     }
   }
 }

@@ -5,11 +5,11 @@ import static dev.pawl.storage.wal.SegmentFormat.RECORD_HEADER_BYTES;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,8 @@ final class RecordReader implements Closeable {
   private final Segments segments;
   private final long walId;
   private final @Nullable Prefetcher prefetcher;
-  private @Nullable FileChannel channel;
-  private long channelSegmentNumber;
+  private @Nullable FileHandle cachedFile;
+  private long cachedSegmentNumber;
   private byte[] buffer = new byte[MIN_READ_BYTES];
   private int lastRecordBytes;
 
@@ -60,11 +60,14 @@ final class RecordReader implements Closeable {
         // Read-ahead that races with a direct write can leave old bytes in the page cache.
         return decode(readUncached(position), position);
       }
-    } catch (MalformedDataException | NoSuchFileException error) {
+    } catch (MalformedDataException | DamagedDataException error) {
       if (segmentNumber < segments.getFirstNumber()) {
         return null;
       }
-      throw new DamagedDataException(describeRecord(position) + " is damaged or missing", error);
+      DamagedDataException damage =
+          new DamagedDataException(describeRecord(position) + " is damaged or missing", error);
+      segments.markDamaged(segmentNumber, damage);
+      throw damage;
     }
   }
 
@@ -74,9 +77,9 @@ final class RecordReader implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (channel != null) {
-      channel.close();
-      channel = null;
+    if (cachedFile != null) {
+      cachedFile.close();
+      cachedFile = null;
     }
   }
 
@@ -86,19 +89,20 @@ final class RecordReader implements Closeable {
 
   private WireReader readCached(long position) throws IOException {
     long segmentNumber = SegmentFormat.getSegmentNumber(position);
-    if (channel == null || channelSegmentNumber != segmentNumber) {
+    if (cachedFile == null || cachedSegmentNumber != segmentNumber) {
       close();
-      channel = FileChannel.open(getPath(position));
-      channelSegmentNumber = segmentNumber;
+      cachedFile =
+          FileOperations.openStored(directory.files(), getPath(position), FileSystem.Access.READ);
+      cachedSegmentNumber = segmentNumber;
     }
     if (prefetcher != null) {
-      prefetcher.prefetch(channel, position);
+      prefetcher.prefetch(cachedFile, position);
     }
     int offset = SegmentFormat.getOffset(position);
-    int readBytes = fillBuffer(channel, offset, guessRecordBytes());
+    int readBytes = fillBuffer(cachedFile, offset, guessRecordBytes());
     int recordBytes = SegmentFormat.getRecordBytes(buffer, 0);
     if (recordBytes > readBytes) {
-      readBytes = fillBuffer(channel, offset, recordBytes);
+      readBytes = fillBuffer(cachedFile, offset, recordBytes);
     }
     onRecordRead(recordBytes);
     return new WireReader(buffer, 0, readBytes);
@@ -113,20 +117,20 @@ final class RecordReader implements Closeable {
     return Math.clamp(lastRecordBytes + lastRecordBytes / 4L, MIN_READ_BYTES, MAX_GUESSED_BYTES);
   }
 
-  private int fillBuffer(FileChannel source, int offset, int length) throws IOException {
+  private int fillBuffer(FileHandle source, int offset, int length) throws IOException {
     if (buffer.length < length) {
       buffer = new byte[length];
     }
-    return Math.max(0, source.read(ByteBuffer.wrap(buffer, 0, length), offset));
+    return source.read(offset, buffer, length);
   }
 
   private WireReader readUncached(long position) throws IOException {
     int offset = SegmentFormat.getOffset(position);
-    try (BlockFile file = directory.openFile(getPath(position))) {
-      byte[] bytes = file.read(offset, guessRecordBytes());
+    try (FileHandle file = directory.openFile(getPath(position))) {
+      byte[] bytes = file.readBytes(offset, guessRecordBytes());
       if (bytes.length >= RECORD_HEADER_BYTES) {
         onRecordRead(SegmentFormat.getRecordBytes(bytes, 0));
-        bytes = lastRecordBytes > bytes.length ? file.read(offset, lastRecordBytes) : bytes;
+        bytes = lastRecordBytes > bytes.length ? file.readBytes(offset, lastRecordBytes) : bytes;
       }
       return new WireReader(bytes);
     }

@@ -4,70 +4,122 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /**
  * The layout of a segment file: a header block, then one frame per commit. Little-endian.
  *
  * <pre>
- * header  magic 4 | version 4 | WAL id 8 | segment number 8 | capacity 4 | CRC32C 4
- * frame   stamp 8 | checksum 4 | length of the records 4 | records | zeros to 4 KiB
+ * header  magic 4 | version 4 | directory id 8 | segment number 8 | capacity 4 | CRC32C 4 |
+ *         cluster id 8 | node id 4 | end offset of the previous segment 4 | CRC32C 4
+ * frame   stamp 8 | checksum 4 | length of the records 4 | confirmed offset 4 | records |
+ *         zeros to 4 KiB
  * record  checksum 4 | length of the body 4 | body
  * </pre>
  *
  * A <i>position</i> is the segment number above a 32-bit offset. A <i>stamp</i> is a position XOR
- * the random WAL id, so neither the old content of a recycled file nor a payload passes as a frame.
- * A checksum is the CRC32C of the rest of its frame or record, XOR both halves of the stamp.
+ * the random directory id, so neither the old content of a recycled file nor a payload passes as a
+ * frame. A checksum is the CRC32C of the rest of its frame or record, XOR both halves of the stamp.
+ * All frames before a frame's <i>confirmed offset</i> were durable when its write started.
+ *
+ * <p>In format 1, the header ends with its first CRC32C, and a frame has no confirmed offset.
  */
 final class SegmentFormat {
-  static final int VERSION = 1;
-  static final int BLOCK_BYTES = 4096;
-  static final int HEADER_BYTES = 32;
+  static final int VERSION = 2;
+  static final int BLOCK_BYTES = FileSystem.BLOCK_BYTES;
+  static final int HEADER_BYTES = 52;
+
+  /** The part of the header that every version has. */
+  static final int COMMON_HEADER_BYTES = 32;
+
   static final int FIRST_FRAME_OFFSET = BLOCK_BYTES;
   static final int FRAME_CHECKSUM_OFFSET = 8;
   static final int FRAME_LENGTH_OFFSET = 12;
-  static final int FRAME_HEADER_BYTES = 16;
+  static final int FRAME_CONFIRMED_OFFSET = 16;
+  static final int FRAME_HEADER_BYTES = 20;
   static final int RECORD_LENGTH_OFFSET = 4;
   static final int RECORD_HEADER_BYTES = 8;
   static final int MAX_PAYLOAD_BYTES = 64 << 20;
   static final int MAX_RECORD_BYTES = MAX_PAYLOAD_BYTES + BLOCK_BYTES;
 
   private static final int MAGIC = 0x4c574150;
-  private static final int HEADER_CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
+  private static final int FORMAT_1_FRAME_HEADER_BYTES = 16;
 
   /**
    * The start of a segment file.
    *
    * @param capacityBytes the preallocated size; the last frame may extend the file beyond it
+   * @param previousEndOffset where the frames of the previous segment end; 0 in format 1
    */
-  record Header(long walId, long segmentNumber, int capacityBytes) {}
+  record Header(
+      int version, FileOwner owner, long segmentNumber, int capacityBytes, int previousEndOffset) {
+    int getFrameHeaderBytes() {
+      return version == 1 ? FORMAT_1_FRAME_HEADER_BYTES : FRAME_HEADER_BYTES;
+    }
+
+    long getStamp(int offset) {
+      return owner.directoryId() ^ toPosition(segmentNumber, offset);
+    }
+  }
 
   private SegmentFormat() {}
 
   static byte[] encodeHeader(Header header) {
-    WireWriter writer = new WireWriter().writeInt(MAGIC).writeInt(VERSION);
-    writer.writeLong(header.walId).writeLong(header.segmentNumber).writeInt(header.capacityBytes);
+    WireWriter writer = new WireWriter().writeInt(MAGIC).writeInt(header.version);
+    writer.writeLong(header.owner.directoryId()).writeLong(header.segmentNumber);
+    writer.writeInt(header.capacityBytes);
+    writer.writeInt(computeChecksum(writer.getArray(), 0, writer.getSize()));
+    writer.writeLong(header.owner.clusterId()).writeInt(header.owner.nodeId());
+    writer.writeInt(header.previousEndOffset);
     return writer.writeInt(computeChecksum(writer.getArray(), 0, writer.getSize())).toByteArray();
   }
 
   /** Checks the checksum before the version, so that a flipped bit is not taken for a release. */
   static Header decodeHeader(byte[] bytes, Path path) throws IOException {
-    WireReader reader = new WireReader(bytes);
-    if (bytes.length < HEADER_BYTES
-        || reader.readInt() != MAGIC
-        || Bytes.getInt(bytes, HEADER_CHECKSUM_OFFSET)
-            != computeChecksum(bytes, 0, HEADER_CHECKSUM_OFFSET)) {
-      throw new DamagedDataException("the header of " + path + " is damaged");
-    }
+    checkHeader(bytes, COMMON_HEADER_BYTES, path);
+    WireReader reader = new WireReader(bytes, Integer.BYTES, bytes.length);
     int version = reader.readInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new UnsupportedFormatException(path, version, VERSION);
     }
-    return new Header(reader.readLong(), reader.readLong(), reader.readInt());
+    long directoryId = reader.readLong();
+    long segmentNumber = reader.readLong();
+    int capacityBytes = reader.readInt();
+    if (version == 1) {
+      return new Header(1, FileOwner.ofDirectory(directoryId), segmentNumber, capacityBytes, 0);
+    }
+    checkHeader(bytes, HEADER_BYTES, path);
+    reader.skip(Integer.BYTES);
+    FileOwner owner = new FileOwner(directoryId, reader.readLong(), reader.readInt());
+    return new Header(version, owner, segmentNumber, capacityBytes, reader.readInt());
+  }
+
+  /**
+   * Returns the size of the frame at {@code bytes[index]} without its padding, or 0 if no frame
+   * with {@code stamp} starts there. It does not verify the frame.
+   */
+  static int getFrameBytes(byte[] bytes, int index, long stamp, Header header) {
+    if (index > bytes.length - header.getFrameHeaderBytes()
+        || Bytes.getLong(bytes, index) != stamp) {
+      return 0;
+    }
+    int length = Bytes.getInt(bytes, index + FRAME_LENGTH_OFFSET);
+    return length < 0 || length > 2 * MAX_RECORD_BYTES ? 0 : header.getFrameHeaderBytes() + length;
+  }
+
+  /** Returns whether {@code bytes} holds the whole frame that starts at {@code index}, intact. */
+  static boolean isFrameValid(byte[] bytes, int index, long stamp, Header header) {
+    int frameBytes = getFrameBytes(bytes, index, stamp, header);
+    return frameBytes > 0
+        && frameBytes <= bytes.length - index
+        && (Bytes.getInt(bytes, index + FRAME_CHECKSUM_OFFSET) ^ Long.hashCode(stamp))
+            == computeChecksum(bytes, index + FRAME_LENGTH_OFFSET, index + frameBytes);
   }
 
   /** Returns the size of the record at {@code offset}, header included, without verifying it. */
@@ -92,9 +144,7 @@ final class SegmentFormat {
   }
 
   static int computeChecksum(byte[] bytes, int start, int end) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, end - start);
-    return (int) checksum.getValue();
+    return Checksums.compute(bytes, start, end - start);
   }
 
   static long toPosition(long segmentNumber, int offset) {
@@ -111,5 +161,14 @@ final class SegmentFormat {
 
   static int roundUpToBlock(int sizeBytes) {
     return (sizeBytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+  }
+
+  private static void checkHeader(byte[] bytes, int length, Path path) throws DamagedDataException {
+    int checksumOffset = length - Integer.BYTES;
+    if (bytes.length < length
+        || Bytes.getInt(bytes, 0) != MAGIC
+        || Bytes.getInt(bytes, checksumOffset) != computeChecksum(bytes, 0, checksumOffset)) {
+      throw new DamagedDataException("the header of " + path + " is damaged");
+    }
   }
 }

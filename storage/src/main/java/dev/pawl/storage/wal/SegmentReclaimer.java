@@ -1,16 +1,18 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.protocol.Clock;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.disk.Volume;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /** The thread that watches free space, removes expired history and prepares spare files. */
 final class SegmentReclaimer {
-  private static final long INTERVAL_MILLIS = 250;
+  private static final Duration INTERVAL = Duration.ofMillis(250);
 
   private final WalDirectory directory;
   private final Segments segments;
@@ -18,7 +20,8 @@ final class SegmentReclaimer {
   private final Volume volume;
   private final StorageConfig config;
   private final WalMetrics metrics;
-  private final Semaphore wakeUps = new Semaphore(0);
+  private final Clock clock;
+  private final Threads.Signal wakeUps;
   private volatile long forcedLogStart;
   private volatile boolean stopped;
 
@@ -26,13 +29,15 @@ final class SegmentReclaimer {
       WalDirectory directory,
       Segments segments,
       SparePool spares,
-      Volume volume,
+      StorageContext context,
       StorageConfig config,
       WalMetrics metrics) {
     this.directory = directory;
     this.segments = segments;
     this.spares = spares;
-    this.volume = volume;
+    this.volume = context.volume();
+    this.clock = context.clock();
+    this.wakeUps = context.threads().createSignal();
     this.config = config;
     this.metrics = metrics;
   }
@@ -43,7 +48,7 @@ final class SegmentReclaimer {
   }
 
   void wakeUp() {
-    wakeUps.release();
+    wakeUps.raise();
   }
 
   void stop() {
@@ -57,9 +62,7 @@ final class SegmentReclaimer {
       if (volume.hasFreeSpace()) {
         metrics.addWrittenBytes(spares.refill());
       }
-      if (wakeUps.tryAcquire(INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        wakeUps.drainPermits();
-      }
+      wakeUps.await(INTERVAL);
     }
   }
 
@@ -67,7 +70,7 @@ final class SegmentReclaimer {
     volume.refresh();
     long sizeBytes = segments.getSealedSizeBytes();
     long firstByAge =
-        segments.findFirstWrittenAfter(System.currentTimeMillis() - config.historyAge().toMillis());
+        segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
     forcedLogStart = Math.max(firstByAge, findFirstAfterFreeing(volume.getLogDeficitBytes()));
     long excessBytes = Math.max(sizeBytes - config.historyBytes(), volume.getHistoryDeficitBytes());
     long keptNumber = Math.max(firstByAge, findFirstAfterFreeing(excessBytes));

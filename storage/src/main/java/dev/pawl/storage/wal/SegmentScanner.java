@@ -2,9 +2,6 @@ package dev.pawl.storage.wal;
 
 import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 import static dev.pawl.storage.wal.SegmentFormat.FIRST_FRAME_OFFSET;
-import static dev.pawl.storage.wal.SegmentFormat.FRAME_CHECKSUM_OFFSET;
-import static dev.pawl.storage.wal.SegmentFormat.FRAME_HEADER_BYTES;
-import static dev.pawl.storage.wal.SegmentFormat.FRAME_LENGTH_OFFSET;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
@@ -12,17 +9,31 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Replays the newest segment, and tells a torn tail from damage.
  *
- * <p>The writer starts a frame only after the previous one is durable, and follows the last one
- * with an empty frame when it is idle. So an invalid frame is a torn tail if no frame starts after
- * it, and is damage to synced data otherwise.
+ * <p>The first invalid frame is damage if a later frame confirms it, and a torn tail otherwise. An
+ * idle writer appends an empty frame, which confirms its last commit.
  */
 final class SegmentScanner {
-  /** The state after the last complete frame, and the offset for the next frame. */
-  record Result(SegmentFormat.Header header, WalIndex index, int endOffset) {}
+  /**
+   * The state after the last frame that is kept.
+   *
+   * @param confirmedOffset the frames from here may not be durable
+   * @param endOffset the offset for the next frame
+   * @param isTailMarked whether the last frame is empty
+   * @param discardedOffsets the frames, torn or whole, that start at {@code endOffset} or later
+   */
+  record Result(
+      SegmentFormat.Header header,
+      WalIndex index,
+      int confirmedOffset,
+      int endOffset,
+      boolean isTailMarked,
+      List<Integer> discardedOffsets) {}
 
   private final byte[] bytes;
   private final SegmentFormat.Header header;
@@ -40,26 +51,40 @@ final class SegmentScanner {
 
   private Result scanFrames(Path path) throws DamagedDataException {
     int offset = FIRST_FRAME_OFFSET;
-    for (int length = getValidLength(offset); length > 0; length = getValidLength(offset)) {
-      int start = offset + FRAME_HEADER_BYTES;
+    int confirmedOffset = offset;
+    boolean isTailMarked = false;
+    while (isFrameValid(offset)) {
+      int start = offset + header.getFrameHeaderBytes();
+      int end = offset + getFrameBytes(offset);
       try {
-        replayRecords(new WireReader(bytes, start, start + length));
+        replayRecords(new WireReader(bytes, start, end));
       } catch (MalformedDataException | IllegalArgumentException error) {
         throw new DamagedDataException(describeFrame(path, offset) + " is malformed", error);
       }
-      offset = SegmentFormat.roundUpToBlock(start + length);
+      confirmedOffset = getConfirmedOffset(offset);
+      isTailMarked = start == end;
+      offset = SegmentFormat.roundUpToBlock(end);
     }
-    if (offset == FIRST_FRAME_OFFSET || hasFrameAfter(offset)) {
+    boolean wasSynced = offset == FIRST_FRAME_OFFSET;
+    List<Integer> discardedOffsets = new ArrayList<>();
+    for (int later = offset; later < bytes.length; later += BLOCK_BYTES) {
+      if (getFrameBytes(later) > 0) {
+        discardedOffsets.add(later);
+        wasSynced |= getConfirmedOffset(later) > offset;
+      }
+    }
+    if (wasSynced) {
       throw new DamagedDataException(describeFrame(path, offset) + " was synced and is damaged");
     }
-    return new Result(header, index, offset);
+    return new Result(header, index, confirmedOffset, offset, isTailMarked, discardedOffsets);
   }
 
   private void replayRecords(WireReader records) {
     while (records.hasRemaining()) {
       int offset = records.getPosition();
-      WireReader body = SegmentFormat.readRecord(records, getStamp(offset));
-      if (offset == FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES || RecordCodec.isCheckpoint(body)) {
+      WireReader body = SegmentFormat.readRecord(records, header.getStamp(offset));
+      if (offset == FIRST_FRAME_OFFSET + header.getFrameHeaderBytes()
+          || RecordCodec.isCheckpoint(body)) {
         index = RecordCodec.decodeCheckpoint(body);
       } else {
         long position = SegmentFormat.toPosition(header.segmentNumber(), offset);
@@ -69,41 +94,28 @@ final class SegmentScanner {
     }
   }
 
-  /** Returns the length of the frame's records, or 0 if the frame is empty or invalid. */
-  private int getValidLength(int offset) {
-    if (!hasStamp(offset)) {
-      return 0;
-    }
-    int start = offset + FRAME_HEADER_BYTES;
-    int length = Bytes.getInt(bytes, offset + FRAME_LENGTH_OFFSET);
-    if (length <= 0 || length > bytes.length - start) {
-      return 0;
-    }
-    int checksum =
-        SegmentFormat.computeChecksum(bytes, offset + FRAME_LENGTH_OFFSET, start + length);
-    int expected = checksum ^ Long.hashCode(getStamp(offset));
-    return Bytes.getInt(bytes, offset + FRAME_CHECKSUM_OFFSET) == expected ? length : 0;
+  /**
+   * The field shares a sector with the stamp, so a torn frame's is valid too. A format 1 frame was
+   * written only after all earlier ones were durable.
+   */
+  private int getConfirmedOffset(int offset) {
+    return header.version() == 1
+        ? offset
+        : Math.clamp(
+            Bytes.getInt(bytes, offset + SegmentFormat.FRAME_CONFIRMED_OFFSET) & -BLOCK_BYTES,
+            FIRST_FRAME_OFFSET,
+            offset);
   }
 
-  private boolean hasFrameAfter(int offset) {
-    for (int later = offset + BLOCK_BYTES; later < bytes.length; later += BLOCK_BYTES) {
-      if (hasStamp(later)) {
-        return true;
-      }
-    }
-    return false;
+  private int getFrameBytes(int offset) {
+    return SegmentFormat.getFrameBytes(bytes, offset, header.getStamp(offset), header);
   }
 
-  private boolean hasStamp(int offset) {
-    return offset <= bytes.length - FRAME_HEADER_BYTES
-        && Bytes.getLong(bytes, offset) == getStamp(offset);
+  private boolean isFrameValid(int offset) {
+    return SegmentFormat.isFrameValid(bytes, offset, header.getStamp(offset), header);
   }
 
-  private long getStamp(int offset) {
-    return header.walId() ^ SegmentFormat.toPosition(header.segmentNumber(), offset);
-  }
-
-  private static String describeFrame(Path path, int offset) {
+  static String describeFrame(Path path, int offset) {
     return "the frame at offset " + offset + " of " + path;
   }
 }

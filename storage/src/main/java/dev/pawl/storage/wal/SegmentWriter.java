@@ -3,10 +3,10 @@ package dev.pawl.storage.wal;
 import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.WriteBuffers;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOwner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,57 +22,113 @@ final class SegmentWriter implements Closeable {
   private static final int MIN_SEGMENT_TO_CHECKPOINT_RATIO = 4;
 
   private final WalDirectory directory;
-  private final FileSyncer syncer;
+  private final SparePool spares;
+  private final Clock clock;
   private final WalMetrics metrics;
-  private final FrameBuffer frame = new FrameBuffer();
-  private final ByteBuffer headerBlock = WriteBuffers.allocate(BLOCK_BYTES);
+  private final FrameBuffer frame;
+  private final ByteBuffer block;
   private final WireWriter fields = new WireWriter();
   private final long walId;
-  private @Nullable BlockFile file;
+
+  /** The owner that the next segment names. Any thread may set it. */
+  private volatile FileOwner owner;
+
+  private SegmentFormat.@Nullable Header header;
+  private @Nullable FileHandle file;
+  private Path path;
+  private long fileBytes;
   private long segmentNumber = -1;
   private volatile int capacityBytes;
+
+  /** The position that follows the last durable frame. Any thread may read it. */
+  private volatile long durablePosition;
+
   private int frameOffset;
   private int limitOffset;
-  private long lastCommitNanos = System.nanoTime();
+  private long lastCommitNanos;
   private boolean tailMarked;
 
-  SegmentWriter(WalDirectory directory, long walId, FileSyncer syncer, WalMetrics metrics) {
+  SegmentWriter(
+      WalDirectory directory, FileOwner owner, SparePool spares, Clock clock, WalMetrics metrics) {
     this.directory = directory;
-    this.walId = walId;
-    this.syncer = syncer;
+    this.owner = owner;
+    this.walId = owner.directoryId();
+    this.spares = spares;
+    this.clock = clock;
     this.metrics = metrics;
+    path = directory.path();
+    frame = new FrameBuffer(directory.files()::allocateBuffer);
+    block = directory.files().allocateBuffer(BLOCK_BYTES);
+    lastCommitNanos = clock.getMonotonicNanos();
   }
 
-  /** Continues a recovered segment, whose last frame may not have been synced. */
+  /**
+   * Continues a recovered segment. It makes durable both what recovery kept and the removal of what
+   * recovery discarded, which a later frame could otherwise revive.
+   */
   void resumeSegment(SegmentScanner.Result tail) throws IOException {
-    segmentNumber = tail.header().segmentNumber();
-    capacityBytes = tail.header().capacityBytes();
+    header = tail.header();
+    segmentNumber = header.segmentNumber();
+    capacityBytes = header.capacityBytes();
     frameOffset = tail.endOffset();
     limitOffset = computeLimitOffset();
-    file = directory.openFile(directory.getSegmentPath(segmentNumber));
-    file.sync(syncer);
-    FileOperations.syncParentDirectory(directory.getSegmentPath(segmentNumber));
+    tailMarked = tail.isTailMarked();
+    openFile(directory.getSegmentPath(segmentNumber));
+    // A sync that failed in the previous process may have left pages that no later sync covers.
+    byte[] kept = getFile().readBytes(tail.confirmedOffset(), frameOffset - tail.confirmedOffset());
+    int keptBytes = SegmentFormat.roundUpToBlock(kept.length);
+    ByteBuffer blocks = directory.files().allocateBuffer(keptBytes);
+    getFile().write(blocks.put(0, kept).limit(keptBytes), tail.confirmedOffset());
+    for (int offset : tail.discardedOffsets()) {
+      getFile().write(block.clear(), offset);
+    }
+    getFile().sync();
+    directory.sync();
+    durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
   }
 
   /**
    * Starts the next segment. Its file gets a segment's name only once its checkpoint is durable.
    */
-  void startSegment(SparePool spares, WalIndex index) throws IOException {
+  void startSegment(WalIndex index) throws IOException {
     metrics.onIoStarted();
     SparePool.Spare spare = spares.take();
     close();
-    file = directory.openFile(spare.path());
+    openFile(spare.path());
     segmentNumber++;
     capacityBytes = spare.capacityBytes();
+    header =
+        new SegmentFormat.Header(
+            SegmentFormat.VERSION, owner, segmentNumber, capacityBytes, frameOffset);
     frameOffset = SegmentFormat.FIRST_FRAME_OFFSET;
-    SegmentFormat.Header header = new SegmentFormat.Header(walId, segmentNumber, capacityBytes);
-    write(headerBlock.clear().put(0, SegmentFormat.encodeHeader(header)), 0);
+    write(block.clear().put(0, SegmentFormat.encodeHeader(header)), 0);
     addCheckpoint(index);
     writeAndSyncFrame();
     limitOffset = Math.max(computeLimitOffset(), frameOffset * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
-    Path path = directory.getSegmentPath(segmentNumber);
-    FileOperations.renameDurably(spare.path(), path);
+    path = directory.getSegmentPath(segmentNumber);
+    directory.files().rename(spare.path(), path);
+    directory.sync();
+    durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
     metrics.onCommitFinished();
+  }
+
+  void setOwner(FileOwner owner) {
+    this.owner = owner;
+  }
+
+  /** Returns whether the active segment has an older format or owner than a new one would. */
+  boolean isHeaderOutdated() {
+    return header == null
+        || header.version() != SegmentFormat.VERSION
+        || !header.owner().equals(owner);
+  }
+
+  long getSegmentNumber() {
+    return segmentNumber;
+  }
+
+  long getDurablePosition() {
+    return durablePosition;
   }
 
   /** Returns the preallocated size of the active segment. Any thread may call it. */
@@ -112,12 +168,13 @@ final class SegmentWriter implements Closeable {
     if (!frame.isEmpty()) {
       metrics.onIoStarted();
       writeAndSyncFrame();
+      durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
       metrics.onCommitFinished();
     }
   }
 
   long getIdleNanos() {
-    return System.nanoTime() - lastCommitNanos;
+    return clock.getMonotonicNanos() - lastCommitNanos;
   }
 
   boolean isTailMarked() {
@@ -125,13 +182,14 @@ final class SegmentWriter implements Closeable {
   }
 
   /**
-   * Writes an empty frame, which proves to recovery that the last commit completed. The next commit
-   * overwrites it.
+   * Appends an empty frame, which proves to recovery that the last commit completed. It is omitted
+   * if the disk is full.
    */
   void markTail() throws IOException {
     metrics.onIoStarted();
-    write(finishFrame(), frameOffset);
-    getFile().sync(syncer);
+    if (tryExtendFile(frameOffset + BLOCK_BYTES)) {
+      writeAndSyncFrame();
+    }
     metrics.onIoFinished();
     tailMarked = true;
   }
@@ -149,19 +207,33 @@ final class SegmentWriter implements Closeable {
   }
 
   private void writeAndSyncFrame() throws IOException {
-    ByteBuffer blocks = finishFrame();
+    long stamp = walId ^ SegmentFormat.toPosition(segmentNumber, frameOffset);
+    // One frame is in flight at a time, so all earlier ones are confirmed.
+    ByteBuffer blocks = frame.finish(stamp, frameOffset);
     write(blocks, frameOffset);
-    getFile().sync(syncer);
+    getFile().sync();
     frameOffset += blocks.limit();
-    lastCommitNanos = System.nanoTime();
+    lastCommitNanos = clock.getMonotonicNanos();
     tailMarked = false;
   }
 
-  private ByteBuffer finishFrame() {
-    return frame.finish(walId ^ SegmentFormat.toPosition(segmentNumber, frameOffset));
+  private void openFile(Path newPath) throws IOException {
+    path = newPath;
+    file = directory.openFile(path);
+    fileBytes = file.getSizeBytes();
+  }
+
+  private boolean tryExtendFile(int endOffset) throws IOException {
+    if (endOffset > fileBytes && directory.files().tryAllocate(path, fileBytes, endOffset)) {
+      fileBytes = endOffset;
+    }
+    return endOffset <= fileBytes;
   }
 
   private void write(ByteBuffer blocks, int offset) throws IOException {
+    for (int attempt = 0; !tryExtendFile(offset + blocks.limit()); attempt++) {
+      spares.waitForSpace(attempt);
+    }
     getFile().write(blocks, offset);
     metrics.addWrittenBytes(blocks.limit());
   }
@@ -170,7 +242,7 @@ final class SegmentWriter implements Closeable {
     return SegmentFormat.toPosition(segmentNumber, frameOffset + frame.getSizeBytes());
   }
 
-  private BlockFile getFile() {
+  private FileHandle getFile() {
     return Objects.requireNonNull(file);
   }
 }

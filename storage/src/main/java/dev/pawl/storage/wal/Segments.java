@@ -1,8 +1,12 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.disk.DamageCounter;
+import dev.pawl.storage.disk.DamagedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 
 /**
  * The consecutive segments on disk. The writer adds the newest, and the reclaimer removes the
@@ -13,17 +17,40 @@ final class Segments {
   private record Sealed(long sizeBytes, long endBytes, long lastWriteMillis) {}
 
   private final List<Sealed> sealedSegments = new ArrayList<>();
+  private final NavigableSet<Long> damagedNumbers = new TreeSet<>();
+  private final DamageCounter damageCounter;
   private volatile long firstNumber;
+  private volatile long lastDamagedNumber = -1;
   private long sealedBytes;
   private long logStartNumber;
 
-  Segments(long firstNumber, long logStartNumber) {
+  Segments(long firstNumber, long logStartNumber, DamageCounter damageCounter) {
+    this.damageCounter = damageCounter;
     this.firstNumber = firstNumber;
     this.logStartNumber = logStartNumber;
   }
 
   long getFirstNumber() {
     return firstNumber;
+  }
+
+  /** Returns the newest segment that the log must leave because it is damaged, or -1. */
+  long getLastDamagedNumber() {
+    return lastDamagedNumber;
+  }
+
+  synchronized boolean isDamaged(long number) {
+    return damagedNumbers.contains(number);
+  }
+
+  /** Has no effect on a segment that was removed, whose file may have been reused. */
+  synchronized void markDamaged(long number, DamagedDataException damage) {
+    boolean exists = number >= firstNumber && number <= firstNumber + sealedSegments.size() + 1;
+    if (exists && damagedNumbers.add(number)) {
+      lastDamagedNumber = Math.max(lastDamagedNumber, number);
+      damageCounter.record(
+          damage, "A WAL segment is damaged; groups flush, so that only replays depend on it");
+    }
   }
 
   synchronized long getSealedSizeBytes() {
@@ -73,6 +100,7 @@ final class Segments {
       return OptionalLong.empty();
     }
     sealedSegments.removeFirst();
+    damagedNumbers.remove(number);
     firstNumber = number + 1;
     return OptionalLong.of(number);
   }

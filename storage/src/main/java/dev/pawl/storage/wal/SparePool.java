@@ -1,14 +1,16 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.Threads;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SparePool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SparePool.class);
-  private static final long RETRY_DELAY_NANOS = 100_000_000;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_ZERO_WRITE_BYTES = 1 << 20;
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 64 << 20;
   private static final int MAX_SPARE_COUNT = 2;
@@ -32,17 +35,20 @@ final class SparePool {
   record Spare(Path path, int capacityBytes) {}
 
   private final WalDirectory directory;
-  private final Volume.FileAllocator allocator;
+  private final FileSystem files;
+  private final Threads threads;
   private final int largeBytes;
   private final int smallBytes;
   private final Queue<Spare> spares = new ConcurrentLinkedQueue<>();
   private final AtomicLong nextSpareId = new AtomicLong();
+  private @Nullable ByteBuffer zeros;
   private volatile boolean busy;
   private volatile boolean closed;
 
-  SparePool(WalDirectory directory, long logBytes, Volume.FileAllocator allocator) {
+  SparePool(WalDirectory directory, long logBytes, Threads threads) {
     this.directory = directory;
-    this.allocator = allocator;
+    this.files = directory.files();
+    this.threads = threads;
     this.largeBytes =
         Integer.highestOneBit(Math.clamp(logBytes / 16, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
     this.smallBytes = Math.max(MIN_SEGMENT_BYTES, largeBytes / 8);
@@ -56,20 +62,25 @@ final class SparePool {
   /** Returns a prepared file, or else a new one. On a full disk it waits for space. */
   Spare take() throws IOException {
     Spare spare = findOrAllocate();
-    if (spare == null) {
-      LOGGER.warn("No space left for a WAL segment in {}; waiting for space", directory.path());
-    }
-    while (spare == null) {
-      if (closed) {
-        throw new IOException("no space left for a WAL segment in " + directory.path());
-      }
-      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+    for (int attempt = 0; spare == null; attempt++) {
+      waitForSpace(attempt);
       spare = findOrAllocate();
     }
     return spare;
   }
 
-  /** Makes {@link #take} fail instead of waiting. */
+  /** Pauses after an allocation that did not fit; {@code attempt} counts from 0. */
+  void waitForSpace(int attempt) throws IOException {
+    if (attempt == 0) {
+      LOGGER.warn("No space left for a WAL segment in {}; waiting for space", directory.path());
+    }
+    if (closed) {
+      throw new IOException("no space left for a WAL segment in " + directory.path());
+    }
+    threads.sleep(RETRY_DELAY);
+  }
+
+  /** Makes {@link #waitForSpace} fail. */
   void close() {
     closed = true;
   }
@@ -81,13 +92,11 @@ final class SparePool {
     }
     boolean zeroFilled = !busy;
     Spare spare = new Spare(createPath(), zeroFilled ? smallBytes : largeBytes);
-    if (!allocator.allocateFile(spare.path, spare.capacityBytes)) {
+    if (!FileOperations.tryCreateFile(files, spare.path, spare.capacityBytes)) {
       return 0;
     }
     if (zeroFilled) {
-      try (BlockFile file = directory.openFile(spare.path)) {
-        file.fillWithZeros();
-      }
+      fillWithZeros(spare);
     }
     spares.add(spare);
     return zeroFilled ? spare.capacityBytes : 0;
@@ -95,14 +104,30 @@ final class SparePool {
 
   /** Keeps an expired segment as a spare if the pool needs it, and deletes it otherwise. */
   void recycleOrDelete(Path segment) throws IOException {
-    long sizeBytes = Files.size(segment);
+    FileSystem.Attributes attributes = files.findAttributes(segment);
+    long sizeBytes = attributes == null ? 0 : attributes.sizeBytes();
     if (spares.size() >= MAX_SPARE_COUNT || sizeBytes < (busy ? largeBytes : smallBytes)) {
-      Files.delete(segment);
+      files.delete(segment);
       return;
     }
     Spare spare = new Spare(createPath(), sizeBytes >= largeBytes ? largeBytes : smallBytes);
-    FileOperations.renameDurably(segment, spare.path);
+    files.rename(segment, spare.path);
+    directory.sync();
     spares.add(spare);
+  }
+
+  /** Overwrites and syncs the file, so that later commits change no file system metadata. */
+  private void fillWithZeros(Spare spare) throws IOException {
+    int writeBytes = Math.min(smallBytes, MAX_ZERO_WRITE_BYTES);
+    if (zeros == null) {
+      zeros = files.allocateBuffer(writeBytes);
+    }
+    try (FileHandle file = directory.openFile(spare.path)) {
+      for (int offset = 0; offset < spare.capacityBytes; offset += writeBytes) {
+        file.write(zeros.clear().limit(writeBytes), offset);
+      }
+      file.sync();
+    }
   }
 
   private @Nullable Spare findOrAllocate() throws IOException {
@@ -112,7 +137,7 @@ final class SparePool {
     }
     Path path = createPath();
     for (int capacityBytes : new int[] {busy ? largeBytes : smallBytes, MIN_SEGMENT_BYTES}) {
-      if (allocator.allocateFile(path, capacityBytes)) {
+      if (FileOperations.tryCreateFile(files, path, capacityBytes)) {
         return new Spare(path, capacityBytes);
       }
     }

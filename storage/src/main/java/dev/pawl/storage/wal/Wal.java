@@ -2,72 +2,107 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
-import dev.pawl.storage.disk.FileSyncer;
-import dev.pawl.storage.disk.Preallocation;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.OwnerCheck;
+import dev.pawl.storage.disk.Scrubber;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.function.LongSupplier;
 
 /** A node's WAL and its threads. One thread opens, starts and closes it. */
 public final class Wal implements Closeable {
-  private final ExecutorService writerThread = BackgroundTasks.createPool("wal-writer", 1);
-  private final ExecutorService reclaimerThread = BackgroundTasks.createPool("wal-reclaimer", 1);
   private final Map<Integer, LogState> unopenedStates = new ConcurrentHashMap<>();
-  private final WalMetrics metrics = new WalMetrics();
+  private final Threads.Pool writerThread;
+  private final Threads.Pool reclaimerThread;
   private final BackgroundTasks tasks;
+  private final WalDirectory directory;
+  private final WalMetrics metrics;
+  private final SegmentScanner.Result tail;
   private final Segments segments;
   private final long requiredStoreSequence;
   private final SegmentWriter writer;
   private final SegmentReclaimer reclaimer;
   private final GroupCommitter committer;
   private final WalReaders readers;
+  private final Scrubber scrubber;
 
-  /** Recovers the WAL in {@code path}, and deletes expired history. No thread starts yet. */
-  public Wal(
-      Path path, StorageConfig config, Volume volume, FileSyncer syncer, BackgroundTasks tasks)
-      throws IOException {
-    WalDirectory directory = WalDirectory.open(path);
-    WalRecovery recovery = WalRecovery.recover(directory);
-    long walId = recovery.tail().header().walId();
-    SparePool spares = new SparePool(directory, config.logBytes(), volume.getAllocator());
-    this.tasks = tasks;
+  /** Recovers the WAL in {@code path}. Nothing is written yet, and no thread starts. */
+  public Wal(Path path, StorageConfig config, StorageContext context) throws IOException {
+    directory = new WalDirectory(context.files(), path);
+    WalRecovery recovery = WalRecovery.recover(directory, context.damageCounter());
+    SparePool spares = new SparePool(directory, config.logBytes(), context.threads());
+    writerThread = context.threads().createPool("wal-writer", 1);
+    reclaimerThread = context.threads().createPool("wal-reclaimer", 1);
+    tasks = context.tasks();
+    metrics = new WalMetrics(context.clock());
+    tail = recovery.tail();
     segments = recovery.segments();
-    requiredStoreSequence = recovery.tail().index().getStoreSequence();
-    writer = new SegmentWriter(directory, walId, syncer, metrics);
-    reclaimer = new SegmentReclaimer(directory, segments, spares, volume, config, metrics);
+    requiredStoreSequence = tail.index().getStoreSequence();
+    FileOwner owner = tail.header().owner();
+    writer = new SegmentWriter(directory, owner, spares, context.clock(), metrics);
+    reclaimer = new SegmentReclaimer(directory, segments, spares, context, config, metrics);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
-    committer = new GroupCommitter(recovery, window, writer, spares, reclaimer);
-    readers = new WalReaders(directory, segments, walId, tasks);
-    for (GroupIndex group : recovery.tail().index().getGroups()) {
+    committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, context);
+    readers = new WalReaders(directory, segments, owner.directoryId(), config.logBytes(), context);
+    scrubber = new Scrubber("wal-scrubber", context);
+    for (GroupIndex group : tail.index().getGroups()) {
       unopenedStates.put(group.getGroupId(), group.getState().copy());
-    }
-    try {
-      writer.resumeSegment(recovery.tail());
-      reclaimer.removeExpiredSegments();
-    } catch (IOException error) {
-      writer.close();
-      throw error;
     }
   }
 
   /** Creates the directory {@code path} with an empty WAL. */
-  public static void create(Path path) throws IOException {
-    WalDirectory directory = new WalDirectory(Files.createDirectory(path), false);
-    long walId = new SecureRandom().nextLong();
+  public static void create(Path path, FileOwner owner, StorageContext context) throws IOException {
+    context.files().createDirectory(path);
+    WalDirectory directory = new WalDirectory(context.files(), path);
+    SparePool spares = new SparePool(directory, 0, context.threads());
+    WalMetrics metrics = new WalMetrics(context.clock());
     try (SegmentWriter writer =
-        new SegmentWriter(directory, walId, FileSyncer.FDATASYNC, new WalMetrics())) {
-      writer.startSegment(new SparePool(directory, 0, Preallocation::allocateFile), new WalIndex());
+        new SegmentWriter(directory, owner, spares, context.clock(), metrics)) {
+      writer.startSegment(new WalIndex());
     }
+  }
+
+  /** Adds each segment with an intact header to {@code check}, the newest first. */
+  public static void checkOwners(Path path, FileSystem files, OwnerCheck check) throws IOException {
+    WalDirectory directory = new WalDirectory(files, path);
+    for (long number : directory.listSegmentNumbers().reversed()) {
+      try {
+        check.addFile(directory.getSegmentPath(number), directory.readHeader(number).owner());
+      } catch (DamagedDataException damage) {
+        // Recovery or the scrubber reports it.
+      }
+    }
+  }
+
+  /** Returns the owner that the newest segment named at start-up. */
+  public FileOwner getRecoveredOwner() {
+    return tail.header().owner();
+  }
+
+  /** Returns whether the newest segment had format 1 at start-up. */
+  public boolean isFormat1() {
+    return tail.header().version() == 1;
+  }
+
+  /** Starts a segment that names {@code owner}, soon. Any thread may call it. */
+  public void setOwner(FileOwner owner) {
+    writer.setOwner(owner);
+    committer.submit(List.of(), () -> {});
+  }
+
+  /** Returns a recovered hard state, or an empty array. Call it before any log is opened. */
+  public byte[] getHardState(int groupId) {
+    return unopenedStates.getOrDefault(groupId, new LogState()).getHardState();
   }
 
   /** Returns the sequence number that the state store must have reached for the log to suffice. */
@@ -100,18 +135,30 @@ public final class Wal implements Closeable {
     }
   }
 
+  /** Makes what was recovered durable, and deletes unused files and expired history. */
+  public void finishRecovery() throws IOException {
+    directory.deleteUnusedFiles(segments.getFirstNumber());
+    writer.resumeSegment(tail);
+    reclaimer.removeExpiredSegments();
+  }
+
   public void start(LongSupplier durableStoreSequence) {
+    scrubber.start(new SegmentVerifier(directory, segments, writer::getDurablePosition));
     writerThread.execute(
         () -> tasks.run(() -> committer.runUntilStopped(tasks, durableStoreSequence)));
     reclaimerThread.execute(() -> tasks.run(() -> reclaimer.runUntilStopped(tasks)));
   }
 
-  public LoopWal createLoopWal(Executor loop) {
-    return new LoopWal(loop, committer, readers, unopenedStates);
+  public LoopWal createLoopWal(Executor loop, LoopWal.DamageListener damageListener) {
+    return new LoopWal(loop, damageListener, committer, readers, unopenedStates);
   }
 
   public WalMetrics getMetrics() {
     return metrics;
+  }
+
+  public long getScrubbedBytes() {
+    return scrubber.getScrubbedBytes();
   }
 
   public long getSizeBytes() {
@@ -125,6 +172,7 @@ public final class Wal implements Closeable {
     reclaimer.stop();
     reclaimerThread.close();
     readers.close();
+    scrubber.close();
     writer.close();
   }
 }

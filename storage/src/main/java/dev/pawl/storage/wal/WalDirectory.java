@@ -1,36 +1,18 @@
 package dev.pawl.storage.wal;
 
-import dev.pawl.storage.disk.DamagedDataException;
-import dev.pawl.storage.disk.DirectIo;
+import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
-/**
- * Names and opens the WAL's files.
- *
- * @param direct whether the file system accepts O_DIRECT
- */
-record WalDirectory(Path path, boolean direct) {
+/** Names and opens the WAL's files. */
+record WalDirectory(FileSystem files, Path path) {
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String SPARE_SUFFIX = ".spare";
-
-  /** Opens a directory that has segments, and deletes the spare files of the previous run. */
-  static WalDirectory open(Path path) throws IOException {
-    WalDirectory directory = new WalDirectory(path, false);
-    List<Long> numbers = Files.isDirectory(path) ? directory.listSegmentNumbers() : List.of();
-    if (numbers.isEmpty()) {
-      throw new DamagedDataException(path + " has no WAL segment");
-    }
-    for (String name : directory.listFileNames(SPARE_SUFFIX)) {
-      Files.delete(path.resolve(name));
-    }
-    return new WalDirectory(
-        path, DirectIo.isSupported(directory.getSegmentPath(numbers.getLast())));
-  }
 
   Path getSegmentPath(long number) {
     return path.resolve(String.format(Locale.ROOT, "%010d", number) + SEGMENT_SUFFIX);
@@ -40,8 +22,31 @@ record WalDirectory(Path path, boolean direct) {
     return path.resolve(spareId + SPARE_SUFFIX);
   }
 
-  BlockFile openFile(Path file) throws IOException {
-    return BlockFile.open(file, direct);
+  FileHandle openFile(Path file) throws IOException {
+    return FileOperations.openStored(files, file, FileSystem.Access.DIRECT);
+  }
+
+  SegmentFormat.Header readHeader(long number) throws IOException {
+    Path segment = getSegmentPath(number);
+    try (FileHandle file = openFile(segment)) {
+      return SegmentFormat.decodeHeader(file.readBytes(0, SegmentFormat.HEADER_BYTES), segment);
+    }
+  }
+
+  void sync() throws IOException {
+    files.syncDirectory(path);
+  }
+
+  /** Deletes the spares of the previous process, and the segments before {@code firstNumber}. */
+  void deleteUnusedFiles(long firstNumber) throws IOException {
+    for (String name : listFileNames(SPARE_SUFFIX)) {
+      files.delete(path.resolve(name));
+    }
+    for (long number : listSegmentNumbers()) {
+      if (number < firstNumber) {
+        files.delete(getSegmentPath(number));
+      }
+    }
   }
 
   List<Long> listSegmentNumbers() throws IOException {
@@ -52,11 +57,7 @@ record WalDirectory(Path path, boolean direct) {
   }
 
   private List<String> listFileNames(String suffix) throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> name.matches("[0-9]{1,10}\\" + suffix))
-          .toList();
-    }
+    Pattern pattern = Pattern.compile("[0-9]{1,10}\\" + suffix);
+    return files.listNames(path).stream().filter(pattern.asMatchPredicate()).toList();
   }
 }

@@ -2,6 +2,7 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.disk.DamagedDataException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -86,9 +87,20 @@ final class WalLog implements GroupLog {
 
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
-    Consumer<List<LogEntry>> onRead = entries -> wal.execute(() -> callback.accept(entries));
+    WalReaders.ReadCallback onRead =
+        new WalReaders.ReadCallback() {
+          @Override
+          public void onEntries(List<LogEntry> entries) {
+            wal.execute(() -> callback.accept(entries));
+          }
+
+          @Override
+          public void onDamage(long ordinal, DamagedDataException damage) {
+            wal.execute(() -> containDamage(ordinal, damage, callback));
+          }
+        };
     if (deleted || fromIndex <= getBaseIndex() || fromIndex > getLastIndex()) {
-      onRead.accept(List.of());
+      onRead.onEntries(List.of());
     } else {
       wal.copyGroup(groupId, group -> wal.getReaders().read(group, fromIndex, maxBytes, onRead));
     }
@@ -123,6 +135,17 @@ final class WalLog implements GroupLog {
   /** Called by the writer thread. */
   void onFlushRequested(long ordinal) {
     flushOrdinal = ordinal;
+  }
+
+  /** The state store covers a released entry, so the log can start after it. */
+  private void containDamage(
+      long ordinal, DamagedDataException damage, Consumer<List<LogEntry>> callback) {
+    if (deleted || state.getLastIndexUpTo(ordinal) <= state.getReleasedIndex()) {
+      state.raiseBase(ordinal);
+      callback.accept(List.of());
+    } else {
+      wal.reportDamage(groupId, damage);
+    }
   }
 
   private void write(WalRecord record) {

@@ -1,5 +1,6 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.protocol.Clock;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counters of the WAL's I/O, which any thread may read. */
@@ -9,7 +10,12 @@ public final class WalMetrics {
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNanos = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final Clock clock;
   private volatile long ioStartNanos = IDLE;
+
+  WalMetrics(Clock clock) {
+    this.clock = clock;
+  }
 
   public long getCommitCount() {
     return commitCount.get();
@@ -26,11 +32,11 @@ public final class WalMetrics {
   /** Returns how long the writer's current I/O has run, or 0. */
   public long getPendingNanos() {
     long startNanos = ioStartNanos;
-    return startNanos == IDLE ? 0 : System.nanoTime() - startNanos;
+    return startNanos == IDLE ? 0 : clock.getMonotonicNanos() - startNanos;
   }
 
   void onIoStarted() {
-    ioStartNanos = System.nanoTime();
+    ioStartNanos = clock.getMonotonicNanos();
   }
 
   void onIoFinished() {

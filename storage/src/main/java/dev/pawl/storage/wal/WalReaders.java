@@ -3,39 +3,58 @@ package dev.pawl.storage.wal;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.disk.Threads;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.function.Consumer;
 
 /** The threads that read entries. History has its own, so a long replay delays no follower. */
 final class WalReaders implements AutoCloseable {
   /** Counted for each entry besides its payload, so that empty entries also fill a result. */
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
-  private final ExecutorService logThreads = BackgroundTasks.createPool("wal-reader", 4);
-  private final ExecutorService historyThreads = BackgroundTasks.createPool("wal-history", 2);
-  private final Prefetcher prefetcher = new Prefetcher();
+  /** Receives the outcome of a read of the log. */
+  interface ReadCallback {
+    void onEntries(List<LogEntry> entries);
+
+    /** The first requested entry cannot be read, because the one with {@code ordinal} cannot. */
+    void onDamage(long ordinal, DamagedDataException damage);
+  }
+
+  private final Threads.Pool logThreads;
+  private final Threads.Pool historyThreads;
+  private final Prefetcher prefetcher;
   private final WalDirectory directory;
   private final Segments segments;
   private final long walId;
   private final BackgroundTasks tasks;
   private volatile boolean closed;
 
-  WalReaders(WalDirectory directory, Segments segments, long walId, BackgroundTasks tasks) {
+  WalReaders(
+      WalDirectory directory,
+      Segments segments,
+      long walId,
+      long logBytes,
+      StorageContext context) {
     this.directory = directory;
     this.segments = segments;
     this.walId = walId;
-    this.tasks = tasks;
+    tasks = context.tasks();
+    logThreads = context.threads().createPool("wal-reader", 4);
+    historyThreads = context.threads().createPool("wal-history", 2);
+    prefetcher = new Prefetcher(logBytes);
   }
 
-  void read(GroupIndex group, long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+  void read(GroupIndex group, long fromIndex, int maxBytes, ReadCallback callback) {
     submit(
         logThreads,
         () -> {
           List<LogEntry> entries = new ArrayList<>();
-          try (RecordReader reader = new RecordReader(directory, segments, walId, prefetcher)) {
-            EntryCursor cursor = new EntryCursor(group, reader);
+          RecordReader reader = new RecordReader(directory, segments, walId, prefetcher);
+          EntryCursor cursor = new EntryCursor(group, reader);
+          try (reader) {
             long sizeBytes = 0;
             while (entries.isEmpty() || sizeBytes < maxBytes) {
               LogEntry entry = cursor.find(fromIndex + entries.size());
@@ -45,8 +64,13 @@ final class WalReaders implements AutoCloseable {
               entries.add(entry);
               sizeBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
             }
+          } catch (DamagedDataException damage) {
+            if (entries.isEmpty()) {
+              callback.onDamage(cursor.getLastReadOrdinal(), damage);
+              return;
+            }
           }
-          callback.accept(entries);
+          callback.onEntries(entries);
         });
   }
 
@@ -64,6 +88,8 @@ final class WalReaders implements AutoCloseable {
               }
               entry = cursor.find(entry.index() - 1);
             }
+          } catch (IOException error) {
+            visitor.onDamage(String.valueOf(error.getMessage()));
           }
           onDone.run();
         });
@@ -76,7 +102,7 @@ final class WalReaders implements AutoCloseable {
     historyThreads.close();
   }
 
-  private void submit(ExecutorService threads, BackgroundTasks.Task task) {
+  private void submit(Threads.Pool threads, BackgroundTasks.Task task) {
     threads.execute(
         () -> {
           if (!closed) {

@@ -31,8 +31,7 @@ class MergePolicyTest {
 
   @BeforeEach
   void createStore() throws IOException {
-    StateStore.create(directory.resolve("state"));
-    files = new TestRunFiles(directory.resolve("state"));
+    files = new TestRunFiles(directory);
   }
 
   @AfterEach

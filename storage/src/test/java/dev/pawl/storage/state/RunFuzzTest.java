@@ -8,6 +8,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,6 @@ class RunFuzzTest {
    */
   @FuzzTest(maxDuration = "2m")
   void returnsRowsOrReportsDamage(FuzzedDataProvider data) throws IOException {
-    Files.write(Manifest.getPath(directory), Bytes.EMPTY);
     List<Run.Descriptor> descriptors = List.of(writeRun(1, data), writeRun(2, data));
     try (TestRunFiles files = new TestRunFiles(directory)) {
       List<Run> runs = new ArrayList<>();
@@ -65,6 +65,6 @@ class RunFuzzTest {
         directory.resolve("00000000000" + fileNumber + ".run"),
         Arrays.copyOf(file.getArray(), (int) RunWriter.alignUp(file.getSize())));
     int indexChecksum = Checksums.compute(file.getArray(), dataBytes, indexBytes);
-    return new Run.Descriptor(fileNumber, dataBytes, indexBytes, indexChecksum);
+    return new Run.Descriptor(fileNumber, dataBytes, indexBytes, indexChecksum, 0);
   }
 }

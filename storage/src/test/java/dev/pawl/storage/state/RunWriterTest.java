@@ -19,8 +19,7 @@ class RunWriterTest {
   /** The store's threads end when idle, and only a collection would free a buffer of theirs. */
   @Test
   void successiveThreadsShareOneNativeBuffer() throws Exception {
-    StateStore.create(directory.resolve("state"));
-    TestRunFiles files = new TestRunFiles(directory.resolve("state"));
+    TestRunFiles files = new TestRunFiles(directory);
     try {
       writeRun(files);
       long initialBytes = getNativeBufferBytes();

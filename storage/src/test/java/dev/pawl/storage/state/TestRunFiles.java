@@ -2,25 +2,29 @@ package dev.pawl.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.storage.disk.BackgroundTasks;
-import dev.pawl.storage.disk.Preallocation;
-import dev.pawl.storage.disk.Volume;
+import dev.pawl.storage.disk.FileOwner;
+import dev.pawl.storage.disk.StorageContext;
+import dev.pawl.storage.local.LocalFileSystem;
+import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The files and threads of a store, without its groups and without fsync. */
+/** The files and threads of a store, without its groups. */
 final class TestRunFiles implements AutoCloseable {
-  private static final long VOLUME_BYTES = 1L << 40;
+  private static final FileOwner OWNER = FileOwner.ofDirectory(1);
 
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-  private final StoreThreads threads = new StoreThreads(new BackgroundTasks(fatalErrors::add));
+  private final StoreThreads threads;
   private final RunFiles files;
 
   TestRunFiles(Path directory) throws IOException {
-    Volume volume = new Volume(VOLUME_BYTES, () -> VOLUME_BYTES, Preallocation::allocateFile);
-    files = new RunFiles(directory, volume, channel -> {}, threads);
+    StorageContext context =
+        StorageContext.create(
+            LocalPlatform.create(new LocalFileSystem(directory)), fatalErrors::add);
+    threads = new StoreThreads(context);
+    files = new RunFiles(directory, OWNER, context, threads);
   }
 
   RunFiles getFiles() {

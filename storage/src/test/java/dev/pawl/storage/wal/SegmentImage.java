@@ -2,13 +2,16 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.FileOwner;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /** Builds the content of a segment file in memory. */
 final class SegmentImage {
   private static final long WAL_ID = 0x1234_5678_9abc_def0L;
 
-  private final FrameBuffer frame = new FrameBuffer();
+  private final FrameBuffer frame =
+      new FrameBuffer(size -> ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN));
   private final WalIndex index = new WalIndex();
   private final long segmentNumber;
   private final byte[] bytes;
@@ -19,7 +22,13 @@ final class SegmentImage {
     this.segmentNumber = segmentNumber;
     this.bytes = previousBytes.clone();
     byte[] header =
-        SegmentFormat.encodeHeader(new SegmentFormat.Header(WAL_ID, segmentNumber, bytes.length));
+        SegmentFormat.encodeHeader(
+            new SegmentFormat.Header(
+                SegmentFormat.VERSION,
+                FileOwner.ofDirectory(WAL_ID),
+                segmentNumber,
+                bytes.length,
+                0));
     System.arraycopy(header, 0, bytes, 0, header.length);
     addCheckpoint();
     commit();
@@ -47,8 +56,15 @@ final class SegmentImage {
 
   /** Writes the current frame, and returns the offset after its last record. */
   int commit() {
+    return commit(frameOffset);
+  }
+
+  /** Writes the current frame as if those from {@code confirmedOffset} were still in flight. */
+  int commit(int confirmedOffset) {
     int endOffset = frameOffset + frame.getSizeBytes();
-    ByteBuffer blocks = frame.finish(WAL_ID ^ SegmentFormat.toPosition(segmentNumber, frameOffset));
+    ByteBuffer blocks =
+        frame.finish(
+            WAL_ID ^ SegmentFormat.toPosition(segmentNumber, frameOffset), confirmedOffset);
     blocks.get(0, bytes, frameOffset, blocks.limit());
     frameOffset += blocks.limit();
     return endOffset;

@@ -61,6 +61,25 @@ class SegmentScannerTest {
   }
 
   @Test
+  void discardsFrameThatWasInFlightWithATornOne() throws IOException {
+    SegmentImage image = new SegmentImage(9, ZEROS);
+    commitEntries(image, 1, 1, 20);
+    int tornOffset = image.getFrameOffset();
+    commitEntries(image, 2, 2, 20);
+    int laterOffset = image.getFrameOffset();
+    image.addRecord(new WalRecord.Append(1, createEntry(3, 1, 20)));
+    image.commit(tornOffset);
+    byte[] bytes = image.copyBytes();
+    Arrays.fill(bytes, tornOffset, laterOffset, (byte) 0);
+
+    SegmentScanner.Result result = SegmentScanner.scan(bytes, Path.of("9.wal"));
+
+    assertThat(result.index().getGroup(1).getState().getLastIndex()).isEqualTo(1);
+    assertThat(result.endOffset()).isEqualTo(tornOffset);
+    assertThat(result.discardedOffsets()).containsExactly(laterOffset);
+  }
+
+  @Test
   void reportsEveryFlippedBitOfSyncedDataAsDamage() throws IOException {
     SegmentImage image = new SegmentImage(9, ZEROS);
     int[][] syncedRanges = {
@@ -84,12 +103,12 @@ class SegmentScannerTest {
   @Test
   void refusesUnknownFormatVersion() {
     byte[] bytes = new SegmentImage(9, ZEROS).copyBytes();
-    int checksumOffset = SegmentFormat.HEADER_BYTES - Integer.BYTES;
-    Bytes.putInt(bytes, Integer.BYTES, 2);
+    int checksumOffset = SegmentFormat.COMMON_HEADER_BYTES - Integer.BYTES;
+    Bytes.putInt(bytes, Integer.BYTES, 3);
     Bytes.putInt(bytes, checksumOffset, SegmentFormat.computeChecksum(bytes, 0, checksumOffset));
     assertThatThrownBy(() -> scanLastIndex(bytes))
         .isInstanceOf(UnsupportedFormatException.class)
-        .hasMessageContaining("9.wal has format version 2");
+        .hasMessageContaining("9.wal has format version 3");
   }
 
   private static byte[] createFullSegment() {

@@ -20,7 +20,7 @@ final class Cluster {
     this.durability = new DurabilityMonitor(environment);
     for (int id = 1; id <= scenario.nodeCount(); id++) {
       Machine machine = new Machine(environment, this, id);
-      machine.getDisk().setTrimProbability(scenario.trimProbability());
+      machine.getDisk().setConfig(scenario.storage());
       machines.add(machine);
     }
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /**
  * Watches every node's log for payloads and outputs, without decoding its entries: each starts with
@@ -143,6 +144,21 @@ final class DurabilityMonitor {
     @Override
     public boolean hasFreeSpace() {
       return storage.hasFreeSpace();
+    }
+
+    @Override
+    public void setOwner(long clusterId, int ownerId) {
+      storage.setOwner(clusterId, ownerId);
+    }
+
+    @Override
+    public void setDamageListener(IntConsumer listener) {
+      storage.setDamageListener(listener);
+    }
+
+    @Override
+    public void deleteQuarantinedData(int groupId) {
+      storage.deleteQuarantinedData(groupId);
     }
   }
 }

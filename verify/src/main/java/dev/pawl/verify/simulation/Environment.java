@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.storage.simulated.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one run share: simulated time, the event queue, randomness and the trace. */
-final class Environment implements Scheduler {
+final class Environment {
   static final long NEVER = Long.MAX_VALUE;
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
@@ -85,8 +84,7 @@ final class Environment implements Scheduler {
     return Math.round(min * StrictMath.pow((double) max / min, random.nextDouble()));
   }
 
-  @Override
-  public void schedule(long delayNanos, Runnable task) {
+  void schedule(long delayNanos, Runnable task) {
     events.add(new Event(nowNanos + delayNanos, scheduledCount++, task));
   }
 

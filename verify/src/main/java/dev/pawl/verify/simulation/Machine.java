@@ -1,11 +1,12 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import org.jspecify.annotations.Nullable;
 
 /** What outlasts a node's process: its identity, disk and wall clock. */
-final class Machine {
+final class Machine implements Scheduler {
   static final int MAX_CLOCK_OFFSET_MILLIS = 100;
 
   private final Environment environment;
@@ -20,7 +21,7 @@ final class Machine {
     this.environment = environment;
     this.cluster = cluster;
     this.spec = new NodeSpec(id, "node-" + id + ":1", "");
-    this.disk = new SimulatedDisk(environment.getRandom(), environment);
+    this.disk = new SimulatedDisk(environment.getRandom(), this);
     this.clockOffsetMillis =
         environment.getRandom().nextInt(-MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
   }
@@ -41,7 +42,18 @@ final class Machine {
     return process;
   }
 
-  long getEpochMillis() {
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    environment.schedule(delayNanos, task);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return environment.getNowNanos();
+  }
+
+  @Override
+  public long getEpochMillis() {
     return environment.getEpochMillis() + clockOffsetMillis + clockJumpMillis;
   }
 

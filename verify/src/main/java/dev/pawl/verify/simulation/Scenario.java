@@ -3,6 +3,8 @@ package dev.pawl.verify.simulation;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.Limits;
 import dev.pawl.replication.ReplicationConfig;
+import dev.pawl.storage.StorageConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +27,7 @@ record Scenario(
     long memoryBudgetBytes,
     ReplicationConfig replication,
     ControlConfig control,
-    double trimProbability,
+    StorageConfig storage,
     long networkDelayNanos,
     long turnDelayNanos,
     int keyCount,
@@ -85,7 +87,10 @@ record Scenario(
             environment.drawLogUniform(700, isLong ? 2_000 : 10_000),
             environment.drawLogUniform(300, 5_000),
             random.nextInt(1, 4)),
-        environment.drawElement(List.of(0.0, 0.2, 0.9)),
+        new StorageConfig(
+            Duration.ofMillis(environment.drawLogUniform(1_000, 1L << 40)),
+            environment.drawLogUniform(1 << 16, 1 << 24),
+            environment.drawLogUniform(1 << 16, 1 << 22)),
         environment.drawLogUniform(50_000, 5_000_000),
         environment.drawLogUniform(20_000, 2_000_000),
         (int) environment.drawLogUniform(2, 40),

@@ -1,4 +1,4 @@
-package dev.pawl.storage.disk;
+package dev.pawl.storage.local;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 

@@ -1,4 +1,4 @@
-package dev.pawl.storage.disk;
+package dev.pawl.storage.local;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -7,11 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Allocates the blocks of files with {@code posix_fallocate}. Thread-safe. */
-public final class Preallocation {
+final class Preallocation {
   private static final int O_WRONLY = 1;
   private static final int ENOSPC = 28;
   private static final MethodHandle OPEN = Libc.linkFunction("open", ADDRESS, JAVA_INT);
@@ -21,24 +20,8 @@ public final class Preallocation {
 
   private Preallocation() {}
 
-  /**
-   * Creates a file and allocates its blocks. Returns false, leaving no file, if they do not fit.
-   */
-  public static boolean allocateFile(Path path, long sizeBytes) throws IOException {
-    Files.createFile(path);
-    boolean isAllocated = false;
-    try {
-      isAllocated = extendFile(path, 0, sizeBytes);
-      return isAllocated;
-    } finally {
-      if (!isAllocated) {
-        Files.delete(path);
-      }
-    }
-  }
-
   /** Allocates a file's blocks from {@code offset} to {@code sizeBytes}, if they fit. */
-  public static boolean extendFile(Path path, long offset, long sizeBytes) throws IOException {
+  static boolean extendFile(Path path, long offset, long sizeBytes) throws IOException {
     int errorNumber = callFallocate(path, offset, sizeBytes - offset);
     if (errorNumber != 0 && errorNumber != ENOSPC) {
       throw new IOException(

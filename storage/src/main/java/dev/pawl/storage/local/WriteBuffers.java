@@ -1,9 +1,10 @@
-package dev.pawl.storage.disk;
+package dev.pawl.storage.local;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.pawl.storage.disk.FileSystem;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -17,7 +18,7 @@ import java.nio.ByteOrder;
  * a virtual disk has a cost per segment. So a large buffer is on huge pages, which can double that
  * disk's bandwidth. See journal/disk-bandwidth.md.
  */
-public final class WriteBuffers {
+final class WriteBuffers {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MIN_HUGE_BUFFER_BYTES = 128 << 10;
 
@@ -33,9 +34,9 @@ public final class WriteBuffers {
   private WriteBuffers() {}
 
   /** Returns a zeroed, aligned, little-endian buffer of at least {@code sizeBytes}. */
-  public static ByteBuffer allocate(int sizeBytes) {
+  static ByteBuffer allocate(int sizeBytes) {
     boolean isHuge = sizeBytes >= MIN_HUGE_BUFFER_BYTES;
-    int pageBytes = isHuge ? HUGE_PAGE_BYTES : DirectIo.ALIGNMENT_BYTES;
+    int pageBytes = isHuge ? HUGE_PAGE_BYTES : FileSystem.BLOCK_BYTES;
     MemorySegment memory =
         Arena.ofAuto().allocate((long) Math.ceilDiv(sizeBytes, pageBytes) * pageBytes, pageBytes);
     if (isHuge) {

@@ -1,37 +1,38 @@
-package dev.pawl.storage.disk;
+package dev.pawl.storage.local;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Objects;
 
 /** File access with O_DIRECT, which bypasses the page cache. */
-public final class DirectIo {
-  /** The alignment of every direct read and write. */
-  public static final int ALIGNMENT_BYTES = 4096;
-
+final class DirectIo {
   private static final OpenOption DIRECT = findDirectOption();
 
   private DirectIo() {}
 
-  public static FileChannel open(Path path) throws IOException {
+  static FileChannel open(Path path) throws IOException {
     return FileChannel.open(path, READ, WRITE, DIRECT);
   }
 
   /** Returns whether the file system of the existing file {@code path} accepts O_DIRECT. */
-  public static boolean isSupported(Path path) throws IOException {
-    if (ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
+  static boolean isSupported(Path path) throws IOException {
+    if (FileSystem.BLOCK_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
       return false;
     }
     try {
       open(path).close();
       return true;
+    } catch (NoSuchFileException missing) {
+      throw missing;
     } catch (FileSystemException | UnsupportedOperationException unsupported) {
       return false;
     }

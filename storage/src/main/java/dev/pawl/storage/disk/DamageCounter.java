@@ -1,0 +1,22 @@
+package dev.pawl.storage.disk;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs and counts the damaged files that a storage has found. Thread-safe. */
+public final class DamageCounter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamageCounter.class);
+
+  private final AtomicLong count = new AtomicLong();
+
+  /** {@code response} says what the node does about the damage. */
+  public void record(DamagedDataException damage, String response) {
+    count.incrementAndGet();
+    LOGGER.error("{}. Cause: {}", response, damage.getMessage());
+  }
+
+  public long getCount() {
+    return count.get();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.pawl.storage.local;
+
+import dev.pawl.protocol.Clock;
+import dev.pawl.storage.Format1Check;
+import dev.pawl.storage.NodeStorage;
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.Platform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+
+/** Opens storage on the operating system's files, threads and clock. */
+public final class LocalPlatform {
+  private LocalPlatform() {}
+
+  /** Creates {@code directory} if needed, and calls {@link NodeStorage#open}. */
+  public static NodeStorage openStorage(
+      Path directory,
+      StorageConfig config,
+      Format1Check format1Check,
+      Consumer<Throwable> onFatalError)
+      throws IOException {
+    Path path = Files.createDirectories(directory).toRealPath();
+    return NodeStorage.open(
+        create(new LocalFileSystem(path)), path, config, format1Check, onFatalError);
+  }
+
+  public static Platform create(FileSystem files) {
+    return new Platform(files, new LocalThreads(), new SystemClock(), new SecureRandom());
+  }
+
+  /** Deletes a file or a directory tree, if it exists. It follows no symbolic link. */
+  public static void deleteRecursively(Path path) throws IOException {
+    FileOperations.deleteRecursively(new LocalFileSystem(Path.of("/")), path);
+  }
+
+  private static final class SystemClock implements Clock {
+    @Override
+    public long getMonotonicNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return System.currentTimeMillis();
+    }
+  }
+}

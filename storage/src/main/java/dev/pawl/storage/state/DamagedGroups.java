@@ -1,0 +1,62 @@
+package dev.pawl.storage.state;
+
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.Quarantine;
+import dev.pawl.storage.disk.StorageContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Moves the runs of damaged groups into the quarantine, and remembers where. Thread-safe. */
+final class DamagedGroups {
+  private final RunFiles files;
+  private final Quarantine quarantine;
+  private final StorageContext context;
+  private final Map<Integer, Queue<Path>> directoriesByGroupId = new ConcurrentHashMap<>();
+
+  DamagedGroups(RunFiles files, Quarantine quarantine, StorageContext context) {
+    this.files = files;
+    this.quarantine = quarantine;
+    this.context = context;
+  }
+
+  /**
+   * Keeps {@code runFiles} with a manifest that lists {@code group}. If the node stops before it
+   * has deleted the group, the next start finds these files missing, and so the damage again.
+   */
+  void quarantineGroup(
+      Manifest.Group group, List<RunFiles.RunFile> runFiles, DamagedDataException damage)
+      throws IOException {
+    Path directory = quarantine.createDirectory();
+    byte[] manifest = new Manifest(files.getOwner(), 0, List.of(group)).encode();
+    // Only a manual repair needs this file, so a full disk does without it.
+    var _ = FileOperations.tryWriteFile(context.files(), Manifest.getPath(directory), manifest);
+    for (RunFiles.RunFile file : runFiles) {
+      files.moveOut(file, directory);
+    }
+    context.files().syncDirectory(directory);
+    directoriesByGroupId
+        .computeIfAbsent(group.groupId(), _ -> new ConcurrentLinkedQueue<>())
+        .add(directory);
+    String response =
+        "Moved damaged data to %s; group %d starts empty, to be rebuilt from peers"
+            .formatted(directory, group.groupId());
+    context.damageCounter().record(damage, response);
+  }
+
+  boolean hasDirectories(int groupId) {
+    return directoriesByGroupId.containsKey(groupId);
+  }
+
+  void deleteDirectories(int groupId) {
+    Queue<Path> directories = directoriesByGroupId.remove(groupId);
+    if (directories != null) {
+      directories.forEach(quarantine::deleteDirectory);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.pawl.storage.state;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.storage.disk.Checksums;
+import dev.pawl.storage.disk.DamageCounter;
+import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.Scrubber;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The scrubber's pass over the state store: it verifies the manifest and each current run. */
+final class StoreVerifier implements Scrubber.Pass {
+  private final Path directory;
+  private final Supplier<List<GroupRuns>> groups;
+  private final Committer committer;
+  private final DamageCounter damageCounter;
+
+  StoreVerifier(
+      Path directory,
+      Supplier<List<GroupRuns>> groups,
+      Committer committer,
+      DamageCounter damageCounter) {
+    this.directory = directory;
+    this.groups = groups;
+    this.committer = committer;
+    this.damageCounter = damageCounter;
+  }
+
+  @Override
+  public void verifyFiles(Scrubber scrubber) throws IOException {
+    Path manifest = Manifest.getPath(directory);
+    try {
+      Manifest.decode(scrubber.readBytes(manifest, 0, Integer.MAX_VALUE), manifest);
+    } catch (DamagedDataException damage) {
+      damageCounter.record(damage, "The state store's manifest is damaged; writing it again");
+      committer.rewriteManifest();
+    }
+    for (GroupRuns group : groups.get()) {
+      for (Run run : group.getRuns()) {
+        try {
+          verifyRun(scrubber, run, () -> scrubber.isRunning() && group.getRuns().contains(run));
+        } catch (DamagedDataException damage) {
+          // No reference is held, so the file of a run that was replaced may have been reused.
+          if (group.getRuns().contains(run)) {
+            group.quarantineRuns(damage);
+          }
+        }
+      }
+    }
+  }
+
+  private static void verifyRun(Scrubber scrubber, Run run, BooleanSupplier shouldContinue)
+      throws IOException {
+    RunIndex index = run.getIndex();
+    Run.Descriptor descriptor = run.getDescriptor();
+    byte[] bytes = Bytes.EMPTY;
+    long bytesOffset = 0;
+    // The index follows the last block, and is verified like one.
+    for (int block = 0; block <= index.getBlockCount(); block++) {
+      boolean isIndex = block == index.getBlockCount();
+      long start = index.getBlockOffset(block);
+      long end = isIndex ? run.getSizeBytes() : index.getBlockOffset(block + 1);
+      if (end > bytesOffset + bytes.length) {
+        if (!shouldContinue.getAsBoolean()) {
+          return;
+        }
+        long readEnd = Math.clamp(start + Scrubber.READ_BYTES, end, run.getSizeBytes());
+        long fileOffset = descriptor.dataOffset() + start;
+        bytes = scrubber.readBytes(run.getPath(), fileOffset, (int) (readEnd - start));
+        bytesOffset = start;
+      }
+      if (end > bytesOffset + bytes.length
+          || Checksums.compute(bytes, (int) (start - bytesOffset), (int) (end - start))
+              != (isIndex ? descriptor.indexChecksum() : index.getChecksum(block))) {
+        throw new DamagedDataException(
+            run.getPath() + " has a checksum mismatch at offset " + start);
+      }
+    }
+  }
+}

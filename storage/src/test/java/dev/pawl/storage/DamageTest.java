@@ -1,0 +1,233 @@
+package dev.pawl.storage;
+
+import static dev.pawl.storage.TestNode.createBatch;
+import static dev.pawl.storage.TestNode.createEntry;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Flips one bit in the files of two groups. No more may be lost than that bit makes unusable. */
+class DamageTest {
+  private static final int ENTRY_COUNT = 150;
+  private static final int PAYLOAD_BYTES = 1000;
+  private static final Duration SCRUB_DURATION = Duration.ofSeconds(70);
+  private static final Map<String, String> FIRST_ROWS = Map.of("key", "the first group's value");
+  private static final Map<String, String> SECOND_ROWS = Map.of("key", "the second group's value");
+
+  private SimulatedNode node;
+
+  @BeforeEach
+  void writeTwoGroups() {
+    writeTwoGroups(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, ENTRY_COUNT})
+  void damagedHistoryFailsOnlyThatReplay(int index) {
+    node.getLog(1).release(ENTRY_COUNT);
+    flipBit("data/wal", getPayload(index));
+
+    HistoryCollector history = node.visitHistory(1, ENTRY_COUNT, 0);
+
+    assertThat(history.damage).contains(".wal", "checksum mismatch");
+    assertThat(history.entries).hasSize(ENTRY_COUNT - index);
+    assertThat(node.readHistory(2, 3)).hasSize(3);
+    node.runFor(Duration.ofSeconds(1));
+    checkNothingIsLostInARestart();
+  }
+
+  @Test
+  void damagedReleasedEntryLeavesTheLog() {
+    node.getLog(1).release(100);
+    flipBit("data/wal", getPayload(64));
+
+    assertThat(node.readEntries(1, 10, 1)).isEmpty();
+
+    assertThat(node.getLog(1).getBaseIndex()).isEqualTo(64);
+    assertThat(node.readEntries(1, 65, 1 << 20)).hasSize(ENTRY_COUNT - 64);
+    checkNothingIsLostInARestart();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4096 + 30})
+  void damagedHeaderOrCheckpointOfAnOlderSegmentLosesNothing(int offset) {
+    node.restart();
+    node.getDisk().flipBit(node.listFiles("data/wal", ".wal").get(1), offset);
+
+    assertThat(node.readHistory(1, ENTRY_COUNT)).hasSize(ENTRY_COUNT);
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    checkNothingIsLostInARestart();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, ENTRY_COUNT})
+  void scrubberHasGroupsFlushPastADamagedSegment(int index) {
+    flipBit("data/wal", getPayload(index));
+    assertThat(node.getLog(1).isFlushNeeded()).isFalse();
+
+    node.runFor(SCRUB_DURATION);
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    assertThat(node.getLog(1).isFlushNeeded()).isTrue();
+    node.getLog(1).release(ENTRY_COUNT);
+    node.waitUntil(() -> node.getLog(1).getBaseIndex() >= index);
+    checkNothingIsLostInARestart();
+  }
+
+  @Test
+  void scrubberRewritesADamagedManifest() {
+    node.getDisk().flipBit(node.listFiles("data/state", "MANIFEST").getFirst(), 30);
+
+    node.runFor(SCRUB_DURATION);
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    checkNothingIsLostInARestart();
+  }
+
+  @Test
+  void scrubberFindsDamagedRowsThatNobodyReads() {
+    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+
+    node.runFor(SCRUB_DURATION);
+
+    assertThat(node.damagedGroupIds).containsExactly(1);
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    node.restart();
+    checkOnlyFirstGroupIsEmpty();
+  }
+
+  @Test
+  void scrubberReadsEverythingAtABoundedRateAndReportsNoIntactFile() {
+    node.writeDurably(3, createBatch("large", "x".repeat(20 << 20)));
+
+    node.runFor(Duration.ofSeconds(10));
+    node.appendEntries(1, 1, 1, 600_000);
+    node.syncLogs();
+    node.runFor(Duration.ofMinutes(3));
+
+    // Passes take 10 s and start a minute after the previous one ends.
+    assertThat(node.getDisk().getStorage().getMetrics().scrubbedBytes())
+        .isBetween(3 * (20L << 20), 4 * (20L << 20));
+    assertThat(node.getDamagedFileCount()).isZero();
+  }
+
+  @Test
+  void groupThatIsNotOpenYetLearnsOfItsDamageWhenItOpens() {
+    node.restart();
+    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    node.getStorage();
+    node.runFor(SCRUB_DURATION);
+    assertThat(node.damagedGroupIds).isEmpty();
+
+    node.getStore(1);
+
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
+    assertThat(node.getLog(1).getLastIndex()).isZero();
+  }
+
+  @Test
+  void damagedRowsAreKeptUntilTheirGroupIsRebuilt() {
+    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    node.runFor(SCRUB_DURATION);
+
+    node.getDisk().getStorage().deleteQuarantinedData();
+    node.getStorage().deleteQuarantinedData(2);
+    node.runFor(Duration.ofSeconds(1));
+    assertThat(node.listFiles("damaged-1", "")).hasSize(2);
+
+    node.getStorage().deleteQuarantinedData(1);
+    node.runFor(Duration.ofSeconds(1));
+    assertThat(node.listFiles("damaged-1", "")).isEmpty();
+  }
+
+  /** Each seed cuts the power after another count of operations, of the start or of a read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "index", "manifest"})
+  void powerLossDuringQuarantineKeepsTheDamagedFiles(String part) {
+    for (int seed = 0; seed < 200; seed++) {
+      writeTwoGroups(seed);
+      node.restart();
+      Path run = node.listFiles("data/state", ".run").getFirst();
+      Path damaged = part.equals("manifest") ? run.resolveSibling("MANIFEST") : run;
+      node.getDisk().flipBit(damaged, part.equals("index") ? 65 : 40);
+      byte[] damagedBytes = node.getDisk().readFile(damaged);
+      node.getDisk().failAfterChanges(seed % 40);
+      try {
+        node.getStore(1).read(view -> view.scan(TestNode.ALL_KEYS, 1), _ -> {});
+        node.runFor(Duration.ofSeconds(1));
+      } catch (SimulatedNode.StoppedException | UncheckedIOException stop) {
+        assertThat(stop).rootCause().hasMessageContaining("Input/output error");
+      }
+      node.restart();
+
+      node.getStore(1).read(view -> view.scan(TestNode.ALL_KEYS, 1), _ -> {});
+      node.runFor(Duration.ofSeconds(1));
+      node.restart();
+
+      assertThat(node.getLog(1).getLastIndex()).isZero();
+      assertThat(node.readRows(2)).isEqualTo(part.equals("manifest") ? Map.of() : SECOND_ROWS);
+      List<Path> kept =
+          node.listFiles("", "").stream()
+              .filter(path -> path.toString().contains("damaged-"))
+              .toList();
+      assertThat(kept).map(node.getDisk()::readFile).contains(damagedBytes);
+      assertThat(kept).anyMatch(path -> path.endsWith("MANIFEST"));
+    }
+  }
+
+  private void writeTwoGroups(long seed) {
+    node = new SimulatedNode(seed);
+    node.getDisk().setConfig(new StorageConfig(Duration.ofDays(1), 4 << 20, 1 << 20));
+    node.getLog(1).saveHardState(new byte[] {1});
+    node.appendEntries(2, 2, 3, PAYLOAD_BYTES);
+    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    node.syncLogs();
+    node.writeDurably(1, createBatch("key", FIRST_ROWS.get("key")));
+    node.writeDurably(2, createBatch("key", SECOND_ROWS.get("key")));
+    node.runFor(Duration.ofSeconds(1));
+  }
+
+  private void checkNothingIsLostInARestart() {
+    node.restart();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(node.readRows(1)).isEqualTo(FIRST_ROWS);
+    assertThat(node.readRows(2)).isEqualTo(SECOND_ROWS);
+    assertThat(node.damagedGroupIds).isEmpty();
+    assertThat(node.getDisk().getStorage().hasQuarantinedData()).isFalse();
+  }
+
+  private void checkOnlyFirstGroupIsEmpty() {
+    assertThat(node.getStorage().getRecoveredGroupIds()).containsExactly(2);
+    assertThat(node.getLog(1).getHardState()).isEmpty();
+    assertThat(node.readRows(1)).isEmpty();
+    assertThat(node.readRows(2)).isEqualTo(SECOND_ROWS);
+    assertThat(node.readHistory(2, 3)).hasSize(3);
+  }
+
+  /** Flips a bit in the one file of {@code directory} that has the bytes {@code within}. */
+  private void flipBit(String directory, byte[] within) {
+    int flipCount = 0;
+    for (Path file : node.listFiles(directory, "")) {
+      String content = new String(node.getDisk().readFile(file), ISO_8859_1);
+      int offset = content.indexOf(new String(within, ISO_8859_1));
+      if (offset >= 0) {
+        node.getDisk().flipBit(file, offset);
+        flipCount++;
+      }
+    }
+    assertThat(flipCount).isEqualTo(1);
+  }
+
+  private static byte[] getPayload(long index) {
+    return createEntry(index, 1, PAYLOAD_BYTES).payload();
+  }
+}
