@@ -54,6 +54,12 @@ final class PartitionLog {
         epoch, _ -> LogPosition.getEpoch(fetchEpochEnd(epoch)) == epoch);
   }
 
+  /** Returns whether the log still has every record that preceded {@code position}. */
+  boolean hasPosition(long position) {
+    int epoch = LogPosition.getEpoch(position);
+    return epoch == LogPosition.NO_EPOCH || fetchEpochEnd(epoch) >= position;
+  }
+
   /**
    * Returns the position of {@code offset} with the epoch of a record batch beside it, or with none
    * if the log does not have the preceding offset.

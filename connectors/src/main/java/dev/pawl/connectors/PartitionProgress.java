@@ -120,9 +120,12 @@ final class PartitionProgress {
     }
     long markPosition = lowestMark.getAsLong();
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
-    if (markPosition >= 0 && LogPosition.getOffset(markPosition) >= minOffset) {
-      checkpoint = checkpoint.withPosition(Math.min(markPosition, checkpoint.position()));
-      return validateCheckpoint(checkpoint, startOffset).withHistoryId(latestHistoryId);
+    if (markPosition >= 0
+        && LogPosition.getOffset(markPosition) >= minOffset
+        && log.hasPosition(markPosition)) {
+      return checkpoint
+          .withPosition(Math.min(markPosition, checkpoint.position()))
+          .withHistoryId(latestHistoryId);
     }
     if (startOffset > start.firstOffset()) {
       LOG.error(

@@ -42,10 +42,8 @@ final class ReadPosition {
       return null;
     }
     // The consumer's own validation misses a lost epoch if the log's earlier one ends no sooner.
-    int epoch = LogPosition.getEpoch(position);
-    if (epoch != LogPosition.NO_EPOCH
-        && epoch != LogPosition.getEpoch(endPosition)
-        && log.fetchEpochEnd(epoch) < position) {
+    if (LogPosition.getEpoch(position) != LogPosition.getEpoch(endPosition)
+        && !log.hasPosition(position)) {
       throw new RestartRequiredException("Kafka has truncated the partition");
     }
     position = endPosition;
