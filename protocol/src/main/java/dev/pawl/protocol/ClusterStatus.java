@@ -58,10 +58,12 @@ public record ClusterStatus(
       ProcessUsage usage) {}
 
   /**
-   * A node that is down, and the groups that cannot recover without it.
+   * A node that is down or has lost data, and the groups that cannot recover without it.
    *
    * @param command the operator command that proceeds without it
    * @param risk what that command may lose
+   * @param needsAcceptedLoss whether these groups have lost data, so that the command accepts that
    */
-  public record Blocker(int nodeId, List<Integer> groupIds, String command, String risk) {}
+  public record Blocker(
+      int nodeId, List<Integer> groupIds, String command, String risk, boolean needsAcceptedLoss) {}
 }

@@ -75,12 +75,35 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       int id, String name, long appliedCount, long refusedCount, long trapCount, long fuel) {}
 
   /**
-   * The operator's override: recovering replicas on every running node stop waiting for a node that
-   * is down. Messages that only that node holds are lost. Refused if that node answers.
+   * The operator's override: groups on every running node stop waiting for nodes that are down.
+   * Messages that only those nodes hold may be lost.
    *
-   * @param isLost whether groups that lost nodes leave with no majority continue with their
-   *     surviving replicas, and so lose the messages that no survivor holds
+   * @param acceptsDataLoss whether groups also continue if these nodes held every copy of some
+   *     messages. Only then may one of them be running, after it has lost its data.
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record ProceedWithout(int downNodeId, boolean isLost) implements NodeRequest<Done> {}
+  record ProceedWithout(List<Integer> nodeIds, boolean acceptsDataLoss)
+      implements NodeRequest<Done> {
+    public ProceedWithout(int nodeId, boolean acceptsDataLoss) {
+      this(List.of(nodeId), acceptsDataLoss);
+    }
+  }
+
+  /**
+   * Passes a {@link ProceedWithout} from the node that received it to the others.
+   *
+   * @param idFloor the id above which the catalog allocates if it enters {@code historyEpoch}
+   * @param bootIds the processes of {@code runningNodeIds}, which alone may apply it
+   * @param survivingGroupIds the groups of which one of them holds an entry
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record ApplyOverride(
+      long historyEpoch,
+      int idFloor,
+      List<Integer> downNodeIds,
+      List<Integer> lostNodeIds,
+      List<Integer> runningNodeIds,
+      List<Long> bootIds,
+      List<Integer> survivingGroupIds)
+      implements NodeRequest<Done> {}
 }

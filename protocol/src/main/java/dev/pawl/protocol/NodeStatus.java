@@ -11,6 +11,13 @@ import java.util.List;
  * @param isCatalogCurrent whether its copy of the catalog has caught up since the node started
  * @param groupIds the groups of which it has a replica
  * @param recoveringGroupIds those whose replica has not caught up since it was opened
+ * @param lostDataGroupIds those whose replica opened empty, and has not caught up since
+ * @param nonEmptyGroupIds those whose replica holds an entry
+ * @param lossWaits the voters that have lost data, in each group for which the others that have
+ *     answered are too few
+ * @param highestHistoryEpoch the newest of any override or replica that the node knows
+ * @param highestId the highest id of a catalog object, or floor of such ids, that the node knows
+ * @param hasQuarantinedData whether it had damaged data set aside when it started
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -23,10 +30,16 @@ public record NodeStatus(
     List<Integer> ledGroupIds,
     List<Integer> recoveringGroupIds,
     List<Wait> waits,
-    ProcessUsage usage) {
+    ProcessUsage usage,
+    List<Integer> lostDataGroupIds,
+    List<Integer> nonEmptyGroupIds,
+    List<Wait> lossWaits,
+    long highestHistoryEpoch,
+    int highestId,
+    boolean hasQuarantinedData) {
   public static final long NO_CLUSTER = 0;
 
-  /** A replica that cannot recover until the node {@code awaitedNodeId} answers. */
+  /** A replica that cannot recover because of the node {@code awaitedNodeId}. */
   public record Wait(int groupId, int awaitedNodeId) {}
 
   /** The resources of a node's process; the counters start with the process. */

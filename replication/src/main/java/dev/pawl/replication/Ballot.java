@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.QuorumRules.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -7,7 +8,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * The votes of one pre-vote or election. A quorum is a majority of normal voters, or all voters.
+ * The votes of one pre-vote or election. {@link QuorumRules} says which are a quorum.
  *
  * <p>A voter may lose its disk after voting, and learns the term again only from voters that have
  * it by then. So the votes of a quorum must all have been in force at one moment. That holds for
@@ -15,35 +16,37 @@ import java.util.function.IntPredicate;
  * voted, that they are still in the same boot.
  */
 final class Ballot {
-  private record Vote(long bootId, boolean isNormal) {}
+  private record Vote(long bootId, VoterState state) {}
 
-  private final HostContext host;
-  private final Membership membership;
+  private final int candidateId;
+  private final QuorumRules rules;
+  private final Electorate electorate;
   private final Map<Integer, Vote> votesByNodeId = new HashMap<>();
   private final Set<Integer> askedToConfirmIds = new HashSet<>();
   private final Set<Integer> confirmedIds = new HashSet<>();
 
-  Ballot(HostContext host, Membership membership) {
-    this.host = host;
-    this.membership = membership;
+  Ballot(Group group) {
+    candidateId = group.host.nodeId;
+    rules = group.quorumRules;
+    electorate = group.log.getMembership().getElectorate();
   }
 
-  void addVote(int nodeId, long bootId, boolean isNormal) {
-    votesByNodeId.putIfAbsent(nodeId, new Vote(bootId, isNormal));
+  void addVote(int nodeId, long bootId, VoterState state) {
+    votesByNodeId.putIfAbsent(nodeId, new Vote(bootId, state));
   }
 
   void removeVote(int nodeId) {
     votesByNodeId.remove(nodeId);
   }
 
-  boolean hasQuorum() {
-    return isQuorum(nodeId -> true);
+  Verdict judgeAllVotes() {
+    return judgeVotes(_ -> true);
   }
 
   /** Returns true once, when there is a quorum of votes that can be asked to confirm. */
   boolean tryStartConfirmation() {
     return askedToConfirmIds.isEmpty()
-        && hasQuorum()
+        && isQuorum(_ -> true)
         && askedToConfirmIds.addAll(votesByNodeId.keySet());
   }
 
@@ -55,23 +58,28 @@ final class Ballot {
   }
 
   boolean isWon() {
-    return isQuorum(nodeId -> nodeId == host.nodeId || confirmedIds.contains(nodeId))
+    return isQuorum(nodeId -> nodeId == candidateId || confirmedIds.contains(nodeId))
         || votesByNodeId.keySet().stream()
-            .anyMatch(otherId -> isQuorum(nodeId -> nodeId == host.nodeId || nodeId == otherId));
+            .anyMatch(otherId -> isQuorum(nodeId -> nodeId == candidateId || nodeId == otherId));
   }
 
+  /** An election that needs the override must take place in the override's epoch. */
   private boolean isQuorum(IntPredicate isCounted) {
-    IntPredicate hasVoted = isCounted.and(votesByNodeId::containsKey);
-    boolean isUnanimous =
-        membership.getAllVoters().stream().allMatch(id -> hasVoted.test(id) || host.isExcluded(id));
-    if (!isUnanimous) {
-      return membership.hasQuorum(hasVoted.and(this::isNormalVote));
-    }
-    return membership.hasQuorum(hasVoted) || host.hasLostQuorum(membership);
+    return switch (judgeVotes(isCounted)) {
+      case INSUFFICIENT -> false;
+      case SUFFICIENT -> true;
+      case OVERRIDDEN -> rules.isOverrideTerm();
+    };
   }
 
-  private boolean isNormalVote(int nodeId) {
-    Vote vote = votesByNodeId.get(nodeId);
-    return vote != null && vote.isNormal();
+  private Verdict judgeVotes(IntPredicate isCounted) {
+    Map<Integer, VoterState> states = new HashMap<>();
+    votesByNodeId.forEach(
+        (nodeId, vote) -> {
+          if (isCounted.test(nodeId)) {
+            states.put(nodeId, vote.state());
+          }
+        });
+    return rules.judgeElection(electorate, states);
   }
 }

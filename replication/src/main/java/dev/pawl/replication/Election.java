@@ -3,7 +3,9 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.VotePhase;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.replication.QuorumRules.Verdict;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,8 +120,10 @@ final class Election {
 
   void onVoteRequest(Envelope envelope, VoteRequest request) {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
-    boolean mayVote = group.recovery.mayVote(request.electorate());
-    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request);
+    // The vote of a non-voter only says that its log is no newer, for which it needs no poll.
+    Electorate electorate = request.electorate();
+    boolean mayVote = !electorate.isVoter(host.nodeId) || group.recovery.mayVote(electorate);
+    boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
     } else if (isEligible && (votedForId == Replica.NO_NODE || votedForId == envelope.senderId())) {
@@ -143,13 +147,13 @@ final class Election {
     if (response.isGranted() && response.phase() == VotePhase.CONFIRMATION) {
       current.addConfirmation(envelope.senderId(), envelope.senderBootId());
     } else if (response.isGranted()) {
-      current.addVote(envelope.senderId(), envelope.senderBootId(), response.isNormal());
+      current.addVote(envelope.senderId(), envelope.senderBootId(), response.state());
     }
   }
 
   void onTimeoutNow() {
     if (group.recovery.isNormal() && group.log.getMembership().isVoter(host.nodeId)) {
-      startElection();
+      startElection(Verdict.SUFFICIENT);
     }
   }
 
@@ -172,8 +176,9 @@ final class Election {
         startPreVote();
       }
     }
-    if (preVoteBallot != null && preVoteBallot.hasQuorum()) {
-      startElection();
+    Verdict verdict = preVoteBallot == null ? Verdict.INSUFFICIENT : preVoteBallot.judgeAllVotes();
+    if (verdict != Verdict.INSUFFICIENT) {
+      startElection(verdict);
     }
     host.scheduler.wakeAt(group, getCampaignTimeNanos());
   }
@@ -191,7 +196,7 @@ final class Election {
     respond(envelope, request, isVacant && isEligible);
     if (isVacant && isEligible) {
       deferTo(candidateId);
-    } else if (isVacant && request.last().isBefore(group.log.getLastPosition())) {
+    } else if (isVacant && isPreferredToCandidate(request, envelope.term())) {
       hasRefusedOlderLog = true;
       if (attemptCount == 0 && !hasIncumbent()) {
         deadlineNanos = Math.min(deadlineNanos, host.getNowNanos());
@@ -209,16 +214,27 @@ final class Election {
     }
   }
 
-  private boolean isAcceptableLog(VoteRequest request) {
-    HardState hardState = group.log.getHardState();
-    return !request.last().isBefore(group.log.getLastPosition())
-        && (request.last().index() > 0
-            || request.electorate().voters().equals(hardState.initialVoters()));
+  /** A log as new as this one is refused if it has commands that only this replica would drop. */
+  private boolean isPreferredToCandidate(VoteRequest request, long term) {
+    LogPosition last = group.log.getLastPosition();
+    return request.last().isBefore(last)
+        || (request.last().equals(last) && group.log.getLastKeptIndex(term) < last.index());
   }
 
+  private boolean isAcceptableLog(VoteRequest request, long term) {
+    HardState hardState = group.log.getHardState();
+    return !isPreferredToCandidate(request, term)
+        && (request.last().index() > 0
+            || Set.copyOf(request.electorate().getVoters())
+                .equals(Set.copyOf(hardState.initialVoters())));
+  }
+
+  /** A learner campaigns if it has the newest log, or if every voter has lost its data. */
   private boolean mayCampaign() {
     Membership membership = group.log.getMembership();
-    return (membership.isVoter(host.nodeId) || hasRefusedOlderLog)
+    return (membership.isVoter(host.nodeId)
+            || hasRefusedOlderLog
+            || group.quorumRules.isEveryLossAccepted(membership.getElectorate()))
         && !membership.voters().isEmpty()
         && membership.version() >= group.log.getHardState().joinVersion()
         && group.recovery.mayVote(membership.getElectorate())
@@ -231,19 +247,20 @@ final class Election {
     hasDeferred = false;
     hasRefusedOlderLog = false;
     if (preVoteBallot == null) {
-      preVoteBallot = new Ballot(host, group.log.getMembership());
-      preVoteBallot.addVote(host.nodeId, group.bootId, group.recovery.isNormal());
+      preVoteBallot = new Ballot(group);
     }
+    preVoteBallot.removeVote(host.nodeId);
+    preVoteBallot.addVote(host.nodeId, group.bootId, group.recovery.getVoterState());
     requestVotes(VotePhase.PRE_VOTE);
   }
 
-  private void startElection() {
-    boolean isOverride = host.hasLostQuorum(group.log.getMembership());
-    group.adoptTerm(group.getTerm() + (isOverride ? Recovery.OVERRIDE_TERM_INCREMENT : 1));
+  private void startElection(Verdict preVoteVerdict) {
+    long epoch = preVoteVerdict == Verdict.OVERRIDDEN ? group.quorumRules.getOverrideEpoch() : 0;
+    group.adoptTerm(Math.max(group.getTerm(), HistoryEpochs.getFirstTerm(epoch)) + 1);
     votedForId = host.nodeId;
     expectedWinnerId = host.nodeId;
     incumbentUntilNanos = 0;
-    ballot = new Ballot(host, group.log.getMembership());
+    ballot = new Ballot(group);
     requestVotes(VotePhase.VOTE);
     attemptCount = Math.max(attemptCount, MAX_BACKOFF_DOUBLINGS - 2);
     scheduleRetry();
@@ -252,7 +269,7 @@ final class Election {
   /** Returns whether the election is won. */
   private boolean countVotes(Ballot current) {
     if (group.log.isTermDurable()) {
-      current.addVote(host.nodeId, group.bootId, group.recovery.isNormal());
+      current.addVote(host.nodeId, group.bootId, group.recovery.getVoterState());
     }
     if (current.isWon()) {
       return true;
@@ -268,16 +285,16 @@ final class Election {
   private void requestVotes(VotePhase phase) {
     Electorate electorate = group.log.getMembership().getElectorate();
     VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
-    for (int voterId : electorate.voters()) {
-      if (voterId != host.nodeId) {
-        group.send(voterId, Envelope.UNKNOWN_BOOT, request);
+    for (int nodeId : group.quorumRules.getConsultedNodeIds(electorate)) {
+      if (nodeId != host.nodeId) {
+        group.send(nodeId, Envelope.UNKNOWN_BOOT, request);
       }
     }
   }
 
   private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
-    boolean isNormal = group.recovery.isNormal();
-    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, isNormal));
+    VoterState state = group.recovery.getVoterState();
+    group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, state));
   }
 
   private void cancelCampaign() {

@@ -133,7 +133,7 @@ final class Follower {
   }
 
   private void reject(Append append, LogPosition hint) {
-    send(new AppendRejected(append.probeId(), hint, log.getCommitIndex()));
+    send(new AppendRejected(append.probeId(), hint, log.getPosition(log.getCommitIndex())));
   }
 
   private void send(Message message) {

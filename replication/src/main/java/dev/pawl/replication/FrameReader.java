@@ -84,12 +84,13 @@ final class FrameReader {
     int type = fields.readByte();
     return switch (type) {
       case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative(), readNonNegative());
-      case FrameWriter.POLL_RESPONSE -> new PollResponse(readNonNegative(), fields.readBoolean());
+      case FrameWriter.POLL_RESPONSE ->
+          new PollResponse(readNonNegative(), VoterState.readFrom(fields));
       case FrameWriter.VOTE_REQUEST ->
           new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
       case FrameWriter.VOTE_RESPONSE ->
           new VoteResponse(
-              readPhase(), readNonNegative(), fields.readBoolean(), fields.readBoolean());
+              readPhase(), readNonNegative(), fields.readBoolean(), VoterState.readFrom(fields));
       case FrameWriter.APPEND -> readAppend(term);
       case FrameWriter.APPEND_ACCEPTED ->
           new AppendAccepted(
@@ -99,7 +100,7 @@ final class FrameReader {
               readNonNegative(),
               fields.readBoolean());
       case FrameWriter.APPEND_REJECTED ->
-          new AppendRejected(readNonNegative(), readPosition(), readNonNegative());
+          new AppendRejected(readNonNegative(), readPosition(), readPosition());
       case FrameWriter.KEEP_ALIVE -> new KeepAlive(readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();

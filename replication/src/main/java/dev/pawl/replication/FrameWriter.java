@@ -33,7 +33,7 @@ import java.util.List;
  * the exact size.
  */
 final class FrameWriter {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int POLL_REQUEST = 0;
   static final int POLL_RESPONSE = 1;
   static final int VOTE_REQUEST = 2;
@@ -100,11 +100,10 @@ final class FrameWriter {
               .writeByte(POLL_REQUEST)
               .writeVarint(request.round())
               .writeVarint(request.membershipVersion());
-      case PollResponse response ->
-          fields
-              .writeByte(POLL_RESPONSE)
-              .writeVarint(response.round())
-              .writeBoolean(response.isNormal());
+      case PollResponse response -> {
+        fields.writeByte(POLL_RESPONSE).writeVarint(response.round());
+        response.state().writeTo(fields);
+      }
       case VoteRequest request -> {
         fields.writeByte(VOTE_REQUEST).writeByte(Message.VotePhase.ALL.indexOf(request.phase()));
         request.last().writeTo(fields);
@@ -113,7 +112,8 @@ final class FrameWriter {
       case VoteResponse response -> {
         fields.writeByte(VOTE_RESPONSE).writeByte(Message.VotePhase.ALL.indexOf(response.phase()));
         fields.writeVarint(response.requestTerm());
-        fields.writeBoolean(response.isGranted()).writeBoolean(response.isNormal());
+        fields.writeBoolean(response.isGranted());
+        response.state().writeTo(fields);
       }
       case Append append -> writeAppend(append);
       case AppendAccepted accepted -> {
@@ -124,7 +124,7 @@ final class FrameWriter {
       case AppendRejected rejected -> {
         fields.writeByte(APPEND_REJECTED).writeVarint(rejected.probeId());
         rejected.hint().writeTo(fields);
-        fields.writeVarint(rejected.commitIndex());
+        rejected.committed().writeTo(fields);
       }
       case KeepAlive keepAlive -> fields.writeByte(KEEP_ALIVE).writeVarint(keepAlive.commitIndex());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);

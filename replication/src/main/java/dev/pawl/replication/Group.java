@@ -40,6 +40,7 @@ final class Group {
   final HostContext host;
   final SnapshotStore store;
   final ReplicaLog log;
+  final QuorumRules quorumRules;
   final Recovery recovery;
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
@@ -65,6 +66,7 @@ final class Group {
     this.bootId = bootId;
     store = host.storage.openStore(id);
     log = new ReplicaLog(host, host.storage.openLog(id), this::onLogWrite);
+    quorumRules = new QuorumRules(this);
     recovery = new Recovery(this);
     election = new Election(this, host);
     snapshotReceiver = new SnapshotReceiver(this);
@@ -249,7 +251,6 @@ final class Group {
   }
 
   RecoveryTarget createRecoveryTarget() {
-
     return new RecoveryTarget(log.getMembership().getElectorate(), log.getLastIndex());
   }
 
@@ -300,13 +301,15 @@ final class Group {
         getTerm(),
         leaderId,
         !recovery.isNormal(),
+        log.getHardState().hasLostData(),
         log.getMembership(),
         log.isMembershipCommitted(),
         applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),
         log.getCommitIndex(),
         log.getLastIndex(),
         leader == null ? List.of() : leader.getFollowerStatuses(),
-        recovery.getAwaitedNodeIds());
+        recovery.getAwaitedNodeIds(),
+        recovery.getBlockingFlaggedIds());
   }
 
   void close() {
@@ -364,7 +367,7 @@ final class Group {
 
   private void onLeaderMessage(Envelope envelope) {
     if (envelope.term() < getTerm()) {
-      reply(envelope, new AppendRejected(Long.MAX_VALUE, LogPosition.ZERO, 0));
+      reply(envelope, new AppendRejected(Long.MAX_VALUE, LogPosition.ZERO, LogPosition.ZERO));
       return;
     }
     if (leader != null) {
@@ -409,6 +412,7 @@ final class Group {
     if (applier != null) {
       applier.endLeadership();
     }
+    log.saveLastOwnCommit();
     deposed.close();
     leader = null;
     election.onSteppedDown();

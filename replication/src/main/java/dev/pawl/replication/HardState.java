@@ -10,40 +10,59 @@ import java.util.List;
  * A replica's small durable state. The vote is not part of it: after a restart, a replica never
  * votes in a term that it may have seen before.
  *
+ * @param hasLostData the lost-data flag: the replica opened with no hard state, and has not caught
+ *     up since. It cannot know whether it had data before, so a joining replica is flagged too.
  * @param initialVoters the voters with which a group with an empty log may start, or empty
  * @param joinVersion the membership version for which this replica was created empty
+ * @param lastOwnCommit the term and commit index with which this replica last stopped leading
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  */
 record HardState(
     long term,
+    boolean hasLostData,
     List<Integer> initialVoters,
     long joinVersion,
+    LogPosition lastOwnCommit,
     List<MembershipEntry> membershipEntries) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   record MembershipEntry(LogPosition position, Membership membership) {}
 
   HardState withTerm(long term) {
-    return new HardState(term, initialVoters, joinVersion, membershipEntries);
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+  }
+
+  HardState withoutLostDataFlag() {
+    return new HardState(term, false, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {
-    return new HardState(term, initialVoters, joinVersion, membershipEntries);
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
   HardState withJoinVersion(long joinVersion) {
-    return new HardState(term, initialVoters, joinVersion, membershipEntries);
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+  }
+
+  HardState withLastOwnCommit(LogPosition lastOwnCommit) {
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
   HardState withMembershipEntries(List<MembershipEntry> membershipEntries) {
-    return new HardState(term, initialVoters, joinVersion, membershipEntries);
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
   byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(term);
     Membership.writeNodeIds(writer, initialVoters);
-    writer.writeVarint(joinVersion);
+    writer.writeVarint(joinVersion).writeBoolean(hasLostData);
+    lastOwnCommit.writeTo(writer);
     for (MembershipEntry entry : membershipEntries) {
       entry.position().writeTo(writer);
       writer.writeSized(entry.membership().encode());
@@ -51,20 +70,29 @@ record HardState(
     return writer.toByteArray();
   }
 
-  static HardState decode(byte[] encoded) {
+  /**
+   * Version 1 has no flag. There, a replica counts as flagged if it has neither an entry nor
+   * initial voters.
+   */
+  static HardState decode(byte[] encoded, boolean isLogEmpty) {
     if (encoded.length == 0) {
-      return new HardState(0, List.of(), 0, List.of());
+      return new HardState(0, true, List.of(), 0, LogPosition.ZERO, List.of());
     }
     WireReader reader = new WireReader(encoded);
-    FormatVersions.requireSupported("a replica's hard state", reader.readByte(), FORMAT_VERSION);
+    int version =
+        FormatVersions.requireSupported(
+            "a replica's hard state", reader.readByte(), FORMAT_VERSION);
     long term = reader.readVarint();
     List<Integer> initialVoters = Membership.readNodeIds(reader);
     long joinVersion = reader.readVarint();
+    boolean hasLostData =
+        version == 1 ? isLogEmpty && initialVoters.isEmpty() : reader.readBoolean();
+    LogPosition lastOwnCommit = version == 1 ? LogPosition.ZERO : LogPosition.readFrom(reader);
     List<MembershipEntry> entries = new ArrayList<>();
     while (reader.hasRemaining()) {
       LogPosition position = LogPosition.readFrom(reader);
       entries.add(new MembershipEntry(position, Membership.decode(reader.readSized())));
     }
-    return new HardState(term, initialVoters, joinVersion, entries);
+    return new HardState(term, hasLostData, initialVoters, joinVersion, lastOwnCommit, entries);
   }
 }

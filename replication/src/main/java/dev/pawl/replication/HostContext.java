@@ -24,6 +24,7 @@ final class HostContext {
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
   final FlushQueue flushQueue;
+  final Overrides overrides;
 
   /** The total size of the groups' {@link EntryCache}s. */
   long cachedBytes;
@@ -54,23 +55,10 @@ final class HostContext {
     peers = new Peers(nodeId, clock, transport, scheduler, walSyncer, config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
+    overrides = new Overrides(this);
   }
 
   long getNowNanos() {
     return scheduler.getNowNanos();
-  }
-
-  /** Returns whether an operator has said to proceed without {@code peerId}. */
-  boolean isExcluded(int peerId) {
-    return getNowNanos() < peers.get(peerId).excludedUntilNanos;
-  }
-
-  boolean isLost(int peerId) {
-    return isExcluded(peerId) && peers.get(peerId).isLost;
-  }
-
-  /** Returns whether this node is a surviving voter of a membership that can form no quorum. */
-  boolean hasLostQuorum(Membership membership) {
-    return membership.isVoter(nodeId) && !membership.hasQuorum(voterId -> !isLost(voterId));
   }
 }

@@ -40,18 +40,20 @@ final class Leader {
     this.group = group;
     host = group.host;
     log = group.log;
-    firstIndex = log.getLastIndex() + 1;
+    firstIndex = log.getLastKeptIndex(group.getTerm()) + 1;
+    group.onOverwrite(firstIndex);
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
     handover = new Handover(group, this);
     membershipChange = new MembershipChange(group, this);
-    updateReplicators();
-    if (host.hasLostQuorum(log.getMembership())) {
-      append(EntryTypes.MEMBERSHIP, createSurvivorMembership().encode());
+    updateReplicators(firstIndex);
+    QuorumRules rules = group.quorumRules;
+    if (rules.isOverrideTerm() && rules.isMajorityGone(log.getMembership().getElectorate())) {
+      appendAt(firstIndex, EntryTypes.MEMBERSHIP, createSurvivorMembership().encode());
     } else if (firstIndex == 1) {
-      append(EntryTypes.MEMBERSHIP, log.getMembership().encode());
+      appendAt(firstIndex, EntryTypes.MEMBERSHIP, log.getMembership().encode());
     } else {
-      append(EntryTypes.TERM_START, new byte[0]);
+      appendAt(firstIndex, EntryTypes.TERM_START, new byte[0]);
     }
   }
 
@@ -76,12 +78,16 @@ final class Leader {
   }
 
   LogEntry append(byte type, byte[] payload) {
-    LogEntry entry = new LogEntry(log.getLastIndex() + 1, group.getTerm(), type, payload);
+    return appendAt(log.getLastIndex() + 1, type, payload);
+  }
+
+  private LogEntry appendAt(long index, byte type, byte[] payload) {
+    LogEntry entry = new LogEntry(index, group.getTerm(), type, payload);
     log.append(entry);
     uncommittedBytes += EntryCache.getSizeBytes(entry);
     host.catchUpThrottle.releaseBytes(payload.length);
     if (type == EntryTypes.MEMBERSHIP) {
-      updateReplicators();
+      updateReplicators(index + 1);
     }
     return entry;
   }
@@ -218,10 +224,13 @@ final class Leader {
   /** It replaces the lost membership with no joint consensus, which would need the lost voters. */
   private Membership createSurvivorMembership() {
     Membership lost = log.getMembership();
+    List<Integer> survivorIds =
+        lost.getAllVoters().stream().filter(id -> !group.quorumRules.isGone(id)).toList();
+    List<Integer> voterIds = survivorIds.isEmpty() ? List.of(host.nodeId) : survivorIds;
     return new Membership(
-        lost.getAllVoters().stream().filter(id -> !host.isLost(id)).toList(),
+        voterIds,
         List.of(),
-        lost.learners(),
+        lost.learners().stream().filter(id -> !voterIds.contains(id)).toList(),
         Math.max(lost.version(), group.recovery.getSettledVersion()));
   }
 
@@ -259,7 +268,7 @@ final class Leader {
             });
   }
 
-  private void updateReplicators() {
+  private void updateReplicators(long nextIndex) {
     Set<Integer> followerIds = new LinkedHashSet<>(log.getMembership().getAllMembers());
     followerIds.remove(host.nodeId);
     for (Replicator replicator : replicatorsByNodeId.values()) {
@@ -269,8 +278,7 @@ final class Leader {
     }
     replicatorsByNodeId.keySet().retainAll(followerIds);
     for (int followerId : followerIds) {
-      replicatorsByNodeId.computeIfAbsent(
-          followerId, id -> new Replicator(group, id, log.getLastIndex() + 1));
+      replicatorsByNodeId.computeIfAbsent(followerId, id -> new Replicator(group, id, nextIndex));
     }
   }
 }

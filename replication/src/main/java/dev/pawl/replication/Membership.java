@@ -50,9 +50,7 @@ public record Membership(
   }
 
   Electorate getElectorate() {
-    int smallerHalfSize =
-        isJoint() ? Math.min(voters.size(), outgoingVoters.size()) : voters.size();
-    return new Electorate(getAllVoters(), smallerHalfSize / 2, version);
+    return new Electorate(voters, outgoingVoters, version);
   }
 
   /** Returns the highest value that a majority of each half has reached. */

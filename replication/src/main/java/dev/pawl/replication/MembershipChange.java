@@ -61,17 +61,23 @@ final class MembershipChange {
     if (!learners.equals(current.learners())) {
       return new Membership(current.voters(), List.of(), learners, target.version());
     }
-    if (!subtract(target.voters(), current.voters()).stream().allMatch(leader::isCaughtUp)) {
+    List<Integer> newVoters = subtract(target.voters(), current.voters());
+    if (!newVoters.stream().allMatch(leader::isCaughtUp)) {
       return current;
     }
-    if (canCommit(target.voters())) {
-      return new Membership(target.voters(), current.voters(), target.learners(), target.version());
-    }
-    // A new voter cannot finish its term poll while a current one is down, so that one goes first.
+    // A new voter keeps its lost-data flag until it is normal, so one lost disk beside it would
+    // stop
+    // the group. It cannot finish its term poll while a current voter is down, so that one goes
+    // first, unless the remaining voters would tolerate fewer lost disks.
     List<Integer> remainingVoters =
         current.voters().stream()
             .filter(id -> target.isVoter(id) || leader.isResponsive(id))
             .toList();
+    boolean wouldTolerateFewerLosses = remainingVoters.size() / 2 < current.voters().size() / 2;
+    if (canCommit(target.voters())
+        && (wouldTolerateFewerLosses || newVoters.stream().allMatch(leader::isNormal))) {
+      return new Membership(target.voters(), current.voters(), target.learners(), target.version());
+    }
     return remainingVoters.size() < current.voters().size() && canCommit(remainingVoters)
         ? new Membership(remainingVoters, current.voters(), learners, target.version())
         : current;

@@ -32,7 +32,7 @@ sealed interface Message {
   /** A recovering replica asks for the receiver's term. */
   record PollRequest(long round, long membershipVersion) implements Message {}
 
-  record PollResponse(long round, boolean isNormal) implements Message {}
+  record PollResponse(long round, VoterState state) implements Message {}
 
   /** The phases of an election, in order. */
   enum VotePhase {
@@ -48,7 +48,7 @@ sealed interface Message {
 
   record VoteRequest(VotePhase phase, LogPosition last, Electorate electorate) implements Message {}
 
-  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, boolean isNormal)
+  record VoteResponse(VotePhase phase, long requestTerm, boolean isGranted, VoterState state)
       implements Message {}
 
   /**
@@ -88,8 +88,11 @@ sealed interface Message {
       boolean isNormal)
       implements Message {}
 
-  /** The logs do not match at {@code previous}; {@code hint} is the last entry that may. */
-  record AppendRejected(long probeId, LogPosition hint, long commitIndex) implements Message {}
+  /**
+   * The logs do not match at {@code previous}; {@code hint} is the last entry that may, and {@code
+   * committed} is the last that the follower knows to be committed.
+   */
+  record AppendRejected(long probeId, LogPosition hint, LogPosition committed) implements Message {}
 
   /**
    * The heartbeat of an idle group, which neither side processes in a turn. A follower that has

@@ -25,8 +25,8 @@ final class Peer {
   /** The {@link Scheduler} time until which an operator's override excludes this node. */
   long excludedUntilNanos;
 
-  /** Whether the last override also gave up the entries that only this peer holds. */
-  boolean isLost;
+  /** The {@link Scheduler} time until which an operator's override gives up this node's data. */
+  long lossAcceptedUntilNanos;
 
   Peer(int nodeId) {
     this.nodeId = nodeId;

@@ -3,11 +3,15 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.PollRequest;
 import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
-import java.util.Collection;
+import dev.pawl.replication.QuorumRules.Verdict;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It may vote, and only in a unanimous election, after a {@link TermPoll} of the candidate's
  *       voters. It never votes in the term that it has when a poll completes.
  *   <li>It is normal after a poll of its leader's voters, once it durably holds that leader's log
- *       up to where it ended at some moment after this boot.
+ *       up to where it ended at some moment after this boot, and its lost-data flag is cleared.
  * </ol>
  *
  * <p>If most of the polled voters are recovering too, all of those may have forgotten that the
@@ -26,13 +30,9 @@ import org.jspecify.annotations.Nullable;
  * outside the group that does not supersede it.
  */
 final class Recovery {
-  /**
-   * What a poll without an excluded node adds to the term. That node may have led in any term that
-   * the others forgot, and its entries must lose against all later ones when it returns.
-   */
-  static final long OVERRIDE_TERM_INCREMENT = 1 << 20;
-
   private final Group group;
+  private final ReplicaLog log;
+  private final QuorumRules rules;
   private final TermPoll poll = new TermPoll();
   private final Set<Electorate> pendingPolls = new LinkedHashSet<>();
   private final Set<Electorate> completedPolls = new HashSet<>();
@@ -40,19 +40,34 @@ final class Recovery {
   private @Nullable SettledMembership settledMembership;
   private @Nullable RecoveryTarget target;
   private boolean isNormal;
-
   private boolean isRoundDue;
+
+  /** The epoch of the override under which the poll's answers were collected, or 0. */
+  private long overrideEpoch;
 
   Recovery(Group group) {
     this.group = group;
+    log = group.log;
+    rules = group.quorumRules;
   }
 
   boolean isNormal() {
     return isNormal;
   }
 
+  VoterState getVoterState() {
+    HardState hardState = log.getHardState();
+    return new VoterState(
+        isNormal,
+        hardState.hasLostData(),
+        log.getLastIndex() == 0,
+        !hardState.initialVoters().isEmpty(),
+        rules.getOverrideEpoch());
+  }
+
   /** Skips the recovery of a replica that has never existed before, and so has lost nothing. */
   void markIntact() {
+    log.clearLostDataFlag();
     isNormal = true;
   }
 
@@ -65,13 +80,16 @@ final class Recovery {
     return settledMembership == null ? 0 : settledMembership.version();
   }
 
-  /** Returns the voters of the polls that include this replica and lack only a confirmation. */
+  /**
+   * Returns the voters of the polls that this replica needs to vote, and that lack only a
+   * confirmation.
+   */
   List<Integer> getUnconfirmedVoterIds() {
     return pendingPolls.stream()
         .filter(electorate -> settledMembership == null && !isConfirmed(electorate))
-        .filter(electorate -> electorate.voters().contains(group.host.nodeId))
+        .filter(it -> it.isVoter(group.host.nodeId) || rules.isAnyLossAccepted(it))
         .filter(electorate -> getMissingNodeIds(electorate).isEmpty())
-        .flatMap(electorate -> electorate.voters().stream())
+        .flatMap(electorate -> electorate.getVoters().stream())
         .toList();
   }
 
@@ -92,17 +110,16 @@ final class Recovery {
   }
 
   void onPollRequest(Envelope envelope, PollRequest request) {
-
-    group.reply(envelope, new PollResponse(request.round(), isNormal));
+    group.reply(envelope, new PollResponse(request.round(), getVoterState()));
     // The sender may have been down, or still loading, when this replica last asked it.
     isRoundDue |= !poll.hasAnswered(envelope.senderId()) && isAwaited(envelope.senderId());
   }
 
   void onPollResponse(Envelope envelope, PollResponse response) {
-    if (response.isNormal()) {
+    if (response.state().isNormal()) {
       normalNodeIds.add(envelope.senderId());
     }
-    isRoundDue |= poll.recordAnswer(envelope.senderId(), envelope.senderBootId(), response.round());
+    isRoundDue |= poll.recordAnswer(envelope.senderId(), envelope.senderBootId(), response);
   }
 
   void onHeartbeatInterval() {
@@ -114,15 +131,19 @@ final class Recovery {
     if (isNormal) {
       return;
     }
-    if (target != null) {
-      requirePoll(target.electorate());
+    if (overrideEpoch != rules.getOverrideEpoch()) {
+      restartPolls();
     }
-    completePolls();
+    Electorate electorate = target == null ? findSettledElectorate() : target.electorate();
+    if (electorate != null) {
+      requirePoll(electorate);
+    }
+    List.copyOf(pendingPolls).forEach(this::tryCompletePoll);
     if (target != null
         && completedPolls.contains(target.electorate())
         && matchIndex >= target.lastIndex()) {
-      isNormal = true;
-
+      log.clearLostDataFlag();
+      isNormal = !log.isFlaggedOnDisk();
       pendingPolls.clear();
     } else if (isRoundDue) {
       sendRound();
@@ -131,19 +152,55 @@ final class Recovery {
 
   /** Returns the nodes that have not answered the poll for the current leader, or else any poll. */
   List<Integer> getAwaitedNodeIds() {
+    return collectFromPolls(this::getMissingNodeIds);
+  }
+
+  /** Returns the flagged voters that keep those same polls from completing. */
+  List<Integer> getBlockingFlaggedIds() {
+    return collectFromPolls(it -> rules.getBlockingFlaggedIds(it, getStates(it)));
+  }
+
+  private List<Integer> collectFromPolls(Function<Electorate, List<Integer>> getNodeIds) {
     if (pendingPolls.isEmpty()) {
       return List.of();
     }
-    Collection<Electorate> polls = target == null ? pendingPolls : List.of(target.electorate());
-    return polls.stream()
-        .filter(pendingPolls::contains)
-        .flatMap(electorate -> getMissingNodeIds(electorate).stream())
-        .distinct()
-        .toList();
+    Stream<Electorate> polls =
+        target == null
+            ? pendingPolls.stream().filter(electorate -> !isSuperseded(electorate))
+            : Stream.of(target.electorate()).filter(pendingPolls::contains);
+    return polls.map(getNodeIds).flatMap(List::stream).distinct().toList();
+  }
+
+  /**
+   * Asks every voter again when an override begins or ends. A group that has found no leader under
+   * an override then reports again what it waits for.
+   */
+  private void restartPolls() {
+    overrideEpoch = rules.getOverrideEpoch();
+    poll.clearAnswers();
+    isRoundDue = true;
+    if (group.getLeaderId() == Replica.NO_NODE) {
+      completedPolls.clear();
+    }
+  }
+
+  /**
+   * Returns the settled voters of a partition if this replica is one of them, and knows no
+   * membership. If all are in that state, no candidate asks them, so they must find out by
+   * themselves. The catalog is never started again with an empty log.
+   */
+  private @Nullable Electorate findSettledElectorate() {
+    if (group.id == ReplicaHost.CATALOG_GROUP_ID
+        || settledMembership == null
+        || !settledMembership.voters().contains(group.host.nodeId)
+        || !log.getMembership().voters().isEmpty()) {
+      return null;
+    }
+    return new Electorate(settledMembership.voters(), List.of(), settledMembership.version());
   }
 
   private boolean isAwaited(int nodeId) {
-    return pendingPolls.stream().anyMatch(electorate -> electorate.voters().contains(nodeId));
+    return pendingPolls.stream().anyMatch(electorate -> electorate.isVoter(nodeId));
   }
 
   private boolean requirePoll(Electorate electorate) {
@@ -157,42 +214,68 @@ final class Recovery {
     return false;
   }
 
-  private void completePolls() {
-    for (Electorate electorate : List.copyOf(pendingPolls)) {
-      if (isConfirmed(electorate) && getMissingNodeIds(electorate).isEmpty()) {
-        pendingPolls.remove(electorate);
-        completedPolls.add(electorate);
-        if (electorate.voters().stream().anyMatch(group.host::isExcluded)) {
-          group.adoptTerm(group.getTerm() + OVERRIDE_TERM_INCREMENT);
-        }
-        group.election.onPollCompleted();
+  private void tryCompletePoll(Electorate electorate) {
+    if (!isConfirmed(electorate) || !getMissingNodeIds(electorate).isEmpty()) {
+      return;
+    }
+    Map<Integer, VoterState> states = getStates(electorate);
+    Verdict verdict = rules.judgePoll(electorate, states);
+    if (verdict == Verdict.INSUFFICIENT) {
+      return;
+    }
+    pendingPolls.remove(electorate);
+    completedPolls.add(electorate);
+    if (verdict == Verdict.OVERRIDDEN && !rules.isOverrideTerm()) {
+      group.adoptTerm(HistoryEpochs.getFirstTerm(overrideEpoch));
+    }
+    if (QuorumRules.isEveryParticipant(electorate, states, VoterState::isUnstarted)
+        && getVoterState().isUnstarted()) {
+      log.clearLostDataFlag();
+    } else if (verdict == Verdict.OVERRIDDEN
+        && electorate.equals(findSettledElectorate())
+        && group.host.overrides.mayStartEmpty(group.id)
+        && QuorumRules.isEveryParticipant(electorate, states, VoterState::isEmpty)) {
+      log.saveRestartMembership(electorate.incomingVoters(), electorate.version());
+    }
+    group.election.onPollCompleted();
+  }
+
+  /** Returns what the required voters have answered so far, this replica among them. */
+  private Map<Integer, VoterState> getStates(Electorate electorate) {
+    Map<Integer, VoterState> states = new HashMap<>();
+    for (int voterId : rules.getRequiredVoterIds(electorate)) {
+      VoterState state = voterId == group.host.nodeId ? getVoterState() : poll.findState(voterId);
+      if (state != null) {
+        states.put(voterId, state);
       }
     }
+    return states;
   }
 
   /**
    * Any majority that has replaced {@code electorate} includes a normal voter, who would object.
    */
   private boolean isConfirmed(Electorate electorate) {
-    return getRecoveringNodeIds(electorate).size() <= electorate.maxMinorityCount()
-        || (settledMembership != null && !settledMembership.supersedes(electorate));
+    long recoveringCount =
+        electorate.getVoters().stream().filter(id -> !normalNodeIds.contains(id)).count();
+    return recoveringCount <= electorate.getMaxMinorityCount()
+        || (settledMembership != null && !isSuperseded(electorate));
   }
 
-  private List<Integer> getRecoveringNodeIds(Electorate electorate) {
-    return electorate.voters().stream().filter(id -> !normalNodeIds.contains(id)).toList();
+  private boolean isSuperseded(Electorate electorate) {
+    return settledMembership != null && settledMembership.supersedes(electorate);
   }
 
-  /** Once all voters have answered, an unconfirmed poll waits for more of them to be normal. */
+  /** Once all voters have answered, a poll waits for their states to change. */
   private List<Integer> getPolledNodeIds(Electorate electorate) {
     List<Integer> missingIds = getMissingNodeIds(electorate);
-    return missingIds.isEmpty() ? getRecoveringNodeIds(electorate) : missingIds;
+    return missingIds.isEmpty() ? electorate.getVoters() : missingIds;
   }
 
   private List<Integer> getMissingNodeIds(Electorate electorate) {
-    HostContext host = group.host;
     return poll.getMissingNodeIds(
-        electorate.voters().stream()
-            .filter(id -> id != host.nodeId && !host.isExcluded(id))
+        rules.getRequiredVoterIds(electorate).stream()
+            .filter(id -> id != group.host.nodeId)
             .toList());
   }
 

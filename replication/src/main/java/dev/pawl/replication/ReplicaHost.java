@@ -5,7 +5,9 @@ import dev.pawl.storage.Storage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,11 +25,10 @@ public final class ReplicaHost {
   /** The committed entries that one turn applies, shared among its active groups. */
   private static final int APPLY_BUDGET_BYTES = 1 << 20;
 
-  private static final int OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS = 60;
-
   private final HostContext context;
   private final DeferredFrames deferredFrames;
   private final Map<Integer, Group> groupsById = new TreeMap<>();
+  private final Set<Integer> requestedGroupIds = new TreeSet<>();
 
   /**
    * Changes when a group is removed: one that is opened again has lost its data, as in a restart.
@@ -119,12 +120,22 @@ public final class ReplicaHost {
       group.close();
     }
     context.storage.deleteGroup(groupId);
+    context.overrides.onGroupRemoved(groupId);
     replicaBootId++;
   }
 
   /** Returns the ids of the open groups, in ascending order. */
   public List<Integer> getGroupIds() {
     return List.copyOf(groupsById.keySet());
+  }
+
+  /**
+   * Returns the groups that were not open when a peer asked for this voter, since the last call.
+   */
+  public List<Integer> drainRequestedGroupIds() {
+    List<Integer> groupIds = List.copyOf(requestedGroupIds);
+    requestedGroupIds.clear();
+    return groupIds;
   }
 
   public boolean hasGroup(int groupId) {
@@ -161,28 +172,19 @@ public final class ReplicaHost {
   }
 
   /**
-   * The operator's override: for 60 election timeouts, or until it is heard from, term polls and
-   * unanimous elections do not wait for {@code downNodeId}. Call it on every host of every running
-   * node. Entries that only that node holds are lost, which can happen only if another replica has
-   * lost data too.
-   *
-   * @param isLost whether a group with no quorum apart from lost nodes continues with its surviving
-   *     voters alone. That loses the committed entries that no survivor holds.
+   * Puts an operator's override in force for 60 election timeouts, also for the groups that open
+   * meanwhile. Call it on every host of every running node. A group that can continue without the
+   * override is not affected; {@link QuorumRules} says what it allows the others.
    */
-  public void proceedWithout(int downNodeId, boolean isLost) {
+  public void applyOverride(OperatorOverride override) {
     beginEvent();
-    if (downNodeId != context.nodeId) {
-      Peer peer = context.peers.get(downNodeId);
-      peer.isLost = isLost;
-      peer.excludedUntilNanos =
-          context.getNowNanos()
-              + OVERRIDE_DURATION_IN_ELECTION_TIMEOUTS * context.electionTimeoutNanos;
-    }
+    context.overrides.add(override);
+    groupsById.values().forEach(Group::activate);
   }
 
-  /** Returns whether {@link #proceedWithout} is in force for {@code nodeId}. */
+  /** Returns whether an override has ended the wait for {@code nodeId}. */
   public boolean isExcluded(int nodeId) {
-    return context.isExcluded(nodeId);
+    return context.overrides.isExcluded(nodeId);
   }
 
   public boolean isLeader(int groupId) {
@@ -279,6 +281,9 @@ public final class ReplicaHost {
       Group group = groupsById.get(envelope.groupId());
       if (group != null) {
         group.onMessage(envelope);
+      } else if (envelope.message() instanceof Message.PollRequest
+          || envelope.message() instanceof Message.VoteRequest) {
+        requestedGroupIds.add(envelope.groupId());
       }
     }
   }

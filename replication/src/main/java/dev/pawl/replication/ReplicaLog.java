@@ -19,10 +19,10 @@ final class ReplicaLog {
   private final Runnable onWrite;
   private final Set<Integer> retainingFollowerIds = new HashSet<>();
   private HardState hardState;
+  private HardState durableHardState;
   private StoreCut storedCut = StoreCut.EMPTY;
   private MembershipEntry latestMembership =
       new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
-  private long durableTerm;
   private long durableIndex;
   private long commitIndex;
   private long releasedIndex;
@@ -34,8 +34,8 @@ final class ReplicaLog {
     this.onWrite = onWrite;
     walSyncer = host.walSyncer;
     cache = new EntryCache(host);
-    hardState = HardState.decode(wal.getHardState());
-    durableTerm = hardState.term();
+    hardState = HardState.decode(wal.getHardState(), wal.getLastIndex() == 0);
+    durableHardState = hardState;
   }
 
   /**
@@ -83,8 +83,50 @@ final class ReplicaLog {
     }
   }
 
+  /** Lets a group whose voters have all lost their data start again, with an empty log. */
+  void saveRestartMembership(List<Integer> voters, long version) {
+    saveHardState(hardState.withJoinVersion(version));
+    saveInitialVoters(voters);
+  }
+
+  /** Records how far this replica committed in the current term, which it stops leading. */
+  void saveLastOwnCommit() {
+    if (commitIndex < wal.getLastIndex()) {
+      saveHardState(hardState.withLastOwnCommit(new LogPosition(hardState.term(), commitIndex)));
+    }
+  }
+
+  /**
+   * Returns the last entry that this replica keeps if it is elected in {@code term}.
+   *
+   * <p>At the start of a history epoch, it drops the commands that it proposed and never committed.
+   * Either nobody has seen them, or a successor whose log is lost has used their indexes, and the
+   * ids that they would issue, for other commands.
+   */
+  long getLastKeptIndex(long term) {
+    LogPosition last = getLastPosition();
+    LogPosition ownCommit = hardState.lastOwnCommit();
+    if (last.term() != ownCommit.term()
+        || HistoryEpochs.getEpochOfTerm(term) == HistoryEpochs.getEpochOfTerm(last.term())) {
+      return last.index();
+    }
+    long termStartIndex = findPossibleMatch(new LogPosition(last.term() - 1, last.index())) + 1;
+    long requiredIndex = Math.max(termStartIndex, latestMembership.position().index());
+    return Math.clamp(Math.max(ownCommit.index(), requiredIndex), commitIndex, last.index());
+  }
+
+  void clearLostDataFlag() {
+    if (hardState.hasLostData()) {
+      saveHardState(hardState.withoutLostDataFlag());
+    }
+  }
+
+  boolean isFlaggedOnDisk() {
+    return durableHardState.hasLostData();
+  }
+
   boolean isTermDurable() {
-    return durableTerm == hardState.term();
+    return durableHardState.term() == hardState.term();
   }
 
   long getBaseIndex() {
@@ -102,6 +144,13 @@ final class ReplicaLog {
   /** Returns the position of {@code index}, which is in [base index, last index]. */
   LogPosition getPosition(long index) {
     return new LogPosition(wal.getTerm(index), index);
+  }
+
+  /** Returns the history epoch of the entry at {@code index}, or of the last entry before it. */
+  long getEpochAt(long index) {
+    return index < wal.getBaseIndex()
+        ? storedCut.epochs().getEpochAt(index)
+        : HistoryEpochs.getEpochOfTerm(wal.getTerm(Math.min(index, wal.getLastIndex())));
   }
 
   boolean contains(LogPosition position) {
@@ -148,11 +197,11 @@ final class ReplicaLog {
 
   /** Returns the callback that marks everything written so far as durable. */
   Runnable prepareSync() {
-    long term = hardState.term();
+    HardState writtenHardState = hardState;
     long lastIndex = wal.getLastIndex();
     long expectedTruncationCount = truncationCount;
     return () -> {
-      durableTerm = term;
+      durableHardState = writtenHardState;
       if (truncationCount == expectedTruncationCount) {
         durableIndex = lastIndex;
       }
@@ -243,7 +292,8 @@ final class ReplicaLog {
   private void findLatestMembership() {
     latestMembership = findMembershipEntry(Long.MAX_VALUE);
     if (latestMembership.position().index() == 0) {
-      Membership initial = new Membership(hardState.initialVoters(), List.of(), List.of(), 0);
+      Membership initial =
+          new Membership(hardState.initialVoters(), List.of(), List.of(), hardState.joinVersion());
       latestMembership = new MembershipEntry(LogPosition.ZERO, initial);
     }
   }

@@ -6,9 +6,12 @@ import java.util.List;
  * An immutable view of one replica.
  *
  * @param isRecovering whether the replica has not yet caught up since it was opened
+ * @param hasLostData whether it opened empty, and has not caught up since
  * @param membership the latest in the log, which is the one in effect
  * @param followers every other member if this replica leads, otherwise empty
  * @param awaitedNodeIds the silent voters without which this replica cannot recover
+ * @param blockingFlaggedIds the voters that have lost data, if the others that have answered are
+ *     too few to hold every committed entry; otherwise empty
  */
 public record ReplicaStatus(
     int groupId,
@@ -16,13 +19,20 @@ public record ReplicaStatus(
     long term,
     int leaderId,
     boolean isRecovering,
+    boolean hasLostData,
     Membership membership,
     boolean isMembershipCommitted,
     long appliedIndex,
     long commitIndex,
     long lastIndex,
     List<Follower> followers,
-    List<Integer> awaitedNodeIds) {
+    List<Integer> awaitedNodeIds,
+    List<Integer> blockingFlaggedIds) {
+
+  /** Returns the newest history epoch of which the replica has heard. */
+  public long getHistoryEpoch() {
+    return HistoryEpochs.getEpochOfTerm(term);
+  }
 
   /**
    * A leader's view of another member.

@@ -198,8 +198,8 @@ final class Replicator {
       return;
     }
     long index = log.findPossibleMatch(rejected.hint());
-    if (index < rejected.commitIndex()) {
-      onDivergence(rejected.commitIndex());
+    if (index < rejected.committed().index()) {
+      onDivergence(rejected.committed());
     } else if (index < log.getBaseIndex()) {
       startSnapshot(false);
     } else {
@@ -208,16 +208,25 @@ final class Replicator {
   }
 
   /**
-   * Committed entries are replaced only in a group that has been through an operator's override.
+   * The follower has committed an entry that this log lacks. Its data is replaced only if an
+   * override has given that entry up: its epoch is over, and does not reach its index in this log.
+   * Any other difference means that acknowledged data is missing here, so this node stops.
    */
-  private void onDivergence(long followerCommitIndex) {
+  private void onDivergence(LogPosition committed) {
+    long epoch = HistoryEpochs.getEpochOfTerm(committed.term());
     String description =
-        "group %d: the log of node %d up to its commit index %d differs from that of leader %d"
-            .formatted(group.id, nodeId, followerCommitIndex, host.nodeId);
-    if (group.getTerm() < Recovery.OVERRIDE_TERM_INCREMENT) {
-      throw new IllegalStateException(description);
+        "group %d: node %d has committed entry %d of term %d, which leader %d lacks"
+            .formatted(group.id, nodeId, committed.index(), committed.term(), host.nodeId);
+    if (epoch == HistoryEpochs.getEpochOfTerm(group.getTerm())
+        || epoch == log.getEpochAt(committed.index())) {
+      throw new IllegalStateException(
+          description
+              + ", and no override has given it up. Stop the group's nodes, and delete the data of"
+              + " those whose history is wrong");
     }
-    LOGGER.log(System.Logger.Level.WARNING, description + " after an override; replacing it");
+    LOGGER.log(
+        System.Logger.Level.WARNING,
+        description + ". An override has given it up, so a snapshot replaces that replica");
     matchIndex = 0;
     startSnapshot(true);
   }

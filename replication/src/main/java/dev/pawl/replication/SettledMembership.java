@@ -15,6 +15,6 @@ public record SettledMembership(List<Integer> voters, long version) {
   /** Returns whether {@code electorate} belongs to an earlier membership with other voters. */
   boolean supersedes(Electorate electorate) {
     return electorate.version() < version
-        && !Set.copyOf(electorate.voters()).equals(Set.copyOf(voters));
+        && !Set.copyOf(electorate.getVoters()).equals(Set.copyOf(voters));
   }
 }

@@ -1,26 +1,28 @@
 package dev.pawl.replication;
 
+import dev.pawl.replication.Message.PollResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to a recovering replica's requests for the voters' terms.
  *
  * <p>A poll of some voters is complete when each has answered, and has then answered a request that
  * was sent after all the first answers arrived, from the same boot. So there was one moment at
- * which all were in the boots that answered. At most a minority had lost data at that moment, so
- * some answer is at least as high as every term that a majority knew.
+ * which all were in the boots that answered. If {@link QuorumRules} accepts their states, some
+ * answer is at least as high as every term that a majority knew.
  */
 final class TermPoll {
   /**
    * One boot's answers.
    *
    * @param firstReceiptRound the round that was current when its first answer arrived
-   * @param lastAnsweredRound the latest round whose request it has answered
+   * @param latest its answer to the latest round
    */
-  private record Answers(long bootId, long firstReceiptRound, long lastAnsweredRound) {}
+  private record Answers(long bootId, long firstReceiptRound, PollResponse latest) {}
 
   private final Map<Integer, Answers> answersByNodeId = new HashMap<>();
   private long round;
@@ -31,15 +33,25 @@ final class TermPoll {
   }
 
   /** Records an answer, and returns whether it is the first from that boot. */
-  boolean recordAnswer(int nodeId, long bootId, long answeredRound) {
+  boolean recordAnswer(int nodeId, long bootId, PollResponse response) {
     Answers earlier = answersByNodeId.get(nodeId);
     if (earlier == null || earlier.bootId() != bootId) {
-      answersByNodeId.put(nodeId, new Answers(bootId, round, answeredRound));
+      answersByNodeId.put(nodeId, new Answers(bootId, round, response));
       return true;
     }
-    long lastRound = Math.max(earlier.lastAnsweredRound(), answeredRound);
-    answersByNodeId.put(nodeId, new Answers(bootId, earlier.firstReceiptRound(), lastRound));
+    if (response.round() > earlier.latest().round()) {
+      answersByNodeId.put(nodeId, new Answers(bootId, earlier.firstReceiptRound(), response));
+    }
     return false;
+  }
+
+  void clearAnswers() {
+    answersByNodeId.clear();
+  }
+
+  /** Returns the state in the latest answer of {@code nodeId}. */
+  @Nullable VoterState findState(int nodeId) {
+    return hasAnswered(nodeId) ? getAnswers(nodeId).latest().state() : null;
   }
 
   boolean hasAnswered(int nodeId) {
@@ -54,9 +66,7 @@ final class TermPoll {
     }
     long barrierRound =
         nodeIds.stream().mapToLong(id -> getAnswers(id).firstReceiptRound()).max().orElse(0);
-    return nodeIds.stream()
-        .filter(id -> getAnswers(id).lastAnsweredRound() <= barrierRound)
-        .toList();
+    return nodeIds.stream().filter(id -> getAnswers(id).latest().round() <= barrierRound).toList();
   }
 
   private Answers getAnswers(int nodeId) {

@@ -30,13 +30,14 @@ import org.junit.jupiter.api.Test;
 class FrameTest {
   private static final int SENDER_ID = 2;
   private static final LogPosition POSITION = new LogPosition(3, 1L << 40);
-  private static final Electorate ELECTORATE = new Electorate(List.of(1, 2, 300), 1, 9);
+  private static final Electorate ELECTORATE = new Electorate(List.of(1, 2, 300), List.of(4), 9);
   private static final List<Message> MESSAGES =
       List.of(
           new PollRequest(1, 2),
-          new PollResponse(3, true),
+          new PollResponse(3, new VoterState(true, false, true, false, 17)),
           new VoteRequest(VotePhase.CONFIRMATION, POSITION, ELECTORATE),
-          new VoteResponse(VotePhase.PRE_VOTE, 4, true, false),
+          new VoteResponse(
+              VotePhase.PRE_VOTE, 4, true, new VoterState(false, true, true, false, 0)),
           new Append(
               5,
               POSITION,
@@ -47,7 +48,7 @@ class FrameTest {
               List.of(
                   new LogEntry(POSITION.index() + 1, 4, LogEntry.COMMAND, new byte[] {1, 2, 3}))),
           new AppendAccepted(9, 8, 6, 7, true),
-          new AppendRejected(10, POSITION, 11),
+          new AppendRejected(10, POSITION, new LogPosition(2, 11)),
           new KeepAlive(16),
           new KeepAliveResponse(),
           new TimeoutNow(),

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +24,7 @@ final class HashChainMachine implements StateMachine {
   private static final int ROW_PADDING_BYTES = 40;
 
   private final Replica replica;
+  private final LongSupplier termEpoch;
   private final GroupChecker checker;
   private final RandomGenerator random;
   private final long[] rows = new long[ROW_COUNT];
@@ -40,7 +42,10 @@ final class HashChainMachine implements StateMachine {
   private boolean isFlushing;
   private boolean isClosed;
 
-  HashChainMachine(Replica replica, GroupChecker checker, RandomGenerator random) {
+  /** {@code termEpoch} supplies the history epoch of the replica's current term. */
+  HashChainMachine(
+      Replica replica, LongSupplier termEpoch, GroupChecker checker, RandomGenerator random) {
+    this.termEpoch = termEpoch;
     this.replica = replica;
     this.checker = checker;
     this.random = random;
@@ -92,10 +97,11 @@ final class HashChainMachine implements StateMachine {
 
   void read() {
     proposePending();
-    long countAtStart = checker.getAcknowledgedCount();
+    GroupChecker.ReadStart start = checker.startRead();
+    long epoch = replica.getHistoryEpoch();
     long observedCount = commandCount;
     replica.afterConfirmedCommit(
-        createAction(() -> checker.checkRead(countAtStart, observedCount)));
+        createAction(() -> checker.checkRead(start, epoch, observedCount)));
   }
 
   @Override
@@ -121,14 +127,19 @@ final class HashChainMachine implements StateMachine {
     while (reader.hasRemaining()) {
       execute(reader.readLong());
     }
-    checker.checkCommittedState(commandCount, hash);
-    checker.checkCommittedEntry(index, hash);
+    checker.checkEpochs(replica.getHistoryEpochs());
+    if (!mayBeInherited()) {
+      checker.checkCommittedState(replica.getHistoryEpoch(), commandCount, hash);
+      checker.checkCommittedEntry(replica.getHistoryEpoch(), index, hash);
+    }
     return true;
   }
 
   @Override
   public void onLeadershipGained() {
     require(isLoaded && !isLeading && blockedIndex == 0, "onLeadershipGained in the wrong state");
+    require(replica.getHistoryEpoch() == termEpoch.getAsLong(), "leading in an outdated epoch");
+    checker.checkEpochs(replica.getHistoryEpochs());
     isLeading = true;
   }
 
@@ -143,7 +154,9 @@ final class HashChainMachine implements StateMachine {
     pendingCommands.clear();
     long index = replica.propose(writer.toByteArray());
     long proposedHash = hash;
-    replica.afterCommit(createAction(() -> checker.checkCommittedEntry(index, proposedHash)));
+    long epoch = replica.getHistoryEpoch();
+    replica.afterCommit(
+        createAction(() -> checker.checkCommittedEntry(epoch, index, proposedHash)));
   }
 
   @Override
@@ -193,8 +206,18 @@ final class HashChainMachine implements StateMachine {
       }
     }
     require(Arrays.hashCode(rows) == expectedChecksum, "the store is not a consistent cut");
-    checker.checkCommittedState(commandCount, hash);
+    if (!mayBeInherited()) {
+      checker.checkCommittedState(replica.getHistoryEpoch(), commandCount, hash);
+    }
     isLoaded = true;
+  }
+
+  /**
+   * Returns whether the state may be what a later epoch inherited after a loss, which can include a
+   * crashed leader's last entries. Those are checked through the hashes of that epoch's entries.
+   */
+  private boolean mayBeInherited() {
+    return !checker.isSameHistory(replica.getHistoryEpoch(), termEpoch.getAsLong());
   }
 
   private void execute(long command) {
@@ -209,12 +232,13 @@ final class HashChainMachine implements StateMachine {
   private GatedAction createAction(Runnable check) {
     long observedCount = commandCount;
     long observedHash = hash;
+    long epoch = replica.getHistoryEpoch();
     return new GatedAction() {
       @Override
       public void onCommitted() {
         require(isLeading, "onCommitted while not leading");
         check.run();
-        checker.onAcknowledged(observedCount, observedHash);
+        checker.onAcknowledged(epoch, observedCount, observedHash);
       }
 
       @Override

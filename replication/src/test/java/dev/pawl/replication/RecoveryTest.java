@@ -3,9 +3,6 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.replication.Message.Append;
-import dev.pawl.replication.Message.PollRequest;
-import dev.pawl.replication.Message.PollResponse;
 import dev.pawl.replication.Message.VotePhase;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
@@ -31,7 +28,7 @@ class RecoveryTest {
             it.involves(a)
                 && (it.getMessage() instanceof VoteRequest
                     || it.getMessage() instanceof VoteResponse);
-    Predicate<Transit> isCutOff = it -> it.involves(a) && !isPoll(it);
+    Predicate<Transit> isCutOff = it -> it.involves(a) && !it.isPoll();
 
     // A campaigns in term T, and its requests are delayed. B wins T and commits.
     cluster.network.hold(isVoteTraffic);
@@ -46,7 +43,7 @@ class RecoveryTest {
     assertThat(b.getStatus(GROUP).term()).isEqualTo(term);
 
     // C rolls back, polls, receives A's request, and recovers from B.
-    cluster.network.hold(isCutOff.or(it -> !isPoll(it)));
+    cluster.network.hold(isCutOff.or(it -> !it.isPoll()));
     c.restartWithDisk(oldDiskOfC);
     cluster.runFor(300);
     cluster.network.deliverHeld(it -> it.isLink(a, c) && isRequestOfPhase(it, VotePhase.VOTE));
@@ -55,7 +52,7 @@ class RecoveryTest {
     cluster.waitUntil("C recovers", () -> c.isNormal(GROUP));
 
     // B rolls back, polls, and receives A's request.
-    cluster.network.hold(it -> !isPoll(it));
+    cluster.network.hold(it -> !it.isPoll());
     b.restartWithDisk(oldDiskOfB);
     cluster.runFor(300);
     cluster.network.deliverHeld(it -> it.isLink(a, b) && isRequestOfPhase(it, VotePhase.VOTE));
@@ -80,7 +77,7 @@ class RecoveryTest {
     long staleTerm = a.getStatus(GROUP).term();
     Predicate<Transit> crossesSides =
         it -> (it.involves(a) || it.involves(b)) && (it.involves(d) || it.involves(e));
-    Predicate<Transit> isSeparated = crossesSides.and(it -> !isPoll(it));
+    Predicate<Transit> isSeparated = crossesSides.and(it -> !it.isPoll());
 
     // A is a stale leader. E commits on C, D and E.
     cluster.network.hold(it -> it.involves(a) || it.involves(b));
@@ -102,7 +99,7 @@ class RecoveryTest {
     cluster.network.hold(isSeparated.or(it -> it.involves(e) && it.involves(c)));
     cluster.waitUntil("D recovers", () -> d.isNormal(GROUP));
     assertThat(c.getStatus(GROUP).leaderId()).isEqualTo(a.id);
-    cluster.network.hold(isSeparated.or(it -> it.involves(d) && (it.involves(e) || !isPoll(it))));
+    cluster.network.hold(isSeparated.or(it -> it.involves(d) && (it.involves(e) || !it.isPoll())));
     e.restartWithDisk(oldDisks.get(2));
     cluster.waitUntil(
         "C moves on", () -> c.isNormal(GROUP) || c.getStatus(GROUP).term() > staleTerm);
@@ -132,7 +129,7 @@ class RecoveryTest {
     // C rolls back to ABC, and reaches only A and B.
     cluster.network.heal();
     cluster.network.isolate(d);
-    cluster.network.hold(it -> !isPoll(it));
+    cluster.network.hold(it -> !it.isPoll());
     c.restartWithDisk(oldDiskOfC);
     b.setPaused(false);
     cluster.runFor(300);
@@ -167,7 +164,8 @@ class RecoveryTest {
     TestCluster cluster = TestCluster.startGroup(4, 3);
     TestNode leader = cluster.getNode(1);
     TestNode demoted = cluster.getNode(3);
-    cluster.network.hold(it -> it.receiverId() != demoted.id && leavesJointConsensus(it));
+    cluster.network.hold(
+        it -> it.receiverId() != demoted.id && DataLossTest.leavesJointConsensus(it));
     cluster.getNode(4).getHost().joinGroup(GROUP, 1);
     leader.getHost().setTargetMembership(GROUP, List.of(1, 2, 4), List.of(demoted.id), 1);
     cluster.waitUntil("the last entry is sent", () -> cluster.network.isHeld(it -> true));
@@ -180,7 +178,9 @@ class RecoveryTest {
     cluster.getNodes().forEach(TestNode::start);
 
     assertThat(cluster.waitForLeader()).isSameAs(demoted);
-    cluster.waitUntil("it hands over", () -> leader.isLeading(GROUP));
+    cluster.waitUntil(
+        "it hands over to a voter",
+        () -> Stream.of(1, 2, 4).anyMatch(id -> cluster.getNode(id).isLeading(GROUP)));
     cluster.healAndConverge(cluster.getNodes());
   }
 
@@ -197,8 +197,7 @@ class RecoveryTest {
     assertThat(cluster.getChecker(GROUP).getAcknowledgedCount()).isEqualTo(acknowledgedCount);
     assertThat(cluster.getNode(2).getStatus(GROUP).awaitedNodeIds()).containsExactly(down.id);
 
-    cluster.getNode(1).getHost().proceedWithout(down.id, false);
-    cluster.getNode(2).getHost().proceedWithout(down.id, false);
+    cluster.proceedWithout(down.id);
 
     cluster.commitCommands(3);
     down.start();
@@ -209,7 +208,6 @@ class RecoveryTest {
   void nodeThatReturnsAfterAnOverrideGivesUpItsCommittedEntries() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     TestNode excluded = cluster.getNode(1);
-    List<TestNode> survivors = List.of(cluster.getNode(2), cluster.getNode(3));
     SimulatedDisk.Copy oldDisk = cluster.getNode(2).disk.copy();
     cluster.network.isolate(cluster.getNode(3));
     cluster.commitCommands(20);
@@ -219,8 +217,7 @@ class RecoveryTest {
     cluster.network.isolate(excluded);
     cluster.getNode(2).restartWithDisk(oldDisk);
 
-    cluster.getChecker(GROUP).forgetHistory();
-    survivors.forEach(node -> node.getHost().proceedWithout(excluded.id, false));
+    cluster.getChecker(GROUP).allowLoss(cluster.proceedWithout(excluded.id));
     cluster.commitCommands(5);
     cluster.network.heal();
     excluded.setPaused(false);
@@ -238,12 +235,12 @@ class RecoveryTest {
     cluster.getNode(1).kill();
     cluster.getNode(2).kill();
 
-    survivor.getHost().proceedWithout(1, true);
-    survivor.getHost().proceedWithout(2, false);
+    cluster.acceptDataLoss(1);
+    cluster.proceedWithout(2);
     cluster.runFor(5_000);
     assertThat(cluster.findLeader(GROUP)).isEmpty();
 
-    survivor.getHost().proceedWithout(2, true);
+    cluster.acceptDataLoss(2);
     cluster.commitCommands(3);
     List<TestNode> voters = List.of(survivor, cluster.getNode(4), cluster.getNode(5));
     cluster.move(voters, 1);
@@ -259,8 +256,7 @@ class RecoveryTest {
     cluster.commitCommands(20);
     cluster.runFor(4_000);
     lostNodes.forEach(TestNode::kill);
-    cluster.getChecker(GROUP).forgetHistory();
-    lostNodes.forEach(node -> survivor.getHost().proceedWithout(node.id, true));
+    cluster.getChecker(GROUP).allowLoss(cluster.acceptDataLoss(1, 2));
     cluster.commitCommands(3);
 
     cluster.network.heal();
@@ -285,11 +281,6 @@ class RecoveryTest {
     cluster.healAndConverge(cluster.getNodes());
   }
 
-  private static boolean isPoll(Transit transit) {
-    return transit.getMessage() instanceof PollRequest
-        || transit.getMessage() instanceof PollResponse;
-  }
-
   private static boolean isRequestOfPhase(Transit transit, VotePhase phase) {
     return transit.getMessage() instanceof VoteRequest request && request.phase() == phase;
   }
@@ -298,13 +289,5 @@ class RecoveryTest {
     return transit.getMessage() instanceof VoteResponse response
         && response.phase() == VotePhase.VOTE
         && response.isGranted() == isGranted;
-  }
-
-  private static boolean leavesJointConsensus(Transit transit) {
-    return transit.getMessage() instanceof Append append
-        && append.entries().stream()
-            .filter(entry -> entry.type() == EntryTypes.MEMBERSHIP)
-            .map(entry -> Membership.decode(entry.payload()))
-            .anyMatch(membership -> membership.isVoter(4) && !membership.isJoint());
   }
 }

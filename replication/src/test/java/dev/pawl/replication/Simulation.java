@@ -4,6 +4,7 @@ import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,13 @@ final class Simulation {
   private static final long FAULT_PHASE_MILLIS = 20_000;
   private static final long HEALING_TIMEOUT_MILLIS = 30_000;
 
+  private record Arrival(int nodeId, TestPlacement placement) {}
+
   private final TestCluster cluster;
   private final RandomGenerator random;
   private final int voterCount;
   private final boolean hasMoves;
+  private final Set<Arrival> durableArrivals = new HashSet<>();
   private final List<TestPlacement> placements = new ArrayList<>();
   private final Map<Integer, List<SimulatedDisk.Copy>> diskCopiesByNodeId = new HashMap<>();
 
@@ -35,7 +39,10 @@ final class Simulation {
   /** The faults of this run. Each run leaves some out, so that the others meet more often. */
   private final List<Consumer<TestNode>> faults = new ArrayList<>();
 
-  Simulation(long seed) {
+  /** Present if the run loses any number of disks, instead of returning a minority of old ones. */
+  private final TestOperator operator;
+
+  Simulation(long seed, boolean losesMajorities) {
     random = new SplittableRandom(seed);
     voterCount = random.nextInt(3) == 0 ? 5 : 3;
     hasMoves = random.nextBoolean();
@@ -47,6 +54,7 @@ final class Simulation {
       List<Integer> voters = drawVoters();
       placements.add(new TestPlacement(groupId, voters, voters, 0));
     }
+    operator = losesMajorities ? new TestOperator(cluster, placements) : null;
     List<Consumer<TestNode>> allFaults =
         List.of(
             this::stopNode,
@@ -65,7 +73,7 @@ final class Simulation {
             this::moveGroup,
             this::moveGroup);
     allFaults.stream().filter(fault -> random.nextInt(3) > 0).forEach(faults::add);
-    faults.add(this::copyDisk);
+    faults.add(losesMajorities ? this::loseData : this::copyDisk);
   }
 
   void run() {
@@ -86,13 +94,13 @@ final class Simulation {
     stepUntil("every move completes and every replica is normal", true, this::isSettled);
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       GroupChecker checker = cluster.getChecker(groupId);
-      long writeCount = checker.getAcknowledgedCount();
+      long writeCount = checker.getAcknowledgementCount();
       long readCount = checker.getConfirmedReadCount();
       stepUntil(
           "group " + groupId + " serves writes and reads",
           true,
           () ->
-              checker.getAcknowledgedCount() > writeCount
+              checker.getAcknowledgementCount() > writeCount
                   && checker.getConfirmedReadCount() > readCount);
     }
     stepUntil(
@@ -127,18 +135,50 @@ final class Simulation {
       case 2 -> cluster.submit(groupId, HashChainMachine::stageCommand);
       default -> cluster.submit(groupId, HashChainMachine::write);
     }
-    placements.replaceAll(
-        it ->
-            cluster.hasCommittedVoters(it.groupId(), it.targetVoters(), it.version())
-                ? it.finishMove()
-                : it);
+    placements.replaceAll(it -> it.isMoving() && hasArrived(it) ? it.finishMove() : it);
+    if (operator != null && random.nextInt(300) == 0) {
+      operator.overrideWaits();
+    }
     TestNode node = pick(cluster.getNodes());
     if (node.isRunning() && random.nextInt(4) == 0) {
       placements.forEach(
-          placement -> placement.applyTo(node, TestCluster.getIds(cluster.getNodes())));
+          placement ->
+              placement.applyTo(
+                  node,
+                  TestCluster.getIds(cluster.getNodes()),
+                  operator != null && hasStarted(placement)));
     }
     damagedNodes.removeIf(this::isRecovered);
     cluster.runFor(random.nextInt(20));
+  }
+
+  /** If majorities are lost, any one voter may be the survivor, so each must know of the move. */
+  private boolean hasArrived(TestPlacement placement) {
+    return cluster.hasCommittedVoters(
+            placement.groupId(), placement.targetVoters(), placement.version())
+        && (operator == null
+            || placement.targetVoters().stream()
+                .allMatch(id -> hasTarget(cluster.getNode(id), placement)));
+  }
+
+  private boolean hasTarget(TestNode node, TestPlacement placement) {
+    if (!node.isNormal(placement.groupId())) {
+      return false;
+    }
+    ReplicaStatus status = node.getStatus(placement.groupId());
+    if (!status.isMembershipCommitted()
+        || status.membership().isJoint()
+        || status.membership().version() != placement.version()
+        || !status.membership().voters().equals(placement.targetVoters())) {
+      return false;
+    }
+    Arrival arrival = new Arrival(node.id, placement);
+    node.afterSync(() -> durableArrivals.add(arrival));
+    return durableArrivals.contains(arrival);
+  }
+
+  private boolean hasStarted(TestPlacement placement) {
+    return cluster.getChecker(placement.groupId()).getAcknowledgedCount() > 0;
   }
 
   private boolean isSettled() {
@@ -183,6 +223,12 @@ final class Simulation {
   }
 
   private void loseData(TestNode node) {
+    if (operator != null) {
+      if (placements.stream().allMatch(this::hasStarted)) {
+        operator.emptyDisks();
+      }
+      return;
+    }
     // A move may pass through fewer voters, of which only one node is a minority.
     int maxDamagedCount = hasMoves ? 1 : voterCount / 2;
     if (!node.isUp() || (damagedNodes.size() == maxDamagedCount && !damagedNodes.contains(node))) {
@@ -258,8 +304,7 @@ final class Simulation {
 
   private void moveGroup(TestNode ignored) {
     TestPlacement placement = pick(placements);
-    boolean hasStarted = cluster.getChecker(placement.groupId()).getAcknowledgedCount() > 0;
-    if (hasMoves && hasStarted && !placement.isMoving()) {
+    if (hasMoves && hasStarted(placement) && !placement.isMoving()) {
       placements.set(placement.groupId(), placement.startMove(drawVoters()));
     }
   }

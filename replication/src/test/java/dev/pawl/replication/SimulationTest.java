@@ -3,21 +3,23 @@ package dev.pawl.replication;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link Simulation}s. Choose other seeds with -Dpawl.firstSeed and -Dpawl.seedCount. */
 class SimulationTest {
   private static final int MAX_REPORTED_FAILURES = 10;
 
-  @Test
-  void keepsInvariantsAndRecoversUnderRandomFaults() {
+  @ParameterizedTest(name = "losesMajorities={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsInvariantsAndRecoversUnderRandomFaults(boolean losesMajorities) {
     long firstSeed = Long.getLong("pawl.firstSeed", 0);
     long seedCount = Long.getLong("pawl.seedCount", 300);
 
     List<AssertionError> failures =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
-            .mapToObj(SimulationTest::runSeed)
+            .mapToObj(seed -> runSeed(seed, losesMajorities))
             .flatMap(Optional::stream)
             .toList();
 
@@ -29,9 +31,9 @@ class SimulationTest {
     }
   }
 
-  private static Optional<AssertionError> runSeed(long seed) {
+  private static Optional<AssertionError> runSeed(long seed, boolean losesMajorities) {
     try {
-      new Simulation(seed).run();
+      new Simulation(seed, losesMajorities).run();
       return Optional.empty();
     } catch (AssertionError | RuntimeException e) {
       return Optional.of(new AssertionError("seed " + seed, e));

@@ -31,6 +31,8 @@ final class TestCluster {
   private final Map<Integer, GroupChecker> checkersByGroupId = new HashMap<>();
   private final Map<Integer, Membership> membershipsByGroupId = new HashMap<>();
 
+  private long lastHistoryEpoch;
+
   TestCluster(long seed, int nodeCount, ReplicationConfig config) {
     this.config = config;
     random = new SplittableRandom(seed);
@@ -110,6 +112,34 @@ final class TestCluster {
     waitUntil("the move is committed", () -> hasCommittedVoters(GROUP, getIds(voters), version));
   }
 
+  /** Gives every other node that is up an override that stops its wait for {@code downNodeIds}. */
+  long proceedWithout(Integer... downNodeIds) {
+    return applyOverride(List.of(downNodeIds), List.of());
+  }
+
+  /** Like {@link #proceedWithout}, and gives up the data of {@code nodeIds}, which may be up. */
+  long acceptDataLoss(Integer... nodeIds) {
+    List<Integer> lostIds = List.of(nodeIds);
+    return applyOverride(lostIds.stream().filter(id -> !getNode(id).isUp()).toList(), lostIds);
+  }
+
+  /** Returns the override's history epoch. */
+  long applyOverride(List<Integer> downNodeIds, List<Integer> lostNodeIds) {
+    List<TestNode> running =
+        nodes.stream().filter(node -> node.isUp() && !downNodeIds.contains(node.id)).toList();
+    List<Integer> survivingGroupIds =
+        running.stream()
+            .flatMap(node -> node.getHost().getGroupIds().stream().map(node::getStatus))
+            .filter(status -> status.lastIndex() > 0)
+            .map(ReplicaStatus::groupId)
+            .toList();
+    OperatorOverride override =
+        new OperatorOverride(
+            ++lastHistoryEpoch, downNodeIds, lostNodeIds, getIds(running), survivingGroupIds);
+    running.forEach(node -> node.getHost().applyOverride(override));
+    return lastHistoryEpoch;
+  }
+
   void runFor(long durationMillis) {
     events.runUntil(durationMillis, () -> false);
   }
@@ -156,8 +186,8 @@ final class TestCluster {
   long commitCommands(int count) {
     GroupChecker checker = getChecker(GROUP);
     long startMillis = events.getNowMillis();
-    long expectedCount = checker.getAcknowledgedCount() + count;
-    while (checker.getAcknowledgedCount() < expectedCount) {
+    long expectedCount = checker.getAcknowledgementCount() + count;
+    while (checker.getAcknowledgementCount() < expectedCount) {
       submit(GROUP, HashChainMachine::write);
       runFor(5);
       if (events.getNowMillis() - startMillis > WAIT_TIMEOUT_MILLIS) {
@@ -185,6 +215,16 @@ final class TestCluster {
     network.heal();
     commitCommands(3);
     waitUntil("the replicas converge", () -> hasConverged(GROUP, members));
+  }
+
+  /** Returns the flagged voters for which any replica of the group reports that it waits. */
+  List<Integer> getBlockingFlaggedIds(int groupId) {
+    return nodes.stream()
+        .filter(node -> node.hasGroup(groupId))
+        .flatMap(node -> node.getStatus(groupId).blockingFlaggedIds().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   String describeReplicas() {

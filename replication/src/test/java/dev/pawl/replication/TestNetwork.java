@@ -19,6 +19,20 @@ final class TestNetwork {
       return envelope.senderId() == sender.id && receiverId == receiver.id;
     }
 
+    boolean isPoll() {
+      return getMessage() instanceof Message.PollRequest
+          || getMessage() instanceof Message.PollResponse;
+    }
+
+    /** Returns whether this appends a membership that satisfies {@code predicate}. */
+    boolean hasMembership(Predicate<Membership> predicate) {
+      return getMessage() instanceof Message.Append append
+          && append.entries().stream()
+              .filter(entry -> entry.type() == EntryTypes.MEMBERSHIP)
+              .map(entry -> Membership.decode(entry.payload()))
+              .anyMatch(predicate);
+    }
+
     boolean involves(TestNode node) {
       return envelope.senderId() == node.id || receiverId == node.id;
     }

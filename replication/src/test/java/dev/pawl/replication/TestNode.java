@@ -16,6 +16,7 @@ final class TestNode implements Clock, ReplicaListener {
   private final TestCluster cluster;
   private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
   private final Map<Integer, HashChainMachine> machinesByGroupId = new TreeMap<>();
+  private Storage storage;
   private ReplicaHost host;
   private long turnNanos = Long.MAX_VALUE;
   private long clockSkewMillis;
@@ -32,7 +33,7 @@ final class TestNode implements Clock, ReplicaListener {
 
   /** Starts a new boot, which opens the groups that it finds on the disk. */
   void start() {
-    Storage storage = disk.createLoopStorage(this::execute);
+    storage = disk.createLoopStorage(this::execute);
     host =
         new ReplicaHost(
             id,
@@ -77,6 +78,12 @@ final class TestNode implements Clock, ReplicaListener {
     kill();
     disk.wipe();
     start();
+  }
+
+  /** Restarts with an empty disk, and opens the group as a server does for an assigned replica. */
+  void loseDisk(int groupId) {
+    restartWithEmptyDisk();
+    getHost().openGroup(groupId);
   }
 
   void setPaused(boolean isPaused) {
@@ -145,6 +152,11 @@ final class TestNode implements Clock, ReplicaListener {
     }
   }
 
+  /** Runs {@code action} once everything that the node has logged so far is durable. */
+  void afterSync(Runnable action) {
+    execute(() -> storage.sync(action));
+  }
+
   void receiveFrame(int senderId, byte[] frame) {
     if (isUp() && !host.tryDeferFrame(senderId, frame)) {
       execute(() -> host.onFrame(senderId, frame));
@@ -185,7 +197,12 @@ final class TestNode implements Clock, ReplicaListener {
   private StateMachine createMachine(int groupId, Replica replica) {
     createdMachineCount++;
     machinesByGroupId.put(
-        groupId, new HashChainMachine(replica, cluster.getChecker(groupId), cluster.random));
+        groupId,
+        new HashChainMachine(
+            replica,
+            () -> getStatus(groupId).getHistoryEpoch(),
+            cluster.getChecker(groupId),
+            cluster.random));
     return machinesByGroupId.get(groupId);
   }
 

@@ -22,7 +22,7 @@ record TestPlacement(int groupId, List<Integer> voters, List<Integer> targetVote
   }
 
   /** Makes the calls that a server makes for this placement. */
-  void applyTo(TestNode node, List<Integer> allNodeIds) {
+  void applyTo(TestNode node, List<Integer> allNodeIds, boolean isKnownToHaveStarted) {
     ReplicaHost host = node.getHost();
     if (!includes(node.id)) {
       if (host.hasGroup(groupId)) {
@@ -30,7 +30,7 @@ record TestPlacement(int groupId, List<Integer> voters, List<Integer> targetVote
       }
       return;
     }
-    if (version == 0 && voters.contains(node.id)) {
+    if (version == 0 && !isKnownToHaveStarted && voters.contains(node.id)) {
       host.bootstrapGroup(groupId, voters);
     } else if (isCatalog() || voters.contains(node.id)) {
       host.openGroup(groupId);

@@ -44,7 +44,7 @@ public final class ClusterCommand {
     ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
     ClusterStatus status =
         timeout == null ? operator.getStatus() : operator.waitUntilReady(timeout, () -> {});
-    StatusReport.print(status, getOut(), isJson);
+    StatusReport.print(status, cluster.getDataDirectory(), getOut(), isJson);
   }
 
   @Command(name = "down", description = "Stops a local cluster's nodes, and keeps their data.")
@@ -63,23 +63,26 @@ public final class ClusterCommand {
   @Command(
       name = "proceed-without",
       description = {
-        "Lets recovering replicas stop waiting for a node that is down.",
-        "If one of them has also lost data, acknowledged messages that only that node holds are"
-            + " lost. Restart the node instead whenever that is possible."
+        "Lets groups stop waiting for nodes that are down, or that have lost their data.",
+        "If a running node has an older copy of its disk, acknowledged messages that only the named"
+            + " nodes hold are lost. Restart a node instead whenever that is possible."
       })
   void proceedWithout(
       @Mixin ClusterOptions cluster,
       @Option(
               names = "--accept-data-loss",
               description =
-                  "Also continue each group that has a majority of its replicas on these nodes, from"
-                      + " its surviving replicas. Acknowledged messages that no survivor holds are"
-                      + " lost. The nodes must be stopped permanently, and not merely unreachable.")
+                  "Give up the data that only these nodes held, and continue each waiting group from"
+                      + " its surviving replicas. A node may be running with an empty disk. One that"
+                      + " is down must be stopped permanently, and not merely unreachable.")
           boolean acceptsDataLoss,
-      @Parameters(paramLabel = "ID", arity = "1..*", description = "The nodes that are down.")
+      @Parameters(
+              paramLabel = "ID",
+              arity = "1..*",
+              description = "The nodes that 'cluster status' names.")
           List<Integer> nodeIds) {
+    PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(nodeIds, acceptsDataLoss));
     for (int nodeId : nodeIds) {
-      PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(nodeId, acceptsDataLoss));
       getOut().printf("Replicas no longer wait for node %d.%n", nodeId);
     }
   }

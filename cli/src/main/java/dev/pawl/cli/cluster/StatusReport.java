@@ -7,15 +7,26 @@ import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.Member;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a cluster's status: a table of nodes and a verdict with reasons, or one JSON object. */
 final class StatusReport {
   private StatusReport() {}
 
   static void print(ClusterStatus status, PrintWriter out, boolean isJson) throws IOException {
+    print(status, null, out, isJson);
+  }
+
+  /** Commands for the user to paste name {@code dataDirectory}, if there is one. */
+  static void print(
+      ClusterStatus status, @Nullable Path dataDirectory, PrintWriter out, boolean isJson)
+      throws IOException {
     String clusterId = HexFormat.of().toHexDigits(status.clusterId());
     List<Row> nodes = status.members().stream().map(member -> toRow(member, status)).toList();
     Printer printer = Printer.create(out, isJson);
@@ -33,12 +44,14 @@ final class StatusReport {
     } else {
       nodes.forEach(printer::printRow);
       printer.flush();
-      describeHealth(clusterId, status).forEach(line -> printer.printOutcome(line, new Row()));
+      describeHealth(clusterId, status, dataDirectory)
+          .forEach(line -> printer.printOutcome(line, new Row()));
     }
     printer.flush();
   }
 
-  private static List<String> describeHealth(String clusterId, ClusterStatus status) {
+  private static List<String> describeHealth(
+      String clusterId, ClusterStatus status, @Nullable Path dataDirectory) {
     List<String> lines = new ArrayList<>();
     lines.add("");
     lines.add(
@@ -48,10 +61,18 @@ final class StatusReport {
                 status.getPartitionCount(),
                 status.isHealthy() ? "healthy." : "not healthy:"));
     status.problems().forEach(problem -> lines.add("  " + problem));
+    String options = dataDirectory == null ? "" : " --data-dir " + ShellWords.quote(dataDirectory);
+    Set<String> commands = new HashSet<>();
     for (Blocker blocker : status.blockers()) {
+      if (!commands.add(blocker.command())) {
+        continue;
+      }
       lines.add("");
-      lines.add("Restart node " + blocker.nodeId() + " or, if it is lost for good, run:");
-      lines.add("  " + blocker.command());
+      lines.add(
+          blocker.needsAcceptedLoss()
+              ? "If the data cannot be brought back, run:"
+              : "Restart node " + blocker.nodeId() + " or, if it is lost for good, run:");
+      lines.add("  " + blocker.command() + options);
       lines.add(blocker.risk());
     }
     return lines;

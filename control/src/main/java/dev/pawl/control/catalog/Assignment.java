@@ -31,7 +31,20 @@ public record Assignment(
   }
 
   public boolean isSettled() {
-    return abandoned.isEmpty() && hasTargetNodes(settled);
+    return !isMoving() && !isReissued();
+  }
+
+  /** Returns whether nodes other than the settled voters may have a replica. */
+  public boolean isMoving() {
+    return !abandoned.isEmpty() || !hasTargetNodes(settled);
+  }
+
+  /**
+   * Returns whether the group has not settled since the catalog began a history epoch. A move that
+   * the catalog has lost may have put its replicas on any nodes.
+   */
+  public boolean isReissued() {
+    return EpochStart.getEpochOfVersion(version) > EpochStart.getEpochOfVersion(settledVersion);
   }
 
   public SettledMembership getSettledMembership() {
@@ -66,6 +79,11 @@ public record Assignment(
     long newVersion = hasTargetNodes(newTarget) ? version : catalogVersion;
     return new Assignment(
         groupId, newVersion, List.copyOf(newTarget), settled, settledVersion, newAbandoned);
+  }
+
+  /** Returns the same assignment with a version that overrules every earlier membership. */
+  Assignment reissue(long catalogVersion) {
+    return new Assignment(groupId, catalogVersion, target, settled, settledVersion, abandoned);
   }
 
   public Assignment settle(long catalogVersion) {

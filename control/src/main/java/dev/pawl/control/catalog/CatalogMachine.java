@@ -125,7 +125,10 @@ public final class CatalogMachine implements StateMachine {
   }
 
   private void advance(Catalog next, List<Mutation> mutations) {
-    if (next.getVersion() != catalog.getVersion() + 1) {
+    boolean isEpochStart =
+        EpochStart.getEpochOfVersion(next.getVersion())
+            > EpochStart.getEpochOfVersion(catalog.getVersion());
+    if (next.getVersion() != catalog.getVersion() + 1 && !isEpochStart) {
       throw new IllegalStateException(
           "catalog version %d follows version %d"
               .formatted(next.getVersion(), catalog.getVersion()));

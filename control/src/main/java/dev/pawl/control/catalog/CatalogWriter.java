@@ -29,6 +29,11 @@ public final class CatalogWriter {
     return replica.hasCapacity();
   }
 
+  /** See {@link Replica#getHistoryEpoch}. */
+  public long getHistoryEpoch() {
+    return replica.getHistoryEpoch();
+  }
+
   /** Returns the catalog with every change proposed so far. */
   public Catalog getCatalog() {
     return machine.getCatalog();

@@ -66,10 +66,26 @@ public sealed interface Row
    * @param revision see {@link Definitions#getRevision}
    * @param routingRevision the version that last changed a node or an assignment
    * @param lastObjectId the highest id of a tenant, module or subscription
+   * @param idFloor the id above which the current history epoch allocates; 0 in the first
    */
   record CountersRow(
-      long version, long revision, long routingRevision, int lastStreamId, int lastObjectId)
-      implements Row {}
+      long version,
+      long revision,
+      long routingRevision,
+      int lastStreamId,
+      int lastObjectId,
+      int idFloor)
+      implements Row {
+    /** Creates counters of the first history epoch. */
+    public CountersRow(
+        long version, long revision, long routingRevision, int lastStreamId, int lastObjectId) {
+      this(version, revision, routingRevision, lastStreamId, lastObjectId, 0);
+    }
+
+    public int getHighestId() {
+      return Math.max(lastStreamId, lastObjectId);
+    }
+  }
 
   record NodeRow(NodeSpec spec, NodeState state) implements Row {
     public int getId() {

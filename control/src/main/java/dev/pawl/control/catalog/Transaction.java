@@ -27,8 +27,8 @@ public final class Transaction {
   public static final int MAX_BYTES = 16 << 20;
 
   private final Catalog before;
-  private final CountersRow base;
   private final List<Mutation> mutations = new ArrayList<>();
+  private CountersRow base;
   private Catalog catalog;
   private int lastStreamId;
   private int lastObjectId;
@@ -72,6 +72,18 @@ public final class Transaction {
     return lastObjectId;
   }
 
+  /** Returns the number of a module's next version, which no lost transaction has used. */
+  public int allocateVersionNumber(int moduleId, int lastNumber) {
+    return Math.max(lastNumber, EpochStart.computeVersionNumberFloor(moduleId, base.idFloor())) + 1;
+  }
+
+  /** Continues the version and the revision from {@code version}, and ids from {@code idFloor}. */
+  void skipCounters(long version, int idFloor) {
+    lastStreamId = Math.max(lastStreamId, idFloor);
+    lastObjectId = Math.max(lastObjectId, idFloor);
+    base = new CountersRow(version, version, version, lastStreamId, lastObjectId, idFloor);
+  }
+
   public void put(Row row) {
     add(new Mutation(row, false));
   }
@@ -103,7 +115,8 @@ public final class Transaction {
             base.revision() + (hasDefinitions ? 1 : 0),
             hasRouting ? getVersion() : base.routingRevision(),
             lastStreamId,
-            lastObjectId));
+            lastObjectId,
+            base.idFloor()));
     return List.copyOf(mutations);
   }
 

@@ -85,7 +85,10 @@ public final class CatalogCopy {
     Catalog previous = catalog;
     if (committed.getVersion() > previous.getVersion()) {
       catalog = committed;
-      onChanged.accept(mutations.isEmpty() ? previous.computeMutationsTo(committed) : mutations);
+      // After a new history epoch, the previous version may belong to a history that is lost.
+      boolean isSuccessor =
+          !mutations.isEmpty() && committed.getVersion() == previous.getVersion() + 1;
+      onChanged.accept(isSuccessor ? mutations : previous.computeMutationsTo(committed));
       finishIfCaughtUp();
     }
   }

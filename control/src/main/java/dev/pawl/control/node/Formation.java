@@ -136,6 +136,9 @@ public final class Formation {
             }
             statuses.values().forEach(status -> requireJoinable(status, clusterId));
             nodes.forEach(node -> requireAnswer(node, statuses));
+            if (clusterId == NodeStatus.NO_CLUSTER) {
+              statuses.values().forEach(Formation::requireNoQuarantinedData);
+            }
           } catch (PawlException e) {
             onFailure.accept(e.toFailure());
             return;
@@ -253,6 +256,18 @@ public final class Formation {
           "node %d has %d loops and node %d has %d; all nodes of a cluster need the same number"
               .formatted(
                   status.spec().id(), status.loopCount(), nodeId, identities.getLoopCount()));
+    }
+  }
+
+  /** The operator may be trying to bring back the cluster that those files belong to. */
+  private static void requireNoQuarantinedData(NodeStatus status) {
+    if (status.hasQuarantinedData()) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("node %d has the damaged data of an earlier cluster, in damaged-N/ of its data directory."
+                  + " To recover that cluster, start its other nodes, or replace the directory with a copy. To"
+                  + " create an empty cluster instead, move damaged-N/ elsewhere and restart the node")
+              .formatted(status.spec().id()));
     }
   }
 

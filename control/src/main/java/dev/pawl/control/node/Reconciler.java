@@ -5,6 +5,7 @@ import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
@@ -47,7 +48,7 @@ public final class Reconciler {
   private final Map<Integer, Hosted> hostedByPartition = new TreeMap<>();
   private boolean hasOpenedRecovered;
   private long reconciledRoutingRevision;
-  private long catalogVersion;
+  private Catalog currentCatalog = Catalog.EMPTY;
 
   public Reconciler(
       int nodeId,
@@ -77,7 +78,7 @@ public final class Reconciler {
           .forEach(this::openReplica);
     }
     if (isCurrent) {
-      catalogVersion = catalog.getVersion();
+      currentCatalog = catalog;
       if (reconciledRoutingRevision != catalog.getCounters().routingRevision()) {
         getAssignments(catalog).forEach(this::reconcile);
         if (isInitialBoot && reconciledRoutingRevision == 0) {
@@ -99,12 +100,13 @@ public final class Reconciler {
     return host.getGroupIds().stream().map(host::getStatus).toList();
   }
 
-  void proceedWithout(int downNodeId, boolean isLost) {
-    host.proceedWithout(downNodeId, isLost);
+  void applyOverride(OperatorOverride override) {
+    host.applyOverride(override);
   }
 
   /** Returns this loop's part of the node's report, and gives leadership back where it is due. */
   ControlMessage.Report createReport(long elapsedMillis) {
+    host.drainRequestedGroupIds().forEach(this::openIfReissued);
     List<ControlMessage.Arrival> arrivals = new ArrayList<>();
     List<ControlMessage.Load> loads = new ArrayList<>();
     List<Integer> reducedPartitions = new ArrayList<>();
@@ -135,7 +137,8 @@ public final class Reconciler {
         transferCount++;
       }
     }
-    return new ControlMessage.Report(catalogVersion, arrivals, loads, reducedPartitions);
+    return new ControlMessage.Report(
+        currentCatalog.getVersion(), arrivals, loads, reducedPartitions);
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */
@@ -173,7 +176,9 @@ public final class Reconciler {
 
   private void reconcile(Assignment assignment) {
     int partition = assignment.groupId();
-    if (!assignment.getHostIds().contains(nodeId)) {
+    // A replica that a lost move has put here may be needed to move the group back.
+    boolean isKept = assignment.isReissued() && host.hasGroup(partition);
+    if (!isKept && !assignment.getHostIds().contains(nodeId)) {
       hostedByPartition.remove(partition);
       if (host.hasGroup(partition)) {
         host.removeGroup(partition);
@@ -192,6 +197,18 @@ public final class Reconciler {
       hosted.returnDelayMillis = 0;
     }
     hosted.assignment = assignment;
+  }
+
+  /** A lost move may have made this node a voter, without whose answer the group cannot recover. */
+  private void openIfReissued(int partition) {
+    if (currentCatalog.isEmpty() || host.hasGroup(partition)) {
+      return;
+    }
+    Assignment assignment = currentCatalog.getAssignment(partition);
+    if (assignment.isReissued()) {
+      openReplica(assignment);
+      reconcile(assignment);
+    }
   }
 
   private void openReplica(Assignment assignment) {

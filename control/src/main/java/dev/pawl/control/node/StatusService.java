@@ -13,13 +13,9 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
-import dev.pawl.protocol.NodeRequest.Ping;
-import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
-import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Request.Done;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
@@ -32,7 +28,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Answers the operator's status requests and override, on the control loop. */
+/** Answers the operator's status requests, on the control loop. */
 public final class StatusService {
   private static final long POLL_TIMEOUT_MILLIS = 1_000;
   private static final long FORWARD_TIMEOUT_MILLIS = 2_000;
@@ -40,30 +36,36 @@ public final class StatusService {
 
   private final NodeSpec self;
   private final IdentityStore identities;
+  private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
   private final ReplicaHost catalogHost;
   private final MembershipCheck membershipCheck;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Supplier<ProcessUsage> processUsage;
+  private final boolean hasQuarantinedData;
 
   public StatusService(
       NodeSpec self,
       IdentityStore identities,
+      OverrideStore overrides,
       CatalogCopy catalogCopy,
       ReplicaHost catalogHost,
       MembershipCheck membershipCheck,
       PartitionLoops loops,
       PeerMessenger peers,
-      Supplier<ProcessUsage> processUsage) {
+      Supplier<ProcessUsage> processUsage,
+      boolean hasQuarantinedData) {
     this.self = self;
     this.identities = identities;
+    this.overrides = overrides;
     this.catalogCopy = catalogCopy;
     this.catalogHost = catalogHost;
     this.membershipCheck = membershipCheck;
     this.loops = loops;
     this.peers = peers;
     this.processUsage = processUsage;
+    this.hasQuarantinedData = hasQuarantinedData;
   }
 
   public void getNodeStatus(Responder responder) {
@@ -103,33 +105,6 @@ public final class StatusService {
     forwardOrPoll(responder, pollerIds.stream().limit(MAX_FORWARD_COUNT).toList());
   }
 
-  public void proceedWithout(Responder responder, ProceedWithout request) {
-    int downNodeId = request.downNodeId();
-    if (responder.isFromPeer()) {
-      catalogHost.proceedWithout(downNodeId, request.isLost());
-      loops.gather(
-          reconciler -> {
-            reconciler.proceedWithout(downNodeId, request.isLost());
-            return new Done();
-          },
-          _ -> responder.reply(new Done()));
-      return;
-    }
-    List<Integer> otherIds = new ArrayList<>(getNodeIds());
-    if (!otherIds.remove(Integer.valueOf(downNodeId))) {
-      throw new PawlException(ErrorCode.NOT_FOUND, "node " + downNodeId + " is not in the cluster");
-    }
-    peers.call(
-        downNodeId,
-        Frames.NO_GROUP,
-        new Ping(),
-        POLL_TIMEOUT_MILLIS,
-        _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "node " + downNodeId + " is up"),
-        _ ->
-            peers.callAll(
-                otherIds, request, POLL_TIMEOUT_MILLIS, _ -> responder.reply(new Done())));
-  }
-
   private void forwardOrPoll(Responder responder, List<Integer> pollerIds) {
     if (!pollerIds.isEmpty()) {
       peers.call(
@@ -165,7 +140,13 @@ public final class StatusService {
 
   private NodeStatus createNodeStatus(List<ReplicaStatus> replicas) {
     List<NodeStatus.Wait> waits = new ArrayList<>();
+    List<NodeStatus.Wait> lossWaits = new ArrayList<>();
+    long highestEpoch = overrides.getHistoryEpoch();
     for (ReplicaStatus replica : replicas) {
+      highestEpoch = Math.max(highestEpoch, replica.getHistoryEpoch());
+      replica
+          .blockingFlaggedIds()
+          .forEach(nodeId -> lossWaits.add(new NodeStatus.Wait(replica.groupId(), nodeId)));
       replica
           .awaitedNodeIds()
           .forEach(nodeId -> waits.add(new NodeStatus.Wait(replica.groupId(), nodeId)));
@@ -184,7 +165,13 @@ public final class StatusService {
         getGroupIds(replicas, replica -> replica.role() == Role.LEADER),
         getGroupIds(replicas, ReplicaStatus::isRecovering),
         waits,
-        processUsage.get());
+        processUsage.get(),
+        getGroupIds(replicas, ReplicaStatus::hasLostData),
+        getGroupIds(replicas, replica -> replica.lastIndex() > 0),
+        lossWaits,
+        highestEpoch,
+        Math.max(overrides.getIdFloor(), catalogCopy.getCatalog().getCounters().getHighestId()),
+        hasQuarantinedData);
   }
 
   private List<Integer> getNodeIds() {

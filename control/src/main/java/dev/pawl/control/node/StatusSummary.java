@@ -31,6 +31,11 @@ final class StatusSummary {
     isEveryReplicaNormal = !catalog.isEmpty();
     if (catalog.isEmpty()) {
       problems.add("The answering node has no catalog yet, so partitions are not listed.");
+      if (statusesByNode.size() == 1 && catalog.getNodes().size() == 1) {
+        problems.add(
+            "If its catalog was damaged, no other node can rebuild it: stop the node, and replace"
+                + " its data directory with a copy.");
+      }
     }
   }
 
@@ -40,7 +45,16 @@ final class StatusSummary {
     List<ClusterStatus.Member> members =
         catalog.getNodes().stream().map(summary::describeMember).toList();
     List<Integer> leaderIds = summary.findLeaders();
-    List<ClusterStatus.Blocker> blockers = summary.findBlockers();
+    List<Assignment> leaderless =
+        catalog.getAssignments().stream()
+            .filter(assignment -> leaderIds.get(assignment.groupId()) == Replica.NO_NODE)
+            .toList();
+    LossSummary losses = new LossSummary(statusesByNode, leaderless);
+    summary.problems.addAll(losses.getProblems());
+    summary.findMissingMajorities(
+        leaderless.stream().filter(it -> !losses.isWaiting(it.groupId())).toList());
+    List<ClusterStatus.Blocker> blockers = new ArrayList<>(losses.getBlockers());
+    blockers.addAll(summary.findBlockers(losses));
     return new ClusterStatus(
         catalog.getCluster().clusterId(),
         members,
@@ -111,18 +125,24 @@ final class StatusSummary {
       problems.add(
           "%d of %d partitions have no leader.".formatted(leaderlessCount, leaderIds.size() - 1));
     }
-    long minorityCount =
-        catalog.getAssignments().stream()
-            .filter(assignment -> leaderIds.get(assignment.groupId()) == Replica.NO_NODE)
-            .filter(this::isMajorityDown)
-            .count();
-    if (minorityCount > 0) {
+    return leaderIds;
+  }
+
+  private void findMissingMajorities(List<Assignment> leaderless) {
+    List<Assignment> minorities = leaderless.stream().filter(this::isMajorityDown).toList();
+    List<Integer> downIds =
+        minorities.stream()
+            .flatMap(assignment -> assignment.settled().stream())
+            .filter(nodeId -> !statusesByNode.containsKey(nodeId))
+            .distinct()
+            .sorted()
+            .toList();
+    if (!downIds.isEmpty()) {
       problems.add(
           ("%d groups have no majority of their nodes up. Restart those nodes or, if they are lost"
-                  + " permanently, run 'pawl cluster proceed-without ID... --accept-data-loss'.")
-              .formatted(minorityCount));
+                  + " permanently, run '%s'.")
+              .formatted(minorities.size(), LossSummary.formatCommand(downIds)));
     }
-    return leaderIds;
   }
 
   private boolean isMajorityDown(Assignment assignment) {
@@ -131,11 +151,12 @@ final class StatusSummary {
         && 2 * voterIds.stream().filter(statusesByNode::containsKey).count() <= voterIds.size();
   }
 
-  private List<ClusterStatus.Blocker> findBlockers() {
+  private List<ClusterStatus.Blocker> findBlockers(LossSummary losses) {
     Map<Integer, Set<Integer>> groupIdsByNode = new TreeMap<>();
     for (NodeStatus status : statusesByNode.values()) {
       for (NodeStatus.Wait wait : status.waits()) {
-        if (!statusesByNode.containsKey(wait.awaitedNodeId())) {
+        if (!statusesByNode.containsKey(wait.awaitedNodeId())
+            && !losses.namesNode(wait.awaitedNodeId())) {
           groupIdsByNode
               .computeIfAbsent(wait.awaitedNodeId(), _ -> new TreeSet<>())
               .add(wait.groupId());
@@ -152,7 +173,8 @@ final class StatusSummary {
                   nodeId,
                   List.copyOf(groupIds),
                   "pawl cluster proceed-without " + nodeId,
-                  describeOverrideRisk(nodeId)));
+                  describeOverrideRisk(nodeId),
+                  false));
         });
     return blockers;
   }

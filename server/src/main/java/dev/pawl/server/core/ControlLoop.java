@@ -4,6 +4,7 @@ import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.Mutation;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.NodeRow;
@@ -13,6 +14,8 @@ import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;
+import dev.pawl.control.node.OverrideService;
+import dev.pawl.control.node.OverrideStore;
 import dev.pawl.control.node.Reporter;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.rpc.ClusterIdentity;
@@ -61,6 +64,7 @@ final class ControlLoop implements NodeLoop {
   private final PeerMessenger peers;
   private final ReplicaHost host;
   private final IdentityStore identities;
+  private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
   private final Formation formation;
   private final MembershipCheck membershipCheck;
@@ -105,6 +109,7 @@ final class ControlLoop implements NodeLoop {
     identities =
         new IdentityStore(
             self.id(), bootId, partitionLoops.getLoopCount(), resources.storage(), environment);
+    overrides = new OverrideStore(resources.storage());
     catalogCopy = new CatalogCopy(peers, timers, this::onCatalogChanged);
     formation = new Formation(self.id(), identities, host, peers, timers, random);
     membershipCheck =
@@ -113,17 +118,28 @@ final class ControlLoop implements NodeLoop {
         new StatusService(
             self,
             identities,
+            overrides,
             catalogCopy,
             host,
             membershipCheck,
             partitionLoops,
             peers,
-            environment::getProcessUsage);
+            environment::getProcessUsage,
+            environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(
             catalogCopy,
             formation,
             statusService,
+            new OverrideService(
+                self.id(),
+                identities,
+                overrides,
+                formation,
+                host,
+                partitionLoops,
+                peers,
+                environment.getClock()),
             new TrafficReader(partitionLoops, environment.getClock()));
     reporter = new Reporter(catalogCopy, partitionLoops, resources.storage(), peers, timers);
     validator =
@@ -273,9 +289,12 @@ final class ControlLoop implements NodeLoop {
     }
   }
 
-  /** A cluster that was created during this boot has replaced none of the node's earlier data. */
+  /**
+   * A cluster that was created during this boot has replaced none of the node's earlier data. After
+   * an accepted loss, that data may be the only copy of what was lost.
+   */
   private void onRecovered() {
-    if (!identities.isInitialBoot()) {
+    if (!identities.isInitialBoot() && !overrides.isDataGivenUp()) {
       environment.onRecovered();
     }
   }
@@ -312,6 +331,9 @@ final class ControlLoop implements NodeLoop {
         }
         writer.update(transaction -> Controller.createCatalog(transaction, identity));
       }
+      writer.update(
+          transaction ->
+              EpochStart.write(transaction, writer.getHistoryEpoch(), overrides.getIdFloor()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
               formation.probeNodes(nodes, _ -> onJoinable.run(), onFailure);

@@ -21,6 +21,11 @@ public interface NodeEnvironment extends PeerDirectory {
   /** Requires that every session that fails {@link Node#isValid} be closed. Called on loop 0. */
   void onTokensRevoked();
 
+  /** Returns whether the data directory held damaged files, set aside, when the node started. */
+  default boolean hasQuarantinedData() {
+    return false;
+  }
+
   /** Called once on loop 0, when every replica of a restarted node has caught up with its peers. */
   default void onRecovered() {}
 }

@@ -2,11 +2,13 @@ package dev.pawl.server.core;
 
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.Formation;
+import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.Checks;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -24,16 +26,19 @@ final class NodeRequestRouter {
   private final CatalogCopy catalogCopy;
   private final Formation formation;
   private final StatusService statusService;
+  private final OverrideService overrideService;
   private final TrafficReader trafficReader;
 
   NodeRequestRouter(
       CatalogCopy catalogCopy,
       Formation formation,
       StatusService statusService,
+      OverrideService overrideService,
       TrafficReader trafficReader) {
     this.catalogCopy = catalogCopy;
     this.formation = formation;
     this.statusService = statusService;
+    this.overrideService = overrideService;
     this.trafficReader = trafficReader;
   }
 
@@ -52,7 +57,8 @@ final class NodeRequestRouter {
       case InitCluster init -> formation.onInit(responder, init);
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);
       case GetClusterStatus _ -> statusService.getClusterStatus(responder);
-      case ProceedWithout override -> statusService.proceedWithout(responder, override);
+      case ProceedWithout override -> overrideService.proceedWithout(responder, override);
+      case ApplyOverride override -> overrideService.applyOverride(responder, override);
     }
   }
 }

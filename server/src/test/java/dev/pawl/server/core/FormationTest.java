@@ -200,7 +200,10 @@ class FormationTest {
     ClusterStatus status = cluster.callNode(3, new GetClusterStatus());
 
     assertThat(cluster.findProcess(3).node.findDefinitions()).isNull();
-    assertThat(status.blockers()).extracting(ClusterStatus.Blocker::nodeId).containsExactly(1);
+    assertThat(status.blockers())
+        .allMatch(it -> it.command().equals("pawl cluster proceed-without 1 3 --accept-data-loss"))
+        .extracting(ClusterStatus.Blocker::nodeId)
+        .containsExactly(1, 3);
   }
 
   @Test

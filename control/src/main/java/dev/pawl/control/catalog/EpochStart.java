@@ -1,0 +1,63 @@
+package dev.pawl.control.catalog;
+
+import dev.pawl.replication.HistoryEpochs;
+
+/**
+ * The catalog's first transaction in a new {@linkplain HistoryEpochs history epoch}. Transactions
+ * that nodes, partitions and clients have already seen may be lost, so it supersedes them all:
+ *
+ * <ul>
+ *   <li>The version and the revision skip to a range that belongs to the epoch. So every node
+ *       adopts this catalog, and no partition waits for a revision that it has logged.
+ *   <li>Ids skip to a floor. Partitions then treat the objects of lost transactions as removed.
+ *   <li>The next version number of each existing module skips too.
+ *   <li>Every assignment is issued again, so that it overrules the moves that were lost.
+ * </ul>
+ */
+public final class EpochStart {
+  /** The ids that lie between the highest known one and the next floor. */
+  private static final int ID_GAP = 1 << 20;
+
+  /** Leaves 16 million ids after any number of overrides. */
+  private static final int MAX_ID_FLOOR = Integer.MAX_VALUE - 16 * ID_GAP;
+
+  private EpochStart() {}
+
+  /** Returns the history epoch in which a version of the catalog was written. */
+  public static long getEpochOfVersion(long version) {
+    return version >>> Integer.SIZE;
+  }
+
+  /**
+   * Returns the id above which {@code epoch} allocates. An id has too few bits to hold the epoch.
+   * So the floor is far above the highest id or floor that a running node knows, and also rises
+   * with the epoch, by about one id per second.
+   */
+  public static int computeIdFloor(long epoch, int highestKnownId) {
+    return (int) Math.min(Math.max(epoch, highestKnownId) + ID_GAP, MAX_ID_FLOOR);
+  }
+
+  /**
+   * Returns a number that rises by at least 512 with each epoch, or 0 for a module of this epoch.
+   */
+  static int computeVersionNumberFloor(int moduleId, int idFloor) {
+    return moduleId > idFloor ? 0 : idFloor / 1_024;
+  }
+
+  /**
+   * Starts {@code epoch}, unless the catalog is in it already.
+   *
+   * @param idFloor that of the last override that reached this node, which may be an earlier one
+   */
+  public static void write(Transaction transaction, long epoch, int idFloor) {
+    Catalog catalog = transaction.getCatalog();
+    if (epoch <= getEpochOfVersion(catalog.getVersion())) {
+      return;
+    }
+    int fallbackFloor = computeIdFloor(epoch, catalog.getCounters().getHighestId()) - ID_GAP / 2;
+    transaction.skipCounters(epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor));
+    for (Assignment assignment : catalog.getAssignments()) {
+      transaction.put(assignment.reissue(transaction.getVersion()));
+    }
+  }
+}

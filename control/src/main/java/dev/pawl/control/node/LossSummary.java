@@ -1,0 +1,135 @@
+package dev.pawl.control.node;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Finds the groups that cannot continue until an operator accepts a loss of data, and the one
+ * command that lets all of them continue.
+ */
+final class LossSummary {
+  private static final int MAX_LISTED_PARTITION_COUNT = 20;
+  private static final String RISK =
+      "Each of these groups then continues from the newest log that survives. Acknowledged messages"
+          + " and catalog changes that only these nodes held are lost. A node that is down must be"
+          + " stopped permanently, and not merely unreachable.";
+
+  private final Map<Integer, NodeStatus> statusesByNode;
+
+  /** For each node that has lost data or is down, the groups that wait because of it. */
+  private final Map<Integer, Set<Integer>> groupIdsByNode = new TreeMap<>();
+
+  private final Set<Integer> waitingGroupIds = new TreeSet<>();
+
+  /** A node that {@code statusesByNode} lacks is down. */
+  LossSummary(Map<Integer, NodeStatus> statusesByNode, List<Assignment> leaderlessAssignments) {
+    this.statusesByNode = statusesByNode;
+    statusesByNode.values().forEach(this::addReportedWaits);
+    leaderlessAssignments.forEach(this::addExpectedWait);
+  }
+
+  boolean isWaiting(int groupId) {
+    return waitingGroupIds.contains(groupId);
+  }
+
+  /** Returns whether the command also ends every other wait for {@code nodeId}. */
+  boolean namesNode(int nodeId) {
+    return groupIdsByNode.containsKey(nodeId);
+  }
+
+  /** Returns one sentence that names the groups and the command, or none. */
+  List<String> getProblems() {
+    if (waitingGroupIds.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        ("Too many replicas of %s have lost their data or are down, on %s %s. Bring back their data"
+                + " or, to continue without it, run '%s'.")
+            .formatted(
+                describeGroups(),
+                groupIdsByNode.size() == 1 ? "node" : "nodes",
+                join(groupIdsByNode.keySet(), ", "),
+                formatCommand(groupIdsByNode.keySet())));
+  }
+
+  List<Blocker> getBlockers() {
+    String command = formatCommand(groupIdsByNode.keySet());
+    return groupIdsByNode.entrySet().stream()
+        .map(it -> new Blocker(it.getKey(), List.copyOf(it.getValue()), command, RISK, true))
+        .toList();
+  }
+
+  static String formatCommand(Collection<Integer> nodeIds) {
+    return "pawl cluster proceed-without " + join(nodeIds, " ") + " --accept-data-loss";
+  }
+
+  /** A replica that still expects the answer of a running node may not be blocked after all. */
+  private void addReportedWaits(NodeStatus status) {
+    for (NodeStatus.Wait wait : status.lossWaits()) {
+      List<Integer> silentIds =
+          status.waits().stream()
+              .filter(other -> other.groupId() == wait.groupId())
+              .map(NodeStatus.Wait::awaitedNodeId)
+              .toList();
+      if (silentIds.stream().noneMatch(statusesByNode::containsKey)) {
+        addWait(wait.groupId(), List.of(wait.awaitedNodeId()));
+        addWait(wait.groupId(), silentIds);
+      }
+    }
+  }
+
+  /** Covers the replicas that an empty node opens only once it has a cluster and a catalog. */
+  private void addExpectedWait(Assignment assignment) {
+    List<Integer> voterIds = assignment.settled();
+    List<Integer> lostIds =
+        voterIds.stream().filter(id -> isDownOrEmpty(id, assignment.groupId())).toList();
+    if (!assignment.isMoving()
+        && 2 * lostIds.size() > voterIds.size()
+        && lostIds.stream().anyMatch(statusesByNode::containsKey)) {
+      addWait(assignment.groupId(), lostIds);
+    }
+  }
+
+  private boolean isDownOrEmpty(int nodeId, int groupId) {
+    NodeStatus status = statusesByNode.get(nodeId);
+    if (status == null || status.clusterId() == NodeStatus.NO_CLUSTER) {
+      return true;
+    }
+    int openGroupId = status.groupIds().contains(groupId) ? groupId : Frames.CATALOG_GROUP;
+    return status.lostDataGroupIds().contains(openGroupId);
+  }
+
+  private void addWait(int groupId, List<Integer> nodeIds) {
+    waitingGroupIds.add(groupId);
+    nodeIds.forEach(id -> groupIdsByNode.computeIfAbsent(id, _ -> new TreeSet<>()).add(groupId));
+  }
+
+  private String describeGroups() {
+    List<Integer> partitions =
+        waitingGroupIds.stream().filter(id -> id != Frames.CATALOG_GROUP).toList();
+    if (partitions.isEmpty()) {
+      return "the catalog";
+    }
+    int listedCount = Math.min(partitions.size(), MAX_LISTED_PARTITION_COUNT);
+    return (isWaiting(Frames.CATALOG_GROUP) ? "the catalog and of " : "")
+        + (partitions.size() == 1 ? "partition " : "partitions ")
+        + join(partitions.subList(0, listedCount), ", ")
+        + (listedCount < partitions.size()
+            ? " and " + (partitions.size() - listedCount) + " more"
+            : "");
+  }
+
+  private static String join(Collection<Integer> ids, String separator) {
+    return ids.stream().map(String::valueOf).collect(joining(separator));
+  }
+}

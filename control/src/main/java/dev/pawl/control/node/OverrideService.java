@@ -1,0 +1,182 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.EpochStart;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.ApplyOverride;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.replication.HistoryEpochs;
+import dev.pawl.replication.OperatorOverride;
+import dev.pawl.replication.ReplicaHost;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out {@code pawl cluster proceed-without}, on the control loop. The node that receives the
+ * command asks every node for its status, chooses a history epoch, and sends the override to the
+ * processes that answered. Each stores the epoch before its replicas may use it.
+ *
+ * <p>The epoch is above every one that a running node knows, and at least the wall clock's. The
+ * first bound holds whatever the clocks show. The second covers an earlier epoch that was known
+ * only to disks that have been lost since.
+ */
+public final class OverrideService {
+  private static final Logger LOG = LoggerFactory.getLogger(OverrideService.class);
+  private static final long CALL_TIMEOUT_MILLIS = 2_000;
+  private static final Instant EPOCH_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Leaves half of the range for later epochs if a clock is decades ahead. */
+  private static final long MAX_CLOCK_EPOCH = HistoryEpochs.MAX_EPOCH / 2;
+
+  /** Overrides in quick succession wait for the clock, so that epochs do not run ahead of it. */
+  private static final long MAX_CLOCK_WAIT_SECONDS = 5;
+
+  /** The step if the clock is behind the last epoch. It stands for the seconds since that one. */
+  private static final long CLOCKLESS_EPOCH_STEP = 1 << 20;
+
+  private final int nodeId;
+  private final IdentityStore identities;
+  private final OverrideStore store;
+  private final Formation formation;
+  private final ReplicaHost catalogHost;
+  private final PartitionLoops loops;
+  private final PeerMessenger peers;
+  private final Clock clock;
+
+  public OverrideService(
+      int nodeId,
+      IdentityStore identities,
+      OverrideStore store,
+      Formation formation,
+      ReplicaHost catalogHost,
+      PartitionLoops loops,
+      PeerMessenger peers,
+      Clock clock) {
+    this.nodeId = nodeId;
+    this.identities = identities;
+    this.store = store;
+    this.formation = formation;
+    this.catalogHost = catalogHost;
+    this.loops = loops;
+    this.peers = peers;
+    this.clock = clock;
+  }
+
+  public void proceedWithout(Responder responder, ProceedWithout request) {
+    List<Integer> memberIds = identities.getIdentity().nodes().stream().map(NodeSpec::id).toList();
+    if (request.nodeIds().isEmpty()) {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "nodeIds is empty");
+    }
+    for (int namedId : request.nodeIds()) {
+      if (!memberIds.contains(namedId)) {
+        throw new PawlException(ErrorCode.NOT_FOUND, "node " + namedId + " is not in the cluster");
+      }
+    }
+    peers.callAll(
+        memberIds,
+        new GetNodeStatus(),
+        CALL_TIMEOUT_MILLIS,
+        statuses -> sendOverride(responder, request, statuses));
+  }
+
+  /** A process that has started since the command may have lost data that it did not cover. */
+  public void applyOverride(Responder responder, ApplyOverride request) {
+    if (!responder.isFromPeer() || !request.bootIds().contains(identities.getBootId())) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the override is not meant for this process of node " + nodeId);
+    }
+    OperatorOverride override =
+        new OperatorOverride(
+            request.historyEpoch(),
+            request.downNodeIds(),
+            request.lostNodeIds(),
+            request.runningNodeIds(),
+            request.survivingGroupIds());
+    store.save(
+        request.historyEpoch(),
+        request.idFloor(),
+        request.lostNodeIds().contains(nodeId),
+        () -> {
+          catalogHost.applyOverride(override);
+          loops.gather(
+              reconciler -> {
+                reconciler.applyOverride(override);
+                return new Done();
+              },
+              _ -> responder.reply(new Done()));
+        });
+  }
+
+  private void sendOverride(
+      Responder responder, ProceedWithout request, Map<Integer, NodeStatus> statuses) {
+    for (int namedId : request.nodeIds()) {
+      if (statuses.containsKey(namedId) && !request.acceptsDataLoss()) {
+        responder.fail(ErrorCode.INVALID_ARGUMENT, "node " + namedId + " is up");
+        return;
+      }
+    }
+    long knownEpoch =
+        statuses.values().stream().mapToLong(NodeStatus::highestHistoryEpoch).max().orElse(0);
+    long clockEpoch =
+        Math.min((clock.getEpochMillis() - EPOCH_ORIGIN.toEpochMilli()) / 1_000, MAX_CLOCK_EPOCH);
+    if (clockEpoch <= knownEpoch && knownEpoch - clockEpoch < MAX_CLOCK_WAIT_SECONDS) {
+      responder.fail(
+          ErrorCode.UNAVAILABLE, "another override has just been given; retry in a second");
+      return;
+    }
+    long epoch = clockEpoch > knownEpoch ? clockEpoch : knownEpoch + CLOCKLESS_EPOCH_STEP;
+    // If every voter of the catalog has lost its disk, no other node invites them back.
+    statuses.values().stream()
+        .filter(status -> status.clusterId() == NodeStatus.NO_CLUSTER)
+        .forEach(status -> formation.invite(status.spec().id()));
+    int highestId = statuses.values().stream().mapToInt(NodeStatus::highestId).max().orElse(0);
+    ApplyOverride override =
+        new ApplyOverride(
+            epoch,
+            EpochStart.computeIdFloor(epoch, highestId),
+            request.nodeIds().stream().filter(id -> !statuses.containsKey(id)).toList(),
+            request.acceptsDataLoss() ? request.nodeIds() : List.of(),
+            List.copyOf(statuses.keySet()),
+            statuses.values().stream().map(NodeStatus::bootId).toList(),
+            statuses.values().stream()
+                .flatMap(status -> status.nonEmptyGroupIds().stream())
+                .distinct()
+                .toList());
+    LOG.warn(
+        "The operator proceeds without the down nodes {} and gives up the data of nodes {}; groups"
+            + " that need this continue in history epoch {}",
+        override.downNodeIds(),
+        override.lostNodeIds(),
+        epoch);
+    peers.callAll(
+        override.runningNodeIds(),
+        override,
+        CALL_TIMEOUT_MILLIS,
+        replies -> answer(responder, override, replies.keySet()));
+  }
+
+  private static void answer(
+      Responder responder, ApplyOverride override, Collection<Integer> confirmedIds) {
+    List<Integer> silentIds =
+        override.runningNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
+    if (silentIds.isEmpty()) {
+      responder.reply(new Done());
+    } else {
+      responder.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "nodes " + silentIds + " have not confirmed the override; run the command again");
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.pawl.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides whose answers complete a term poll, and whose votes win an election. {@link TermPoll} and
+ * {@link Ballot} collect them, and make sure that they were all valid at one moment.
+ *
+ * <p>A majority of normal voters wins an election. Any other election, and every poll, needs a
+ * <em>restart quorum</em>:
+ *
+ * <ol>
+ *   <li>Every voter takes part, since one of them may have an old disk without knowing it.
+ *   <li>The voters that are not flagged as having lost data intersect every majority of each half
+ *       of the membership. Otherwise, an entry may have been committed on the flagged voters alone.
+ *       A group that has never started has no such entry.
+ * </ol>
+ *
+ * <p>An {@link OperatorOverride} waives rule 1 for the nodes that are down, and rule 2 for those
+ * whose data it gives up. The group then continues in the override's history epoch.
+ */
+final class QuorumRules {
+  /** Whether some voters suffice. */
+  enum Verdict {
+    INSUFFICIENT,
+    SUFFICIENT,
+    /** They suffice only under the override, so committed entries may be lost. */
+    OVERRIDDEN
+  }
+
+  private final Group group;
+  private final Overrides overrides;
+
+  QuorumRules(Group group) {
+    this.group = group;
+    overrides = group.host.overrides;
+  }
+
+  /** Returns the epoch of the override in force, or 0 if there is none or the group is past it. */
+  long getOverrideEpoch() {
+    long epoch = overrides.getEpoch(group.id);
+    return epoch < HistoryEpochs.getEpochOfTerm(group.getTerm()) ? 0 : epoch;
+  }
+
+  /** Returns whether the current term belongs to the epoch of the override in force. */
+  boolean isOverrideTerm() {
+    long epoch = getOverrideEpoch();
+    return epoch != 0 && epoch == HistoryEpochs.getEpochOfTerm(group.getTerm());
+  }
+
+  /** Returns the voters that a restart quorum needs. */
+  List<Integer> getRequiredVoterIds(Electorate electorate) {
+    return electorate.getVoters().stream().filter(id -> !isExcluded(id)).toList();
+  }
+
+  /**
+   * Returns the nodes that a candidate asks. Every node has a replica of the catalog, and may have
+   * acted on it. So before entries of the catalog are given up, each running node must confirm that
+   * its log is no newer than the candidate's.
+   */
+  List<Integer> getConsultedNodeIds(Electorate electorate) {
+    if (group.id != ReplicaHost.CATALOG_GROUP_ID || !isAnyLossAccepted(electorate)) {
+      return electorate.getVoters();
+    }
+    return Stream.concat(electorate.getVoters().stream(), overrides.getRunningNodeIds().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Judges the answers to a term poll, this replica's own among them, by node id. */
+  Verdict judgePoll(Electorate electorate, Map<Integer, VoterState> states) {
+    if (states.keySet().containsAll(electorate.getVoters())
+        && coversCommittedEntries(electorate, states, _ -> false)) {
+      return Verdict.SUFFICIENT;
+    }
+    return states.keySet().containsAll(getRequiredVoterIds(electorate))
+            && isCoveredByOverride(electorate, states)
+            && coversCommittedEntries(electorate, states, this::isLossAccepted)
+        ? Verdict.OVERRIDDEN
+        : Verdict.INSUFFICIENT;
+  }
+
+  /** Judges the granted votes of an election or a pre-vote, by node id. */
+  Verdict judgeElection(Electorate electorate, Map<Integer, VoterState> states) {
+    if (electorate.hasMajority(matchState(states, VoterState::isNormal))) {
+      return Verdict.SUFFICIENT;
+    }
+    Verdict verdict = judgePoll(electorate, states);
+    if (verdict != Verdict.OVERRIDDEN) {
+      return verdict;
+    }
+    boolean isUnanimous =
+        getConsultedNodeIds(electorate).stream()
+            .allMatch(id -> states.containsKey(id) || isExcluded(id));
+    return isUnanimous
+            && (electorate.hasMajority(states::containsKey) || isMajorityGone(electorate))
+        ? Verdict.OVERRIDDEN
+        : Verdict.INSUFFICIENT;
+  }
+
+  /**
+   * Returns the flagged voters among {@code states} if the group cannot continue with these voters
+   * unless the operator accepts a loss, and otherwise none.
+   */
+  List<Integer> getBlockingFlaggedIds(Electorate electorate, Map<Integer, VoterState> states) {
+    if (coversCommittedEntries(electorate, states, _ -> false)) {
+      return List.of();
+    }
+    IntPredicate isFlagged = matchState(states, VoterState::hasLostData);
+    return electorate.getVoters().stream().filter(isFlagged::test).toList();
+  }
+
+  /** Returns whether the voters that are not {@linkplain #isGone gone} are too few to commit. */
+  boolean isMajorityGone(Electorate electorate) {
+    return !electorate.hasMajority(id -> !isGone(id));
+  }
+
+  /** Returns whether the operator has declared that {@code nodeId} is down permanently. */
+  boolean isGone(int nodeId) {
+    return isExcluded(nodeId) && isLossAccepted(nodeId);
+  }
+
+  boolean isAnyLossAccepted(Electorate electorate) {
+    return electorate.getVoters().stream().anyMatch(this::isLossAccepted);
+  }
+
+  boolean isEveryLossAccepted(Electorate electorate) {
+    return electorate.getVoters().stream().allMatch(this::isLossAccepted);
+  }
+
+  /** Returns whether voters have answered, and each of them satisfies {@code predicate}. */
+  static boolean isEveryParticipant(
+      Electorate electorate, Map<Integer, VoterState> states, Predicate<VoterState> predicate) {
+    List<VoterState> participants = getParticipants(electorate, states);
+    return !participants.isEmpty() && participants.stream().allMatch(predicate);
+  }
+
+  /** Rule 2, in which the voters that satisfy {@code isWaived} count as unflagged. */
+  private static boolean coversCommittedEntries(
+      Electorate electorate, Map<Integer, VoterState> states, IntPredicate isWaived) {
+    IntPredicate isUnflagged = matchState(states, state -> !state.hasLostData());
+    return electorate.intersectsEveryMajority(isUnflagged.or(isWaived))
+        || isEveryParticipant(electorate, states, VoterState::isUnstarted);
+  }
+
+  /**
+   * A recovering voter that lacks the override has restarted since, and may have lost entries of
+   * the override's own epoch. Those can be given up only by a new override.
+   */
+  private boolean isCoveredByOverride(Electorate electorate, Map<Integer, VoterState> states) {
+    long epoch = getOverrideEpoch();
+    return epoch != 0
+        && getParticipants(electorate, states).stream()
+            .allMatch(state -> state.isNormal() || state.overrideEpoch() == epoch);
+  }
+
+  private boolean isExcluded(int nodeId) {
+    return getOverrideEpoch() != 0 && overrides.isExcluded(nodeId);
+  }
+
+  private boolean isLossAccepted(int nodeId) {
+    return getOverrideEpoch() != 0 && overrides.isLossAccepted(nodeId);
+  }
+
+  private static List<VoterState> getParticipants(
+      Electorate electorate, Map<Integer, VoterState> states) {
+    return states.entrySet().stream()
+        .filter(it -> electorate.isVoter(it.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private static IntPredicate matchState(
+      Map<Integer, VoterState> states, Predicate<VoterState> predicate) {
+    return nodeId -> {
+      VoterState state = states.get(nodeId);
+      return state != null && predicate.test(state);
+    };
+  }
+}

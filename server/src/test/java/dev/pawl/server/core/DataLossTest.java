@@ -1,0 +1,260 @@
+package dev.pawl.server.core;
+
+import static dev.pawl.server.core.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.Test;
+
+/** Clusters in which most replicas of a group have lost their disks. */
+class DataLossTest {
+  private TestCluster cluster;
+  private int lastBinaryIndex;
+
+  @Test
+  void statusNamesTheWaitingGroupsAndTheCommandThatContinuesThem() {
+    createCluster(3, 2);
+    cluster.kill(3);
+    deploy("lost");
+    wipeAndStart(List.of(1, 2), 3);
+
+    cluster.events.runFor(30_000);
+
+    ClusterStatus status = waitForLoss();
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.blockers())
+        .extracting(Blocker::nodeId, Blocker::groupIds, Blocker::command)
+        .containsExactly(createBlocker(1), createBlocker(2));
+    assertThat(String.join(" ", status.problems()))
+        .contains("the catalog and of partitions 1, 2", "proceed-without 1 2 --accept-data-loss");
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "node 1 is up",
+        () -> cluster.callNode(3, new ProceedWithout(List.of(1, 2), false)));
+    runPrintedCommand(1);
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams()).isEmpty();
+  }
+
+  @Test
+  void quarantinedDataIsKeptWhileGroupsWaitAndAfterTheLossIsAccepted() {
+    createCluster(3, 2);
+    wipeAndStart(List.of(1, 2));
+    cluster.events.runFor(30_000);
+    assertThat(cluster.findProcess(1).hasRecovered).isFalse();
+
+    runPrintedCommand(3);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.findProcess(1).hasRecovered).isFalse();
+  }
+
+  @Test
+  void catalogThatLostASuffixReusesNoRevisionIdOrVersionNumber() {
+    createCluster(3, 2);
+    deploy("kept");
+    cluster.events.runFor(1_000);
+    cluster.kill(3);
+    SimulatedDisk.Copy staleDisk = cluster.getDisk(3).copy();
+    List<Long> lostCounters = createObjects();
+
+    wipeAndStart(List.of(1, 2), 3);
+    runPrintedCommand(3);
+    List<Long> secondCounters = createObjects();
+    assertAllAbove(secondCounters, lostCounters);
+
+    // No disk now knows of the first override.
+    cluster.events.runFor(2_000_000);
+    cluster.kill(3);
+    cluster.getDisk(3).restore(staleDisk);
+    wipeAndStart(List.of(1, 2), 3);
+    runPrintedCommand(3);
+    assertAllAbove(createObjects(), secondCounters);
+    deploy("fresh");
+    assertThat(deploy("fresh").getCurrentVersion().number()).isEqualTo(2);
+  }
+
+  @Test
+  void partitionsWaitBesideAHealthyCatalog() {
+    createCluster(7, 14);
+    List<Integer> lostIds = getReplicaIds(1).subList(0, 2);
+
+    wipeAndStart(lostIds);
+
+    cluster.events.runFor(10_000);
+    assertThat(waitForLoss().blockers())
+        .allMatch(blocker -> blocker.groupIds().contains(1) && !blocker.groupIds().contains(0))
+        .extracting(Blocker::nodeId)
+        .containsExactlyInAnyOrderElementsOf(lostIds);
+    cluster.callCatalog(new CreateTenant("other"));
+    runPrintedCommand(1);
+  }
+
+  @Test
+  void partitionWithNoSurvivingReplicaStartsAgainEmpty() {
+    createCluster(7, 14);
+
+    wipeAndStart(getReplicaIds(1));
+
+    cluster.events.runFor(10_000);
+    runPrintedCommand(1);
+    deploy("s");
+  }
+
+  @Test
+  void catalogContinuesFromALearnerIfEveryVoterIsEmpty() {
+    createCluster(7, 2);
+    deploy("kept");
+    cluster.events.runFor(1_000);
+
+    wipeAndStart(getReplicaIds(0));
+
+    cluster.events.runFor(10_000);
+    runPrintedCommand(getLearnerIds().getFirst());
+    assertThat(cluster.callCatalog(new DescribeStream("acme", "kept")).modules()).hasSize(1);
+  }
+
+  /** The nodes that know of the moves are down during the override, and return afterwards. */
+  @Test
+  void partitionsFollowACatalogThatHasLostTheirMoves() {
+    createCluster(8, 16);
+    List<Integer> voterIds = getReplicaIds(0);
+    List<Integer> learnerIds = getLearnerIds();
+    int survivorId = voterIds.getLast();
+    SimulatedDisk.Copy staleDisk = cluster.getDisk(survivorId).copy();
+    cluster.callCatalog(new DrainNodes(learnerIds.subList(0, 1), true));
+    cluster.events.runFor(60_000);
+
+    learnerIds.forEach(cluster::kill);
+    cluster.kill(survivorId);
+    cluster.getDisk(survivorId).restore(staleDisk);
+    List<Integer> lostIds = voterIds.subList(0, voterIds.size() - 1);
+    wipeAndStart(lostIds, survivorId);
+    cluster.events.runFor(5_000);
+    cluster.callNode(survivorId, new ProceedWithout(lostIds, true));
+    cluster.callNode(survivorId, new ProceedWithout(learnerIds, false));
+    cluster.getCatalogLeaderId();
+    learnerIds.forEach(cluster::start);
+    cluster.events.runFor(10_000);
+
+    runPrintedCommand(survivorId);
+    cluster.waitUntil(status -> status.isHealthy() && status.movingPartitionCount() == 0);
+    deploy("s");
+  }
+
+  @Test
+  void overrideDoesNotReachAProcessThatStartedAfterTheCommand() {
+    createCluster(3, 2);
+    cluster.kill(3);
+    var answer = cluster.submit(1, Principal.OPERATOR, new ProceedWithout(3, true));
+    cluster.events.runFor(100);
+
+    wipeAndStart(List.of(2));
+
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, "nodes [2]", () -> cluster.await(answer));
+    assertThat(cluster.callNode(2, new GetNodeStatus()).highestHistoryEpoch()).isZero();
+  }
+
+  private void createCluster(int nodeCount, int partitionCount) {
+    cluster = TestCluster.createHealthy(nodeCount, partitionCount);
+    cluster.waitUntil(status -> status.movingPartitionCount() == 0);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.events.runFor(3_000);
+  }
+
+  private void wipeAndStart(List<Integer> lostIds, int... stoppedIds) {
+    lostIds.forEach(cluster::wipe);
+    lostIds.forEach(cluster::start);
+    IntStream.of(stoppedIds).forEach(cluster::start);
+  }
+
+  private ClusterStatus waitForLoss() {
+    return cluster.waitUntil(it -> it.blockers().stream().anyMatch(Blocker::needsAcceptedLoss));
+  }
+
+  /** Runs it once, on {@code nodeId}, and waits until the cluster is healthy. */
+  private void runPrintedCommand(int nodeId) {
+    waitForLoss();
+    cluster.events.runFor(3_000);
+    String command = waitForLoss().blockers().getFirst().command();
+    List<Integer> nodeIds =
+        Stream.of(command.split(" "))
+            .filter(it -> it.matches("\\d+"))
+            .map(Integer::valueOf)
+            .toList();
+    cluster.callNode(nodeId, new ProceedWithout(nodeIds, true));
+    cluster.waitUntilHealthy();
+  }
+
+  private List<Integer> getReplicaIds(int groupId) {
+    return cluster.callNode(1, new GetRouting()).replicaIdsByGroup().get(groupId);
+  }
+
+  private List<Integer> getLearnerIds() {
+    return cluster.waitUntil(_ -> true).members().stream()
+        .filter(member -> !member.isCatalogVoter())
+        .map(member -> member.spec().id())
+        .toList();
+  }
+
+  /** Returns the revision, and the ids and the version number that some new objects get. */
+  private List<Long> createObjects() {
+    int tenantId = cluster.callCatalog(new CreateTenant("tenant-" + lastBinaryIndex)).id();
+    String name = "stream-" + lastBinaryIndex;
+    int moduleId = deploy(name).id();
+    StreamDefinition stream = cluster.callCatalog(new DescribeStream("acme", name));
+    long revision =
+        cluster.findProcess(cluster.getCatalogLeaderId()).node.findDefinitions().getRevision();
+    return List.of(revision, (long) tenantId, (long) moduleId, (long) stream.id());
+  }
+
+  private ModuleDefinition deploy(String stream) {
+    String text =
+        """
+        (module (memory (export "memory") 1) (data (i32.const 0) "%d") (func (export "on_message")))
+        """
+            .formatted(++lastBinaryIndex);
+    try {
+      byte[] wasm = WatCompiler.compile(text);
+      cluster.callCatalog(new DeployModule("acme", stream, "m", wasm, false));
+      return cluster.callCatalog(new DescribeStream("acme", stream)).modules().getFirst();
+    } catch (InvalidModuleException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static void assertAllAbove(List<Long> counters, List<Long> earlierCounters) {
+    for (int index = 0; index < counters.size(); index++) {
+      assertThat(counters.get(index))
+          .as("counter %d", index)
+          .isGreaterThan(earlierCounters.get(index));
+    }
+  }
+
+  private static Tuple createBlocker(int nodeId) {
+    return tuple(nodeId, List.of(0, 1, 2), "pawl cluster proceed-without 1 2 --accept-data-loss");
+  }
+}
