@@ -6,9 +6,6 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Operation.Effect;
-import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.ChangeInstance;
-import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
@@ -135,25 +132,13 @@ public final class Call<R extends Record> {
     } else if (!Retries.isRetriable(failure.code())) {
       fail(createFinalException(failure));
       return;
-    } else if (indefiniteFailure != null && !isRepeatable()) {
-      abort(failure);
-      return;
     }
     environment.schedule(
         this::attempt, Retries.getDelayMillis(++failureCount, environment.getRandom()));
   }
 
-  /** A second unconditional reset or delete would wipe the messages that followed the first. */
-  private boolean isRepeatable() {
-    return !(request instanceof ChangeInstance change)
-        || change.change() == Change.EVICT
-        || change.ifGeneration() != null;
-  }
-
   private PawlException createFinalException(Failure failure) {
-    boolean isConsuming =
-        request instanceof ChangeInstance || request instanceof ResubmitDeadLetter;
-    if (indefiniteFailure == null || !(request.isChange() || isConsuming)) {
+    if (indefiniteFailure == null || !request.isChange()) {
       return failure.toException();
     }
     PawlException exception =

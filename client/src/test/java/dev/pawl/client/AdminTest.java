@@ -42,12 +42,12 @@ class AdminTest extends FakeClusterTestBase {
   }
 
   @Test
-  void unconditionalResetIsNeverRetried() {
-    cluster.script = request -> null;
-    ChangeInstance reset = new ChangeInstance(1, "module", "key", Change.RESET, null);
+  void unconditionalResetIsRetriedUnderItsChangeId() {
+    cluster.script = request -> cluster.receivedChangeIds.size() < 2 ? null : new Done();
 
-    assertFails(() -> PawlClient.await(client.call(1, reset)), ErrorCode.OUTCOME_UNKNOWN);
-    assertThat(List.copyOf(cluster.receivedRequests)).containsOnlyOnce(reset);
+    PawlClient.await(client.call(1, new ChangeInstance(1, "module", "key", Change.RESET, null)));
+
+    assertThat(cluster.receivedChangeIds).hasSize(2).containsOnly(cluster.receivedChangeIds.get(0));
   }
 
   @Test

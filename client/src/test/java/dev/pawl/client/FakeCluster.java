@@ -16,6 +16,7 @@ import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
@@ -292,7 +293,7 @@ final class FakeCluster implements AutoCloseable {
         throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
       }
       return new Welcome(nodeId, System.currentTimeMillis(), Principal.OPERATOR);
-    } else if (request instanceof BeginCatalogChange) {
+    } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
       return new ChangeId(random.nextLong(), 0, 0, 0);
     } else if (request instanceof Ping) {
       return new Done();

@@ -2,8 +2,10 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import org.junit.jupiter.api.Test;
 
@@ -51,8 +53,10 @@ class DeadLettersTest {
     fixture.restart();
 
     ResubmitDeadLetter discard = new ResubmitDeadLetter(1, 1, true);
-    long firstId = fixture.submitCall(discard);
-    long secondId = fixture.submitCall(discard);
+    ChangeId firstChangeId = fixture.call(new BeginPartitionChange());
+    ChangeId secondChangeId = fixture.call(new BeginPartitionChange());
+    long firstId = fixture.submitChange(discard, firstChangeId);
+    long secondId = fixture.submitChange(discard, secondChangeId);
     fixture.getReply(firstId, discard);
 
     assertThat(fixture.getOutcome(fixture.await(secondId))).startsWith("UNAVAILABLE");

@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.DeadLetter;
@@ -11,6 +12,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -188,7 +190,7 @@ final class PartitionFixture implements Clock, ClientSession {
   }
 
   long submitCall(PartitionRequest<?> request) {
-    engine.onClientFrame(this, Frames.encodeCall(++lastRequestId, 1, request));
+    engine.onClientFrame(this, encodeRequest(request));
     return lastRequestId;
   }
 
@@ -249,5 +251,24 @@ final class PartitionFixture implements Clock, ClientSession {
   @Override
   public boolean isOpen() {
     return true;
+  }
+
+  /** Returns the request id of one attempt of a change that has begun. */
+  long submitChange(PartitionRequest<?> request, ChangeId changeId) {
+    engine.onClientFrame(this, Frames.encodeChange(++lastRequestId, 1, request, changeId));
+    return lastRequestId;
+  }
+
+  /** Returns the failure that answered a request, or null if it succeeded. */
+  Failure awaitFailure(long requestId) {
+    byte[] frame = repliesByRequestId.remove(await(requestId));
+    return Frames.getType(frame) == Frames.FAILURE ? Frames.decodeFailure(frame) : null;
+  }
+
+  private byte[] encodeRequest(PartitionRequest<?> request) {
+    ChangeId changeId = request.isChange() ? call(new BeginPartitionChange()) : null;
+    return changeId == null
+        ? Frames.encodeCall(++lastRequestId, 1, request)
+        : Frames.encodeChange(++lastRequestId, 1, request, changeId);
   }
 }

@@ -228,6 +228,21 @@ class TenantIsolationTest {
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
+  @Test
+  void onlyAConsumerReleasesOutputs() {
+    fixture.send(1, "k", "emit alert");
+    CommitCursor commit = new CommitCursor(1, "default", 1);
+
+    fixture.principal = new Principal(1, Role.READ);
+    assertThat(fixture.getError(commit)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(fixture.readOutputs()).containsExactly("alert");
+
+    fixture.principal = new Principal(1, Role.CONSUME);
+    assertThat(fixture.send(1, "k", "emit other")).startsWith("PERMISSION_DENIED");
+    fixture.call(commit);
+    assertThat(fixture.readOutputs()).isEmpty();
+  }
+
   private void setQuotas(long instanceCount, long backlogBytes) {
     fixture.changeCatalog(
         catalog ->

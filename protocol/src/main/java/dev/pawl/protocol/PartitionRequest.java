@@ -1,5 +1,6 @@
 package dev.pawl.protocol;
 
+import static dev.pawl.protocol.Operation.Effect.CHANGE;
 import static dev.pawl.protocol.Operation.Effect.IDEMPOTENT;
 import static dev.pawl.protocol.Operation.Effect.NONE;
 import static dev.pawl.protocol.Principal.Role.ADMIN;
@@ -61,6 +62,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record Timer(int id, long deadlineMillis) {}
 
+  /** Issues the id for one change. Every change to a partition has the result {@link Done}. */
+  @Operation(roles = ADMIN, effect = NONE)
+  record BeginPartitionChange() implements PartitionRequest<ChangeId> {}
+
   /** Lists a page of instances in key order. {@code pageToken} is empty for the first page. */
   @Operation(roles = READ, effect = NONE)
   record ListInstances(int streamId, String module, byte[] pageToken)
@@ -75,7 +80,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param ifGeneration unless null, the request fails with {@link ErrorCode#GENERATION_MISMATCH}
    *     if the instance was created, reset or converted after that generation
    */
-  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  @Operation(roles = ADMIN, effect = CHANGE)
   record ChangeInstance(
       int streamId, String module, String key, Change change, @Nullable Long ifGeneration)
       implements PartitionRequest<Done> {}
@@ -181,7 +186,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * atomically. If that traps too, there is a new dead letter, and the request fails with {@link
    * ErrorCode#CALLBACK_TRAPPED}.
    */
-  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  @Operation(roles = ADMIN, effect = CHANGE)
   record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)
       implements PartitionRequest<Done> {}
 

@@ -25,7 +25,9 @@ public sealed interface Request<R extends Record>
 
   /** Returns the request with which the same group issues a {@link ChangeId} for this one. */
   default Request<ChangeId> createBeginRequest() {
-    return new CatalogRequest.BeginCatalogChange();
+    return this instanceof CatalogRequest
+        ? new CatalogRequest.BeginCatalogChange()
+        : new PartitionRequest.BeginPartitionChange();
   }
 
   /** Throws {@link ErrorCode#PERMISSION_DENIED} unless the operation admits {@code principal}. */

@@ -98,7 +98,7 @@ class FormatFixtureGenerator {
     admin.setQuotas(FormatFixture.OTHER_TENANT, FormatFixture.QUOTAS);
     Files.writeString(
         directory.resolve(FormatFixture.TOKEN_FILE),
-        admin.createToken(TENANT, Principal.Role.READ).secret());
+        admin.createToken(TENANT, Principal.Role.CONSUME).secret());
     deployVersion(admin, 1);
     int streamId = client.findStream(TENANT, STREAM).id();
     admin.createSubscription(streamId, SUBSCRIPTION, false);

@@ -24,6 +24,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
@@ -32,6 +33,7 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,6 +111,10 @@ class FormatFixtureTest {
         .containsExactlyInAnyOrder(
             tuple(TENANT, FormatFixture.QUOTAS),
             tuple(FormatFixture.OTHER_TENANT, FormatFixture.QUOTAS));
+    assertThat(admin.listTokens(TENANT))
+        .as("a read token, which could commit in version 1")
+        .extracting(Token::role)
+        .containsExactly(Principal.Role.CONSUME);
     try (PawlClient reader =
         node.connect(Files.readString(directory.resolve(FormatFixture.TOKEN_FILE)))) {
       assertThat(reader.getAdmin().listTenants()).extracting(Tenant::name).containsExactly(TENANT);

@@ -6,13 +6,21 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A request that the leader has not answered yet. It is answered once, through the commit gate. */
 final class Call {
+  /** Sees a call's outcome before it is sent. */
+  interface Finisher {
+    /** Takes a null {@code failure} for success, and returns whether the outcome is final. */
+    boolean finish(@Nullable Failure failure);
+  }
+
   private final ClientSession session;
   private final long requestId;
   private final LeaderContext leader;
   private final Set<Call> openCalls;
+  private Finisher finisher = _ -> false;
 
   /** The call is unanswered for as long as it is in {@code openCalls}. */
   Call(ClientSession session, long requestId, LeaderContext leader, Set<Call> openCalls) {
@@ -26,6 +34,10 @@ final class Call {
     return session.getPrincipal();
   }
 
+  void setFinisher(Finisher finisher) {
+    this.finisher = finisher;
+  }
+
   boolean isUnanswered() {
     return openCalls.contains(this);
   }
@@ -33,6 +45,7 @@ final class Call {
   /** Answers a read, once a majority confirms that this leader's state is the newest. */
   void replyAfterConfirmation(Record result) {
     if (openCalls.remove(this)) {
+      finisher.finish(null);
       leader.log().releaseAfterConfirmation(createReply(result));
     }
   }
@@ -40,16 +53,18 @@ final class Call {
   /** Answers a write, whose own commit is that confirmation, or a read that may be stale. */
   void replyAfterCommit(Record result) {
     if (openCalls.remove(this)) {
+      finisher.finish(null);
       leader.log().releaseAfterCommit(createReply(result));
     }
   }
 
   void fail(Failure failure) {
     if (openCalls.remove(this)) {
+      Failure answer = finisher.finish(failure) ? failure.asFinal() : failure;
       leader
           .log()
           .releaseAfterConfirmation(
-              new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), failure)));
+              new Reply(session, Frames.encodeFailure(requestId, leader.partitionId(), answer)));
     }
   }
 

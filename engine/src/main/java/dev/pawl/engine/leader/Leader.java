@@ -54,12 +54,17 @@ public final class Leader {
     log.append(RecordType.START_TERM, 0, 0, skippedCount, replica.getHistoryEpoch());
   }
 
-  /** Handles a SEND or CALL frame. If it throws, the frame had no effect. */
+  /** Handles a SEND, CALL or CHANGE frame. If it throws, the frame had no effect. */
   public void onClientFrame(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) == Frames.SEND) {
+      // The missing revision may revoke the session's token, so its messages must not wait for it.
+      context.loop().directory().requireRevision(context.state().getRevision());
       intake.onSend(session, frame);
-    } else if (Frames.decodeCall(frame) instanceof PartitionRequest<?> request) {
-      requests.onCall(session, Frames.getRequestId(frame), request);
+      return;
+    }
+    Frames.Call call = Frames.decodeRequest(frame);
+    if (call.request() instanceof PartitionRequest<?> request) {
+      requests.onCall(session, Frames.getRequestId(frame), request, call.changeId());
     } else {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the request is not one for a partition");
     }

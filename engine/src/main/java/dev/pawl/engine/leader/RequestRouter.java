@@ -1,11 +1,13 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
@@ -23,10 +25,10 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.Principal.Role;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes each {@link PartitionRequest}, and passes it to the part that serves it. */
 final class RequestRouter {
@@ -41,6 +43,7 @@ final class RequestRouter {
   private final InstanceRequests instances;
   private final ReplayRequests replays;
   private final DeadLetterRequests deadLetters;
+  private final Changes changes;
   private final Set<Call> openCalls = new LinkedHashSet<>();
 
   RequestRouter(
@@ -58,20 +61,28 @@ final class RequestRouter {
     this.outputs = outputs;
     this.housekeeping = housekeeping;
     sources = new SourceRequests(leader, quotas);
+    changes = new Changes(leader);
     usage = new UsageRequests(leader, housekeeping);
     instances = new InstanceRequests(leader, callbacks);
     replays = new ReplayRequests(leader, instances);
     deadLetters = new DeadLetterRequests(leader, callbacks, quotas);
   }
 
-  void onCall(ClientSession session, long requestId, PartitionRequest<?> request) {
+  void onCall(
+      ClientSession session,
+      long requestId,
+      PartitionRequest<?> request,
+      @Nullable ChangeId changeId) {
     Call call = new Call(session, requestId, leader, openCalls);
     openCalls.add(call);
     try {
+      request.authorize(call.getPrincipal());
       if (!(request instanceof AwaitRevision)) {
         leader.loop().directory().requireRevision(leader.state().getRevision());
       }
-      routeRequest(call, request);
+      if (changeId == null || changes.tryStart(call, changeId)) {
+        routeRequest(call, request);
+      }
     } catch (PawlException e) {
       call.fail(e.toFailure());
     } catch (MalformedDataException e) {
@@ -81,25 +92,25 @@ final class RequestRouter {
 
   private void routeRequest(Call call, PartitionRequest<?> anyRequest) {
     switch (anyRequest) {
+      case BeginPartitionChange _ -> call.replyAfterCommit(changes.issueChangeId());
       case OpenSource request ->
-          sources.openSource(call, authorize(call, request.streamId(), Role.SEND), request);
+          sources.openSource(call, authorize(call, request.streamId()), request);
       case GetHistoryEpoch _ ->
           call.replyAfterCommit(new HistoryEpoch(leader.replica().getHistoryEpoch()));
       case ClaimIdempotencyKey request ->
-          sources.claimIdempotencyKey(
-              call, authorize(call, request.streamId(), Role.SEND), request);
+          sources.claimIdempotencyKey(call, authorize(call, request.streamId()), request);
       case GetInstance request ->
-          instances.getInstance(call, authorize(call, request.streamId(), Role.READ), request);
+          instances.getInstance(call, authorize(call, request.streamId()), request);
       case ListInstances request ->
           RequestTask.submit(
               leader,
               call,
-              authorize(call, request.streamId(), Role.READ),
+              authorize(call, request.streamId()),
               new InstanceListing(leader, callbacks, call, request)::runStep);
       case ChangeInstance request ->
-          instances.changeInstance(call, authorize(call, request.streamId(), Role.ADMIN), request);
+          instances.changeInstance(call, authorize(call, request.streamId()), request);
       case ReplayInstance request ->
-          replays.replayInstance(call, authorize(call, request.streamId(), Role.READ), request);
+          replays.replayInstance(call, authorize(call, request.streamId()), request);
       case ReadOutputs request -> {
         authorizeScope(call, request.streamId());
         outputs.readOutputs(call, request);
@@ -113,35 +124,29 @@ final class RequestRouter {
         subscriptions.getSoleBacklog(call, request);
       }
       case ListDeadLetters request ->
-          deadLetters.listDeadLetters(
-              call, authorize(call, request.streamId(), Role.READ), request.cursor());
+          deadLetters.listDeadLetters(call, authorize(call, request.streamId()), request.cursor());
       case ResubmitDeadLetter request ->
-          deadLetters.resubmitDeadLetter(
-              call, authorize(call, request.streamId(), Role.ADMIN), request);
+          deadLetters.resubmitDeadLetter(call, authorize(call, request.streamId()), request);
       case ReadLogs request ->
-          call.replyAfterCommit(
-              logs.listLines(authorize(call, request.streamId(), Role.READ).id()));
+          call.replyAfterCommit(logs.listLines(authorize(call, request.streamId()).id()));
       case GetUsage request -> {
         authorizeScope(call, request.streamId());
         usage.getUsage(call, request.streamId());
       }
-      case AwaitRevision request -> {
-        call.getPrincipal().require(Role.ADMIN, Principal.ALL_TENANTS);
-        housekeeping.awaitRevision(call, request.revision());
-      }
+      case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }
   }
 
-  private ActiveStream authorize(Call call, int streamId, Role role) {
-    return leader.loop().directory().authorize(streamId, call.getPrincipal(), role);
+  private ActiveStream authorize(Call call, int streamId) {
+    return leader.loop().directory().authorize(streamId, call.getPrincipal());
   }
 
-  /** Checks read access to one stream, or to all. */
+  /** Checks that the token reaches one stream, or all. */
   private void authorizeScope(Call call, int streamId) {
     if (streamId == PartitionRequest.ALL_STREAMS) {
-      call.getPrincipal().require(Role.READ, Principal.ALL_TENANTS);
+      call.getPrincipal().require(call.getPrincipal().role(), Principal.ALL_TENANTS);
     } else {
-      authorize(call, streamId, Role.READ);
+      authorize(call, streamId);
     }
   }
 

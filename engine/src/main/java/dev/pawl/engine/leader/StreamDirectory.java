@@ -8,7 +8,6 @@ import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
-import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.StreamDefinition;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -91,12 +90,12 @@ public final class StreamDirectory {
   }
 
   /** Returns a stream after checking access. Another tenant's stream looks like a missing one. */
-  ActiveStream authorize(int streamId, Principal principal, Role role) {
+  ActiveStream authorize(int streamId, Principal principal) {
     ActiveStream stream = get(streamId);
     if (!principal.canReach(stream.tenant().getId())) {
       throw explainMissing(streamId).toException();
     }
-    principal.require(role, stream.tenant().getId());
+
     return stream;
   }
 

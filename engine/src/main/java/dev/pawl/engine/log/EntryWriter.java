@@ -113,6 +113,11 @@ public final class EntryWriter {
     return readBack();
   }
 
+  public RecordCursor writeChangeResult(long nonce, byte[] result) {
+    buffer.writeByte(RecordType.DECIDE_CHANGE.ordinal()).writeLong(nonce).writeSized(result);
+    return readBack();
+  }
+
   private void writeStream(int head, int tenantId, int streamId) {
     buffer.writeByte(head);
     if ((head & SAME_STREAM) == 0) {

@@ -79,6 +79,10 @@ public final class RecordCursor {
         readInstance(head);
         moduleVersion = reader.readCount();
       }
+      case DECIDE_CHANGE -> {
+        id = reader.readLong();
+        effects.readFrom(reader);
+      }
       default -> {
         readStream();
         id = reader.readVarint();

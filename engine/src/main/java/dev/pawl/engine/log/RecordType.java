@@ -63,5 +63,10 @@ public enum RecordType {
    * Stores the digest {@code value} as the sequence of the ephemeral source {@code id}, if that is
    * new.
    */
-  CLAIM_IDEMPOTENCY_KEY
+  CLAIM_IDEMPOTENCY_KEY,
+  /**
+   * {@code id u64, effects}, unlike the others: remembers the result of the change with the nonce
+   * {@code id}. The effects are its encoded failure, or empty.
+   */
+  DECIDE_CHANGE
 }

@@ -38,6 +38,7 @@ public final class PartitionState {
 
   private final StoreReader store;
   private final Streams streams = new Streams();
+  private final ChangeResults changeResults = new ChangeResults();
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final RetainedLog retained;
@@ -73,7 +74,7 @@ public final class PartitionState {
     marks = new SourceMarks(hashSeed);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
-    rowKinds = List.of(streams, queues, retained, wakeups, marks, instances);
+    rowKinds = List.of(streams, queues, retained, wakeups, marks, instances, changeResults);
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
 
@@ -213,6 +214,10 @@ public final class PartitionState {
 
   public Streams getStreams() {
     return streams;
+  }
+
+  public ChangeResults getChangeResults() {
+    return changeResults;
   }
 
   public Wakeups getWakeups() {

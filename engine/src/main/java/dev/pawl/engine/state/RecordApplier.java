@@ -96,6 +96,8 @@ public final class RecordApplier {
           state
               .getRetained()
               .removeDeadLetter(editStream(record), record.getId(), record.getValue());
+      case DECIDE_CHANGE ->
+          state.getChangeResults().add(record.getId(), record.getEffects().toByteArray());
       case DROP_MODULE -> state.dropModule(editStream(record), (int) record.getId());
       case DROP_STREAM -> state.dropStream(editStream(record));
       case START_TERM -> state.startTerm(record.getId(), record.getValue());

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 enum Table {
   /** One row: the format version, the position and other counters. */
   HEADER('h'),
+  /** One row: the results of the latest administrative changes. */
+  CHANGES('c'),
   /** By stream: its usage and cursors. */
   STREAMS('s'),
   /** By page of the table of source marks. */

@@ -1,0 +1,82 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.WriteBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first results of a partition's latest administrative changes.
+ *
+ * <pre>
+ * row: | count of all changes | oldest first: nonce u64, result length, result |
+ * </pre>
+ */
+public final class ChangeResults implements RowKind {
+  /** The number of successes that fit. A failure takes more room, for its message. */
+  public static final int MAX_COUNT = 1_024;
+
+  private static final int OVERHEAD_BYTES = 96;
+
+  private final SequencedMap<Long, byte[]> resultsByNonce = new LinkedHashMap<>();
+  private long decidedCount;
+  private int sizeBytes;
+  private boolean isDirty;
+
+  /** Returns the {@link ChangeId#position} of a change that begins now. */
+  public long getDecidedCount() {
+    return decidedCount;
+  }
+
+  /** Returns the effects of the change's {@code DECIDE_CHANGE} record, if it is remembered. */
+  public byte @Nullable [] findResult(ChangeId changeId) {
+    return resultsByNonce.get(changeId.nonce());
+  }
+
+  /** Returns whether a change without a result may have been decided nevertheless. */
+  public boolean mayHaveForgotten(ChangeId changeId) {
+    return changeId.position() < decidedCount - resultsByNonce.size();
+  }
+
+  void add(long nonce, byte[] result) {
+    put(nonce, result);
+    decidedCount++;
+    isDirty = true;
+    while (sizeBytes > MAX_COUNT * OVERHEAD_BYTES) {
+      sizeBytes -= OVERHEAD_BYTES + resultsByNonce.sequencedValues().removeFirst().length;
+    }
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(new TableLoad(Table.CHANGES, this::load));
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    if (isDirty) {
+      WireWriter row = new WireWriter().writeVarint(decidedCount);
+      resultsByNonce.forEach((nonce, result) -> row.writeLong(nonce).writeSized(result));
+      batch.put(Table.CHANGES.createKey(0), row.toByteArray());
+      isDirty = false;
+    }
+  }
+
+  private void load(KeyValue row) {
+    WireReader reader = new WireReader(row.value());
+    decidedCount = reader.readVarint();
+    while (reader.hasRemaining()) {
+      put(reader.readLong(), reader.readSized());
+    }
+  }
+
+  private void put(long nonce, byte[] result) {
+    resultsByNonce.put(nonce, result);
+    sizeBytes += OVERHEAD_BYTES + result.length;
+  }
+}
