@@ -89,8 +89,20 @@ final class InstanceCommand {
     @Parameters(paramLabel = ModuleName.LABEL, description = "The module.")
     private ModuleName name;
 
+    @Option(
+        names = "--outdated",
+        description =
+            "Lists only those that a failed upgrade or a rollback left on an earlier version.")
+    private boolean listsOnlyOutdated;
+
     @Override
     void run(PawlClient client, Printer printer) {
+      int currentVersion =
+          client
+              .getAdmin()
+              .getModule(name.tenant(), name.stream(), name.module())
+              .getCurrentVersion()
+              .number();
       AtomicLong listedCount = new AtomicLong();
       try (var _ =
           Progress.startBesideRows(
@@ -102,7 +114,9 @@ final class InstanceCommand {
                 name.stream(),
                 name.module(),
                 instance -> {
-                  printer.printRow(createRow(instance));
+                  if (!listsOnlyOutdated || instance.moduleVersion() < currentVersion) {
+                    printer.printRow(createRow(instance));
+                  }
                   listedCount.incrementAndGet();
                 });
       }

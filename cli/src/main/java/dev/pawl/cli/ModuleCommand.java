@@ -2,6 +2,7 @@ package dev.pawl.cli;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
 import java.io.IOException;
@@ -47,10 +48,31 @@ final class ModuleCommand {
     @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
     ModuleName name;
 
-    void printDeployment(Printer printer, ModuleDefinition module) {
-      ModuleDefinition.Version version = module.getCurrentVersion();
+    void printDeployment(Printer printer, Deployment deployment, String summary) {
+      ModuleDefinition.Version version = deployment.module().getCurrentVersion();
+      String origin =
+          version.isRollback() ? ", a rollback to version " + version.restoredNumber() : "";
       printer.printOutcome(
-          "Deployed " + name + " as version " + version.number() + ".", createRow(name, version));
+          deployment.isChanged()
+              ? summary
+              : "Nothing changed: %s already runs that binary as version %d%s."
+                  .formatted(name, version.number(), origin),
+          createRow(name, version).add("changed", deployment.isChanged()));
+    }
+
+    /** Says what stays behind, if a deploy or rollback has returned to an earlier layout. */
+    String describeConvertedInstances(ModuleDefinition module) {
+      List<ModuleDefinition.Version> versions = module.versions();
+      ModuleDefinition.Version current = versions.getLast();
+      if (versions.size() == 1
+          || current.isForced()
+          || versions.get(versions.size() - 2).layout() <= current.layout()) {
+        return "";
+      }
+      return ("%nInstances that a later on_upgrade has converted stay on their version. List them with"
+              + " 'pawl instance list %s --outdated'. To pass their state to this version unchanged, run"
+              + " 'pawl module rollback %s %d --force'.")
+          .formatted(name, name, current.number());
     }
   }
 
@@ -67,11 +89,17 @@ final class ModuleCommand {
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
       byte[] wasm = ModuleFiles.readBinary(file);
-      printDeployment(
-          printer,
+      Deployment deployment =
           client
               .getAdmin()
-              .deployModule(name.tenant(), name.stream(), name.module(), wasm, resetsState));
+              .deployVersion(name.tenant(), name.stream(), name.module(), wasm, resetsState);
+      ModuleDefinition module = deployment.module();
+      printDeployment(
+          printer,
+          deployment,
+          "Deployed %s as version %d.%s"
+              .formatted(
+                  name, module.getCurrentVersion().number(), describeConvertedInstances(module)));
     }
   }
 
@@ -107,26 +135,51 @@ final class ModuleCommand {
           .getAdmin()
           .getModule(name.tenant(), name.stream(), name.module())
           .versions()
-          .forEach(version -> printer.printRow(createRow(name, version)));
+          .forEach(
+              version ->
+                  printer.printRow(
+                      createRow(name, version)
+                          .add("layout", version.layout())
+                          .add(
+                              "rollback_to",
+                              version.isRollback() ? version.restoredNumber() : null)));
     }
   }
 
   @Command(
       name = "rollback",
-      description = "Deploys an earlier version's binary as a new version, and keeps the state.")
+      description =
+          "Returns to an earlier version's binary, and keeps the state. A repeat changes nothing.")
   static final class RollBack extends OneModule {
     @Parameters(
         index = "1",
         arity = "0..1",
         paramLabel = "VERSION",
-        description = "By default, the one before the current.")
+        description = "By default, the one before the last deploy.")
     private int version;
+
+    @Option(
+        names = "--force",
+        description =
+            "Also returns the instances that a later on_upgrade converted, with their state unchanged.")
+    private boolean isForced;
 
     @Override
     void run(PawlClient client, Printer printer) {
+      Deployment deployment =
+          client
+              .getAdmin()
+              .restoreVersion(name.tenant(), name.stream(), name.module(), version, isForced);
+      ModuleDefinition.Version current = deployment.module().getCurrentVersion();
       printDeployment(
           printer,
-          client.getAdmin().rollBackModule(name.tenant(), name.stream(), name.module(), version));
+          deployment,
+          "Rolled %s back to version %d, as version %d.%s"
+              .formatted(
+                  name,
+                  current.restoredNumber(),
+                  current.number(),
+                  describeConvertedInstances(deployment.module())));
     }
   }
 

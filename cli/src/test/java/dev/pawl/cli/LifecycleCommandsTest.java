@@ -63,6 +63,22 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void repeatedDeployAndRollbackChangeNothing() throws IOException {
+    sendPayloads("truck", "a");
+    deployCallbacks(storeCharacter('M'), "", storeCharacter('U'));
+    String file = directory.resolve("module.wat").toString();
+
+    assertThat(run("module", "deploy", module, file, "--json").parseColumn("changed"))
+        .containsExactly("false");
+    assertThat(run("module", "rollback", module, "--json").parseColumn("changed"))
+        .containsExactly("true");
+    assertThat(run("module", "rollback", module, "--json").parseColumn("changed"))
+        .containsExactly("false");
+    assertThat(run("module", "versions", module, "--json").parseColumn("layout"))
+        .containsExactly("1", "2", "1");
+  }
+
+  @Test
   void resetSurvivesAKillAndReplayMatchesOnTheNewLeader() throws IOException {
     sendPayloads("truck", "a");
     sendPayloads("van", "b", "!trap", "c");

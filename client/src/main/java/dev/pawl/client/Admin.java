@@ -8,6 +8,7 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
@@ -119,15 +120,27 @@ public final class Admin {
     callCatalog(new RevokeToken(tokenId));
   }
 
-  /** Deploys or replaces a module, and creates its stream if needed. */
+  /** Like {@link #deployVersion}, for a caller that does not need to know whether it acted. */
   public ModuleDefinition deployModule(
+      String tenant, String stream, String module, byte[] wasm, boolean resetState) {
+    return deployVersion(tenant, stream, module, wasm, resetState).module();
+  }
+
+  /** See {@link DeployModule}. */
+  public Deployment deployVersion(
       String tenant, String stream, String module, byte[] wasm, boolean resetState) {
     return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState));
   }
 
-  /** Deploys an earlier version's binary as a new version; 0 means the one before the current. */
+  /** Like {@link #restoreVersion}, without force. */
   public ModuleDefinition rollBackModule(String tenant, String stream, String module, int version) {
-    return callCatalog(new RollBackModule(tenant, stream, module, version));
+    return restoreVersion(tenant, stream, module, version, /* isForced= */ false).module();
+  }
+
+  /** See {@link RollBackModule}. */
+  public Deployment restoreVersion(
+      String tenant, String stream, String module, int version, boolean isForced) {
+    return callCatalog(new RollBackModule(tenant, stream, module, version, isForced));
   }
 
   public ModuleDefinition getModule(String tenant, String stream, String module) {

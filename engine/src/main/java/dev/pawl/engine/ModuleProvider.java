@@ -6,5 +6,5 @@ import org.jspecify.annotations.Nullable;
 /** Supplies the compiled form of the catalog's modules. Thread-safe. */
 public interface ModuleProvider {
   /** Returns the module, or null while it is being compiled; the caller asks again later. */
-  @Nullable GuestModule findModule(String sha256);
+  @Nullable GuestModule findModule(String sha256, int executionLevel);
 }

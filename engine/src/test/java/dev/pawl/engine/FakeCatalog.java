@@ -91,7 +91,7 @@ final class FakeCatalog implements Definitions {
   }
 
   private static ModuleDefinition.Version createVersion(int number, String upgradeScript) {
-    return new ModuleDefinition.Version(number, upgradeScript, 0, 0);
+    return new ModuleDefinition.Version(number, upgradeScript, 0, 0, number, 0, 0, 0, false);
   }
 
   @Override

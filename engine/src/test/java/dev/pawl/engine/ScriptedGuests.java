@@ -31,7 +31,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   @Override
-  public GuestModule findModule(String sha256) {
+  public GuestModule findModule(String sha256, int executionLevel) {
     return new Module(sha256);
   }
 

@@ -95,10 +95,13 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record Tokens(List<Token> tokens) {}
 
-  /** Deploys a module, and creates its stream if needed. */
+  /**
+   * Deploys a module, and creates its stream if needed. Without {@code resetState}, a deploy of the
+   * current binary changes nothing.
+   */
   @Operation(roles = ADMIN, effect = CHANGE)
   record DeployModule(String tenant, String stream, String module, byte[] wasm, boolean resetState)
-      implements CatalogRequest<ModuleDefinition>, ModuleChange {
+      implements CatalogRequest<Deployment>, ModuleChange {
     private static final int BYTES_PER_CHANGE = 128 << 10;
 
     /** Every node compiles the module, so a large one costs more. */
@@ -108,10 +111,18 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
     }
   }
 
-  /** Deploys an earlier version's binary as a new version; 0 means the one before the current. */
+  /**
+   * Returns to an earlier version's binary, as a new version. A repeat changes nothing.
+   *
+   * @param version the version to return to, or 0 to undo the last deploy
+   * @param isForced whether instances that a later {@code on_upgrade} converted return too
+   */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record RollBackModule(String tenant, String stream, String module, int version)
-      implements CatalogRequest<ModuleDefinition>, ModuleChange {}
+  record RollBackModule(String tenant, String stream, String module, int version, boolean isForced)
+      implements CatalogRequest<Deployment>, ModuleChange {}
+
+  /** A module after a deploy or rollback. Unless {@code isChanged}, it has no new version. */
+  record Deployment(ModuleDefinition module, boolean isChanged) {}
 
   @Operation(roles = ADMIN, effect = CHANGE)
   record RemoveModule(String tenant, String stream, String module)

@@ -284,7 +284,9 @@ public final class Catalog implements Definitions {
         tenants = update(tenants, row.id(), row, mutation);
         tenantsByName = update(tenantsByName, row.name(), row, mutation);
       }
-      case StreamRow row -> {
+      case StreamRow stored -> {
+        StreamRow row =
+            mutation.isDeletion() ? stored : Format1Layouts.assignLayouts(stored, binaries);
         StreamDefinition stream = row.definition();
         addBinaryReferences(streams.get(stream.id()), -1);
         addBinaryReferences(mutation.isDeletion() ? null : row, 1);

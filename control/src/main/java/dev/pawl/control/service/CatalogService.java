@@ -142,8 +142,7 @@ public final class CatalogService {
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
       case ListTokens list -> tenants.listTokens(list.tenant());
       case DeployModule _ -> throw new IllegalArgumentException("the module is not validated");
-      case RollBackModule rollBack ->
-          modules.rollBack(rollBack, rollBack.version(), clock.getEpochMillis());
+      case RollBackModule rollBack -> modules.rollBack(rollBack, clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
       case RemoveStream(String tenant, String stream) -> modules.removeStream(tenant, stream);
       case DescribeStream(String tenant, String stream) -> modules.describeStream(tenant, stream);
@@ -183,7 +182,7 @@ public final class CatalogService {
         tenant.id(),
         request.wasm(),
         attempt.responder(),
-        (binary, observed) ->
+        (valid, observed) ->
             changeModule(
                 new Attempt(observed, request, attempt.changeId()),
                 request,
@@ -192,7 +191,7 @@ public final class CatalogService {
                     transaction ->
                         new ModuleCommands(transaction, principal)
                             .deploy(
-                                request, binary, request.resetState(), clock.getEpochMillis()))));
+                                request, valid, request.resetState(), clock.getEpochMillis()))));
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */

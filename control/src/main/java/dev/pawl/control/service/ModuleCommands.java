@@ -1,15 +1,16 @@
 package dev.pawl.control.service;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.control.service.ModuleValidator.ValidModule;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
+import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,59 +52,69 @@ final class ModuleCommands {
     return tenant;
   }
 
-  ModuleDefinition deploy(
-      ModuleChange target, BinaryRow binary, boolean resetState, long nowMillis) {
+  Deployment deploy(ModuleChange target, ValidModule valid, boolean resetState, long nowMillis) {
     TenantRow tenant = authorize(target);
     StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
     if (stream == null) {
       stream = createStream(tenant, target.stream());
     }
     ModuleDefinition previous = findModule(stream, target.module());
-    int number = previous == null ? 1 : previous.getCurrentVersion().number() + 1;
+    if (previous != null && !resetState && VersionRules.isCurrent(previous, valid.code())) {
+      return new Deployment(previous, false);
+    }
+    int number = previous == null ? 1 : getNextVersionNumber(previous);
     ModuleDefinition base =
         previous == null || resetState
             ? new ModuleDefinition(transaction.allocateObjectId(), target.module(), List.of())
             : previous;
+    if (catalog.findBinary(valid.binary().sha256()) == null) {
+      transaction.put(valid.binary());
+    }
+    Deployment deployment =
+        addVersion(
+            stream,
+            base,
+            VersionRules.createDeploy(base.versions(), number, valid.code(), nowMillis));
+    requireModuleQuota(tenant);
+    return deployment;
+  }
+
+  /** Adds no binary, so a tenant that is over its quota can still roll back. */
+  Deployment rollBack(RollBackModule request, long nowMillis) {
+    authorize(request);
+    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
+    ModuleDefinition module = getModule(stream, request.module());
+    Optional<ModuleDefinition.Version> version =
+        VersionRules.createRollback(
+            module, getNextVersionNumber(module), request.version(), request.isForced(), nowMillis);
+    return version.isEmpty()
+        ? new Deployment(module, false)
+        : addVersion(stream, module, version.get());
+  }
+
+  private int getNextVersionNumber(ModuleDefinition module) {
+    return module.getCurrentVersion().number() + 1;
+  }
+
+  /** Puts {@code base} with one more version into the stream, replacing the module of that name. */
+  private Deployment addVersion(
+      StreamRow stream, ModuleDefinition base, ModuleDefinition.Version version) {
     Checks.requireRoom(
         base.versions().size(),
         MAX_VERSIONS_PER_MODULE,
         "versions since the module's state was reset");
-    var version =
-        new ModuleDefinition.Version(number, binary.sha256(), binary.wasm().length, nowMillis);
     ModuleDefinition module =
         new ModuleDefinition(base.id(), base.name(), append(base.versions(), version));
-
     List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
+    ModuleDefinition previous = findModule(stream, module.name());
     if (previous == null) {
       Checks.requireRoom(modules.size(), Limits.MAX_MODULES_PER_STREAM, "modules per stream");
       modules.add(module);
     } else {
       modules.set(modules.indexOf(previous), module);
     }
-    if (catalog.findBinary(binary.sha256()) == null) {
-      transaction.put(binary);
-    }
     transaction.put(stream.withModules(modules));
-    requireModuleQuota(tenant);
-    return module;
-  }
-
-  /** Deploys version {@code number} again; 0 means the one before the current. */
-  ModuleDefinition rollBack(ModuleChange target, int number, long nowMillis) {
-    authorize(target);
-    StreamRow stream = Checks.getStream(catalog, principal, target.tenant(), target.stream());
-    ModuleDefinition module = getModule(stream, target.module());
-    int first = module.versions().getFirst().number();
-    int current = module.getCurrentVersion().number();
-    int chosen = number == 0 ? current - 1 : number;
-    if (chosen < first || chosen > current) {
-      throw new PawlException(
-          ErrorCode.NOT_FOUND,
-          "module %s has no version %d; it retains versions %d to %d, since its state was last reset"
-              .formatted(module.name(), chosen, first, current));
-    }
-    BinaryRow binary = requireNonNull(catalog.findBinary(module.getVersion(chosen).sha256()));
-    return deploy(target, binary, false, nowMillis);
+    return new Deployment(module, true);
   }
 
   Done removeModule(RemoveModule request) {
@@ -152,13 +164,18 @@ final class ModuleCommands {
             subscriptions));
   }
 
-  /** Counts a binary once, however many of the tenant's versions have it. */
+  /** Counts a binary once, however many versions have it: its size, or its image's if larger. */
   private void requireModuleQuota(TenantRow tenant) {
     Map<String, Integer> sizesBySha256 = new HashMap<>();
     for (StreamRow stream : transaction.getCatalog().getStreams(tenant)) {
       stream
           .getVersions()
-          .forEach(version -> sizesBySha256.put(version.sha256(), version.sizeBytes()));
+          .forEach(
+              version ->
+                  sizesBySha256.merge(
+                      version.sha256(),
+                      Math.max(version.sizeBytes(), version.imageBytes()),
+                      Math::max));
     }
     long totalBytes = sizesBySha256.values().stream().mapToLong(Integer::longValue).sum();
     if (totalBytes > tenant.quotas().moduleBytes()) {

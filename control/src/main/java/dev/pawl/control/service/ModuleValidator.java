@@ -2,9 +2,13 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Secrets;
+import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.InvalidModuleException;
 import java.util.ArrayDeque;
@@ -22,8 +26,10 @@ public final class ModuleValidator {
   private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
+  record ValidModule(BinaryRow binary, VersionRules.Code code) {}
+
   private record Upload(
-      byte[] wasm, Responder responder, BiConsumer<BinaryRow, Responder> onValid) {}
+      byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {}
 
   /** A tenant's deployments that have no answer yet. */
   private static final class Backlog {
@@ -48,7 +54,7 @@ public final class ModuleValidator {
    * cannot fill the background executor.
    */
   void validate(
-      int tenantId, byte[] wasm, Responder responder, BiConsumer<BinaryRow, Responder> onValid) {
+      int tenantId, byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {
     if (wasm.length > Limits.MAX_MODULE_BYTES) {
       responder.fail(
           ErrorCode.TOO_LARGE,
@@ -97,9 +103,16 @@ public final class ModuleValidator {
   private Runnable load(Upload upload) {
     Responder responder = upload.responder();
     try {
-      runtime.load(upload.wasm());
+      GuestModule module = runtime.load(upload.wasm(), ExecutionLevel.CURRENT);
       BinaryRow binary = new BinaryRow(Secrets.computeSha256(upload.wasm()), upload.wasm());
-      return () -> upload.onValid().accept(binary, responder);
+      var code =
+          new VersionRules.Code(
+              binary.sha256(),
+              upload.wasm().length,
+              ExecutionLevel.CURRENT.ordinal(),
+              module.getImageBytes(),
+              module.hasCallback(Callback.UPGRADE));
+      return () -> upload.onValid().accept(new ValidModule(binary, code), responder);
     } catch (InvalidModuleException e) {
       return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Transaction;
+import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
@@ -82,6 +84,25 @@ class CommandsTest {
   }
 
   @Test
+  void deployOfTheCurrentBinaryChangesNothingUnlessItResetsState() {
+    ModuleDefinition first = deploy("acme", "s", 10, false);
+    long version = catalog.getVersion();
+
+    assertThat(deploy("acme", "s", 10, false)).isEqualTo(first);
+    assertThat(catalog.getVersion()).isEqualTo(version);
+    assertThat(deploy("acme", "s", 10, true).id()).isNotEqualTo(first.id());
+  }
+
+  @Test
+  void tenantOverItsModuleQuotaCanRollBack() {
+    deploy("acme", "s", 10, false);
+    deploy("acme", "s", 20, false);
+    setModuleQuota(1);
+
+    assertThat(rollBack(0).getCurrentVersion().sizeBytes()).isEqualTo(10);
+  }
+
+  @Test
   void moduleQuotaCountsEachRetainedBinaryOnce() {
     setModuleQuota(100);
     deploy("acme", "s", 60, false);
@@ -147,7 +168,7 @@ class CommandsTest {
     assertFails(ErrorCode.PERMISSION_DENIED, () -> new RemoveStream("acme", "s").authorize(reader));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
-        () -> new RollBackModule("acme", "s", "m", 0).authorize(sender));
+        () -> new RollBackModule("acme", "s", "m", 0, false).authorize(sender));
     assertFails(
         ErrorCode.PERMISSION_DENIED,
         () -> new CreateToken("acme", Principal.Role.ADMIN, SECRET).authorize(reader));
@@ -191,17 +212,20 @@ class CommandsTest {
 
   private ModuleDefinition deploy(
       String tenantName, String stream, int sizeBytes, boolean resetState) {
-    ModuleChange target = new RollBackModule(tenantName, stream, "m", 0);
+    ModuleChange target = new RollBackModule(tenantName, stream, "m", 0, false);
     BinaryRow binary = new BinaryRow("size-" + sizeBytes, new byte[sizeBytes]);
+    var valid =
+        new ValidModule(binary, new VersionRules.Code(binary.sha256(), sizeBytes, 0, 0, false));
     return commit(
-        transaction ->
-            new ModuleCommands(transaction, OPERATOR).deploy(target, binary, resetState, 0));
+            transaction ->
+                new ModuleCommands(transaction, OPERATOR).deploy(target, valid, resetState, 0))
+        .module();
   }
 
   private ModuleDefinition rollBack(int version) {
-    ModuleChange target = new RollBackModule("acme", "s", "m", 0);
-    return commit(
-        transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(target, version, 0));
+    var request = new RollBackModule("acme", "s", "m", version, false);
+    return commit(transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(request, 0))
+        .module();
   }
 
   /** Applies the command's mutations as a follower would. */

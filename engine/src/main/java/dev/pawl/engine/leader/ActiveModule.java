@@ -30,7 +30,8 @@ final class ActiveModule {
   @Nullable GuestModule findCode(int version) {
     int index = currentVersion - version;
     if (codeNewestFirst[index] == null) {
-      codeNewestFirst[index] = provider.findModule(definition.getVersion(version).sha256());
+      ModuleDefinition.Version found = definition.getVersion(version);
+      codeNewestFirst[index] = provider.findModule(found.sha256(), found.executionLevel());
     }
     return codeNewestFirst[index];
   }

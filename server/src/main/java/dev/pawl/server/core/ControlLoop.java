@@ -8,6 +8,7 @@ import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.Mutation;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.controller.Controller;
 import dev.pawl.control.node.CatalogCopy;
@@ -254,8 +255,9 @@ final class ControlLoop implements NodeLoop {
     boolean hasRevokedToken = false;
     for (Mutation mutation : mutations) {
       switch (mutation.row()) {
-        case BinaryRow binary when mutation.isDeletion() -> modules.remove(binary.sha256());
-        case BinaryRow binary -> modules.add(binary);
+        case BinaryRow binary when mutation.isDeletion() -> modules.removeBinary(binary.sha256());
+        case StreamRow stream when !mutation.isDeletion() ->
+            modules.addVersions(stream, catalogCopy.getCatalog());
         case TokenRow _ -> hasRevokedToken |= mutation.isDeletion();
         case NodeRow _ -> hasNodeChanged = true;
         default -> {}

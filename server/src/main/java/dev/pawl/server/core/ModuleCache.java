@@ -1,7 +1,11 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.engine.ModuleProvider;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.InvalidModuleException;
@@ -12,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Compiles each of the catalog's binaries once, in the background. Thread-safe. */
+/**
+ * Compiles each of the catalog's binaries once per execution level, in the background. Thread-safe.
+ */
 final class ModuleCache implements ModuleProvider {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
 
@@ -20,9 +26,13 @@ final class ModuleCache implements ModuleProvider {
     volatile @Nullable GuestModule module;
   }
 
+  private record Key(String sha256, ExecutionLevel level) {}
+
+  private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
+
   private final GuestRuntime runtime;
   private final Executor backgroundExecutor;
-  private final Map<String, Slot> slotsBySha256 = new ConcurrentHashMap<>();
+  private final Map<Key, Slot> slotsByKey = new ConcurrentHashMap<>();
 
   ModuleCache(GuestRuntime runtime, Executor backgroundExecutor) {
     this.runtime = runtime;
@@ -30,25 +40,34 @@ final class ModuleCache implements ModuleProvider {
   }
 
   @Override
-  public @Nullable GuestModule findModule(String sha256) {
-    Slot slot = slotsBySha256.get(sha256);
+  public @Nullable GuestModule findModule(String sha256, int executionLevel) {
+    Slot slot = slotsByKey.get(new Key(sha256, LEVELS[executionLevel]));
     return slot == null ? null : slot.module;
   }
 
-  void add(BinaryRow binary) {
-    Slot slot = new Slot();
-    if (slotsBySha256.putIfAbsent(binary.sha256(), slot) == null) {
-      backgroundExecutor.execute(() -> compile(binary, slot));
+  /**
+   * Compiles the versions of {@code stream}, except those that {@code catalog} has dropped since.
+   */
+  void addVersions(StreamRow stream, Catalog catalog) {
+    for (ModuleDefinition.Version version : stream.getVersions()) {
+      Key key = new Key(version.sha256(), LEVELS[version.executionLevel()]);
+      BinaryRow binary = catalog.findBinary(version.sha256());
+      Slot slot = new Slot();
+      if (binary != null && slotsByKey.putIfAbsent(key, slot) == null) {
+        backgroundExecutor.execute(() -> compile(binary, key.level(), slot));
+      }
     }
   }
 
-  void remove(String sha256) {
-    slotsBySha256.remove(sha256);
+  void removeBinary(String sha256) {
+    for (ExecutionLevel level : LEVELS) {
+      slotsByKey.remove(new Key(sha256, level));
+    }
   }
 
-  private void compile(BinaryRow binary, Slot slot) {
+  private void compile(BinaryRow binary, ExecutionLevel level, Slot slot) {
     try {
-      slot.module = runtime.load(binary.wasm());
+      slot.module = runtime.load(binary.wasm(), level);
     } catch (InvalidModuleException e) {
       LOG.error("This build refuses deployed module {}, so its messages wait", binary.sha256(), e);
     }

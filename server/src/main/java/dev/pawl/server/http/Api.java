@@ -106,6 +106,12 @@ final class Api {
             Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
             Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state")
                 .withInputs(BODY),
+            Route.of(
+                "POST",
+                MODULE + "/rollback",
+                bindAdmin(CatalogEndpoints::rollBackModule),
+                "version",
+                "force"),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
             Route.of("GET", "/healthz", this::checkHealth),
             Route.of("GET", "/readyz", this::checkReadiness),

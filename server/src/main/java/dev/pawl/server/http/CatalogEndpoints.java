@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
+import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.ModuleDefinition;
@@ -78,10 +79,30 @@ final class CatalogEndpoints {
   static FullHttpResponse deployModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     boolean resetsState = exchange.getBooleanParameter("reset_state", false);
+    return describeDeployment(
+        admin.deployVersion(
+            path.tenant(), path.stream(), path.module(), exchange.readBody(), resetsState));
+  }
+
+  static FullHttpResponse rollBackModule(Exchange exchange, Admin admin) {
+    ModulePath path = ModulePath.of(exchange);
+    String version = exchange.findQueryParameter("version");
+    if (version != null && !version.matches("[1-9][0-9]{0,8}")) {
+      throw Problems.createInvalidArgument(
+          "version is '" + version + "', but must be a positive integer");
+    }
+    return describeDeployment(
+        admin.restoreVersion(
+            path.tenant(),
+            path.stream(),
+            path.module(),
+            version == null ? 0 : Integer.parseInt(version),
+            exchange.getBooleanParameter("force", false)));
+  }
+
+  private static FullHttpResponse describeDeployment(Deployment deployment) {
     return Responses.createJson(
-        describeModule(
-            admin.deployModule(
-                path.tenant(), path.stream(), path.module(), exchange.readBody(), resetsState)));
+        describeModule(deployment.module()).put("changed", deployment.isChanged()));
   }
 
   static FullHttpResponse removeModule(Exchange exchange, Admin admin) {

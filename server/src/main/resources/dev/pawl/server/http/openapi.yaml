@@ -215,7 +215,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     put:
       operationId: deployModule
-      summary: Deploys a new version of a module, and creates its stream if needed.
+      summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
       requestBody:
@@ -223,13 +223,27 @@ paths:
         content:
           application/wasm: { schema: {} }
       responses:
-        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Module" } } } }
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: removeModule
       summary: Removes a module and its instances.
       responses:
         "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/rollback:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: rollBackModule
+      summary: Returns to an earlier version's binary, as a new version. A repeat changes nothing.
+      parameters:
+        - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy." }
+        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that a later on_upgrade converted, with their state unchanged." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /healthz:
     get:
@@ -361,6 +375,16 @@ components:
         sha256: { type: string }
         size_bytes: { type: integer, format: int64 }
         deployed_at_millis: { type: integer, format: int64 }
+    Deployment:
+      type: object
+      required: [name, version, sha256, size_bytes, deployed_at_millis, changed]
+      properties:
+        name: { type: string }
+        version: { type: integer, format: int64 }
+        sha256: { type: string }
+        size_bytes: { type: integer, format: int64 }
+        deployed_at_millis: { type: integer, format: int64 }
+        changed: { type: boolean, description: "False if the module had this binary already, so that no version was added." }
     Stream:
       type: object
       required: [name, modules]

@@ -84,7 +84,7 @@ class CatalogServiceTest {
         () -> IntStream.rangeClosed(1, 3).allMatch(nodeId -> getStream(nodeId).isHeld()), 1_000);
 
     assertThat(getStream(leaderId).modules().getFirst().versions()).hasSize(1);
-    assertThat(cluster.await(replacement).versions()).hasSize(2);
+    assertThat(cluster.await(replacement).module().versions()).hasSize(2);
     assertThat(cluster.callCatalog(new DescribeStream("acme", "s")).isHeld()).isFalse();
   }
 
@@ -106,7 +106,7 @@ class CatalogServiceTest {
                         leaderId, Principal.OPERATOR, requests.get(index), changeIds.get(index)))
             .toList();
 
-    assertThat(replies).allMatch(reply -> cluster.await(reply).versions().size() == 2);
+    assertThat(replies).allMatch(reply -> cluster.await(reply).module().versions().size() == 2);
     // A round of its own would cost each change three revisions.
     assertThat(cluster.findProcess(leaderId).node.findDefinitions().getRevision() - revisionBefore)
         .isLessThan(2L * streams.size());
@@ -136,7 +136,7 @@ class CatalogServiceTest {
     cluster.await(cluster.submit(leaderId, other, createToken("other")));
     cluster.callCatalog(createToken("acme"));
     cluster.events.runFor(1_000);
-    assertThat(cluster.await(cluster.submit(leaderId, acme, createDeploy("s"))).versions())
+    assertThat(cluster.await(cluster.submit(leaderId, acme, createDeploy("s"))).module().versions())
         .hasSize(1);
   }
 
@@ -161,7 +161,7 @@ class CatalogServiceTest {
     cluster.events.runUntil(() -> !getStream(followerId).isHeld(), 10_000);
 
     assertThat(getStream(followerId).modules().getFirst().versions()).hasSize(1);
-    assertThat(cluster.callCatalog(replacement).versions()).hasSize(2);
+    assertThat(cluster.callCatalog(replacement).module().versions()).hasSize(2);
   }
 
   @Test
@@ -238,7 +238,7 @@ class CatalogServiceTest {
             new RevokeToken(tokenId),
             new ListTokens("acme"),
             createDeploy("s"),
-            new RollBackModule("acme", "s", "m", 1),
+            new RollBackModule("acme", "s", "m", 1, false),
             new RemoveModule("acme", "s", "m"),
             new RemoveStream("acme", "s"),
             new DescribeStream("acme", "s"),

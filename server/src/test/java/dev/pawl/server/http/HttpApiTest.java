@@ -26,6 +26,27 @@ import org.junit.jupiter.api.Test;
 
 class HttpApiTest extends HttpTestBase {
   @Test
+  void aRepeatedDeployOrRollbackSaysThatNothingChanged() throws Exception {
+    Caller caller = createTenant("versions");
+    byte[] other = WatCompiler.compile(ECHO_WAT.replaceFirst("\\)\\s*$", "(func))"));
+    try (PawlClient client = cluster.connect()) {
+      assertThat(
+              client.getAdmin().deployVersion("versions", "gps", "echo", other, false).isChanged())
+          .isTrue();
+      assertThat(
+              client.getAdmin().deployVersion("versions", "gps", "echo", other, false).isChanged())
+          .isFalse();
+    }
+
+    assertThat(caller.callSuccessfully("POST", "/modules/echo/rollback", ""))
+        .contains("\"version\":3", "\"changed\":true");
+    assertThat(caller.callSuccessfully("POST", "/modules/echo/rollback?version=1", ""))
+        .contains("\"version\":3", "\"changed\":false");
+    assertProblem(
+        caller.call("POST", "/modules/echo/rollback?version=x", ""), 400, "INVALID_ARGUMENT");
+  }
+
+  @Test
   void payloadsArriveAsFromTheCommandLineAndInstancesCanBeManaged() throws Exception {
     Caller caller = createTenant("instances");
     String body =

@@ -121,18 +121,21 @@ final class CatalogSteps {
           boolean hasNewId = resetsState || !state.has(path);
           return new Result(hasNewId ? put(next, path + "id/", UNBOUND) : next, sha256);
         },
-        reply -> reply.getCurrentVersion().sha256());
+        reply -> reply.module().getCurrentVersion().sha256());
   }
 
   /** Which binary it returns to is {@link VersionChecker}'s concern. */
   Step<?> rollBackModule(String stream, String module) {
     String path = getModulePath(stream, module);
     return new Step<>(
-        new RollBackModule(tenant, stream, module, 0),
+        new RollBackModule(tenant, stream, module, 0, false),
         path,
         (state, reply) ->
             new Result(
-                put(state, path, reply == null ? UNBOUND : reply.getCurrentVersion().sha256()),
+                put(
+                    state,
+                    path,
+                    reply == null ? UNBOUND : reply.module().getCurrentVersion().sha256()),
                 DONE),
         _ -> DONE);
   }

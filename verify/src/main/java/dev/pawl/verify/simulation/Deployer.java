@@ -62,12 +62,12 @@ final class Deployer {
     client.callUntilSuccess(
         Frames.CATALOG_GROUP,
         new DeployModule(tenant, stream, module, version.getWasm(), version.resetsState()),
-        definition -> {
+        deployment -> {
           Invariant.P3_ATOMIC_REPLACEMENT.require(
-              definition.getCurrentVersion().number() == version.number(),
+              deployment.module().getCurrentVersion().number() == version.number(),
               "the deploy of %s returned %s",
               version,
-              definition);
+              deployment);
           environment.addTrace("deployed " + this);
           Interval interval = new Interval(startNanos, environment.getNowNanos());
           history.deployments.add(new Deployment(stream, module, version, interval));

@@ -1,0 +1,83 @@
+package dev.pawl.control.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Gives the versions that release 0.1.0 deployed the layouts that {@link VersionRules} would have.
+ * That takes their binaries, which {@link CatalogFormat1} does not have when it reads a row.
+ */
+final class Format1Layouts {
+  /** The layout of a version as it is read from format 1. */
+  static final int UNASSIGNED = 0;
+
+  private static final int WASM_HEADER_BYTES = 8;
+  private static final int EXPORT_SECTION_ID = 7;
+  private static final int FUNCTION_EXPORT_KIND = 0;
+
+  private Format1Layouts() {}
+
+  /** A binary is put before the first row that names it, and its key sorts before a stream's. */
+  static StreamRow assignLayouts(StreamRow stream, Map<String, BinaryRow> binariesBySha256) {
+    List<ModuleDefinition> modules = stream.definition().modules();
+    if (modules.isEmpty() || modules.getFirst().getCurrentVersion().layout() != UNASSIGNED) {
+      return stream;
+    }
+    return stream.withModules(
+        modules.stream().map(module -> assignLayouts(module, binariesBySha256)).toList());
+  }
+
+  /** Format 1 cannot tell a rollback from a deploy, so a return to a binary counts as one. */
+  private static ModuleDefinition assignLayouts(
+      ModuleDefinition module, Map<String, BinaryRow> binariesBySha256) {
+    List<Version> versions = new ArrayList<>();
+    for (Version stored : module.versions()) {
+      String sha256 = stored.sha256();
+      Optional<Version> earlier = VersionRules.findVersion(versions, sha256);
+      boolean isRepeatedDeploy =
+          earlier.isPresent()
+              && versions.getLast().sha256().equals(sha256)
+              && !versions.getLast().isRollback();
+      if (earlier.isPresent() && !isRepeatedDeploy) {
+        versions.add(
+            VersionRules.restoreVersion(
+                earlier.get(), stored.number(), false, stored.deployedAtMillis()));
+      } else {
+        byte[] wasm = requireNonNull(binariesBySha256.get(sha256), sha256).wasm();
+        var code =
+            new VersionRules.Code(
+                sha256, stored.sizeBytes(), stored.executionLevel(), 0, exportsUpgrade(wasm));
+        versions.add(
+            VersionRules.createDeploy(versions, stored.number(), code, stored.deployedAtMillis()));
+      }
+    }
+    return new ModuleDefinition(module.id(), module.name(), List.copyOf(versions));
+  }
+
+  /** Reads only the export section of a valid binary, since loading it would block the catalog. */
+  private static boolean exportsUpgrade(byte[] wasm) {
+    WireReader reader = new WireReader(wasm, WASM_HEADER_BYTES, wasm.length);
+    while (reader.readByte() != EXPORT_SECTION_ID) {
+      reader.skip(reader.readCount());
+    }
+    reader.readCount();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      String name = reader.readString();
+      int kind = reader.readByte();
+      reader.readCount();
+      if (name.equals("on_upgrade") && kind == FUNCTION_EXPORT_KIND) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

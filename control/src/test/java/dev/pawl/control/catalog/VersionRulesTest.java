@@ -1,0 +1,105 @@
+package dev.pawl.control.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.VersionRules.Code;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A binary whose name starts with {@code up} exports {@code on_upgrade}. */
+class VersionRulesTest {
+  private final List<Version> versions = new ArrayList<>();
+
+  @Test
+  void onlyANewBinaryWithUpgradeStartsALayout() {
+    deploy("a", "b", "up1", "c", "up2", "up1", "d", "a");
+
+    assertThat(versions).map(Version::layout).containsExactly(1, 1, 3, 3, 5, 3, 3, 1);
+  }
+
+  @Test
+  void sameBinaryAtANewExecutionLevelIsANewVersionOfTheSameLayout() {
+    deploy("a", "up1");
+    Code newLevel = new Code("up1", 0, 1, 0, true);
+
+    assertThat(VersionRules.isCurrent(getModule(), createCode("up1"))).isTrue();
+    assertThat(VersionRules.isCurrent(getModule(), newLevel)).isFalse();
+    versions.add(VersionRules.createDeploy(versions, 3, newLevel, 0));
+    assertThat(versions.getLast().layout()).isEqualTo(2);
+    assertThat(rollBack(0, false)).map(Version::executionLevel).hasValue(0);
+  }
+
+  @Test
+  void repeatedRollbackChangesNothingUnlessItAddsForceOrNamesAVersion() {
+    deploy("a", "b", "up1");
+
+    assertThat(rollBack(0, false)).map(Version::sha256).hasValue("b");
+    assertThat(rollBack(0, false)).isEmpty();
+    assertThat(rollBack(2, false)).isEmpty();
+    assertThat(rollBack(0, true)).map(Version::sha256).hasValue("b");
+    assertThat(rollBack(0, true)).isEmpty();
+    assertThat(rollBack(0, false)).isEmpty();
+    assertThat(rollBack(1, false)).map(Version::sha256).hasValue("a");
+  }
+
+  @Test
+  void rollbackNeedsAnEarlierVersion() {
+    deploy("a");
+
+    assertThatThrownBy(() -> rollBack(0, false)).hasMessageContaining("no other binary");
+    assertThatThrownBy(() -> rollBack(2, false)).hasMessageContaining("no version 2");
+  }
+
+  @Test
+  void versionsOfFormat1GetTheirLayoutsFromTheirBinaries() throws InvalidModuleException {
+    List<Mutation> mutations = new ArrayList<>();
+    for (String name : List.of("a", "up1", "up1", "b", "up2", "b")) {
+      String export = name.startsWith("up") ? "on_upgrade" : "on_timer";
+      String wat =
+          "(module (memory (export \"memory\") 1) (func (export \"%s\") (param i32)))"
+              .formatted(export);
+      mutations.add(new Mutation(new BinaryRow(name, WatCompiler.compile(wat)), false));
+      versions.add(
+          new Version(versions.size() + 1, name, 0, 0, Format1Layouts.UNASSIGNED, 0, 0, 0, false));
+    }
+    var stream = new StreamDefinition(1, 1, "t", "s", false, List.of(getModule()), List.of());
+    mutations.add(new Mutation(new StreamRow(stream), false));
+
+    List<Version> migrated = Catalog.EMPTY.apply(mutations).findStreamRow(1).getVersions();
+
+    assertThat(migrated).map(Version::layout).containsExactly(1, 2, 2, 2, 5, 2);
+    assertThat(migrated).map(Version::restoredNumber).containsExactly(0, 0, 0, 0, 0, 4);
+    assertThat(migrated).map(Version::executionLevel).containsOnly(0);
+  }
+
+  private void deploy(String... names) {
+    for (String name : names) {
+      versions.add(VersionRules.createDeploy(versions, versions.size() + 1, createCode(name), 0));
+    }
+  }
+
+  private Optional<Version> rollBack(int targetNumber, boolean isForced) {
+    Optional<Version> version =
+        VersionRules.createRollback(getModule(), versions.size() + 1, targetNumber, isForced, 0);
+    version.ifPresent(versions::add);
+    return version;
+  }
+
+  private ModuleDefinition getModule() {
+    return new ModuleDefinition(1, "m", List.copyOf(versions));
+  }
+
+  private static Code createCode(String name) {
+    return new Code(name, 0, 0, 0, name.startsWith("up"));
+  }
+}
