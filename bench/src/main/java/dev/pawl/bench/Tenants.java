@@ -56,7 +56,8 @@ final class Tenants {
       admin.deployModule(name, STREAM, moduleNames.get(index), wasm, /* resetState= */ false);
     }
     streamIds[tenant] = admin.describeStream(name, STREAM).id();
-    admin.deleteSubscription(streamIds[tenant], Subscription.DEFAULT_NAME);
+    admin.deleteSubscription(
+        streamIds[tenant], Subscription.DEFAULT_NAME, /* discardsUnread= */ true);
   }
 
   /** Creates a tenant that {@link #removeAll} removes, and returns its full name. */
@@ -74,7 +75,8 @@ final class Tenants {
   /** Removes everything that this object created. */
   void removeAll() {
     if (hasSubscription) {
-      admin.deleteSubscription(PartitionRequest.ALL_STREAMS, getSubscriptionName());
+      admin.deleteSubscription(
+          PartitionRequest.ALL_STREAMS, getSubscriptionName(), /* discardsUnread= */ true);
     }
     Concurrently.forEach(List.copyOf(createdNames), CATALOG_CONCURRENCY, this::removeTenant);
   }

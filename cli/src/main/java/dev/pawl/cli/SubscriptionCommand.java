@@ -80,9 +80,14 @@ final class SubscriptionCommand {
 
   @Command(name = "delete", description = "Deletes a subscription, and releases its outputs.")
   static final class Delete extends OneSubscription {
+    @Option(
+        names = "--discard-unread",
+        description = "Deletes it even if no other subscription retains its uncommitted outputs.")
+    private boolean discardsUnread;
+
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().deleteSubscription(findStreamId(client), getName());
+      client.getAdmin().deleteSubscription(findStreamId(client), getName(), discardsUnread);
       printer.printOutcome("Deleted subscription " + getName() + ".", createRow(getName()));
     }
   }

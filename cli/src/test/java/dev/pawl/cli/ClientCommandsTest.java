@@ -83,6 +83,39 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void lastSubscriptionWithUnreadOutputsIsDeletedOnlyIfConfirmed() throws IOException {
+    sendPayloads("truck", "a", "b");
+
+    run("subscription", "delete", stream, "default")
+        .assertFailure("CONFIRMATION_REQUIRED", "--discard-unread");
+    assertThat(run("outputs", stream, "--subscription", "default", "--json").parseRows())
+        .hasSize(2);
+    run("subscription", "delete", stream, "default").assertSuccess();
+
+    run("subscription", "create", stream, "late").assertSuccess();
+    sendPayloads("truck", "c");
+    run("subscription", "delete", stream, "late", "--discard-unread").assertSuccess();
+    assertThat(run("subscription", "list", stream, "--json").parseRows()).isEmpty();
+  }
+
+  @Test
+  void resubmittingAllContinuesPastDeadLettersThatCannotRunOrTrapAgain() throws IOException {
+    String removed = stream + "/removed";
+    run("module", "deploy", removed, directory.resolve("appender.wat").toString()).assertSuccess();
+    sendPayloads("truck", "a", "!b", "!c");
+    run("module", "remove", removed).assertSuccess();
+
+    run("dead-letter", "resubmit", stream, "--all")
+        .assertFailure("no longer has module", "CALLBACK_TRAPPED", "4 of 4 dead letters failed");
+    deployAppender('?').assertSuccess();
+    run("dead-letter", "resubmit", stream, "--all").assertFailure("2 of 4 dead letters failed");
+
+    assertThat(getState("truck")).isEqualTo("a!b!c");
+    assertThat(run("dead-letter", "list", stream, "--json").parseColumn("module"))
+        .containsExactly("removed", "removed");
+  }
+
+  @Test
   void changesInstances() throws IOException {
     sendPayloads("truck", "a");
     run("instance", "evict", module, "truck").assertSuccess();

@@ -31,6 +31,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
@@ -38,6 +39,7 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.SoleBacklog;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -176,7 +178,28 @@ public final class Admin {
     return callCatalog(new ListSubscriptions(streamId)).subscriptions();
   }
 
+  /**
+   * Deletes a subscription, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} if it has
+   * uncommitted outputs that no other subscription retains.
+   */
   public void deleteSubscription(int streamId, String name) {
+    deleteSubscription(streamId, name, /* discardsUnread= */ false);
+  }
+
+  public void deleteSubscription(int streamId, String name, boolean discardsUnread) {
+    long unreadBytes =
+        discardsUnread
+            ? 0
+            : PawlClient.await(client.callPartitions(new GetSoleBacklog(streamId, name))).stream()
+                .mapToLong(SoleBacklog::sizeBytes)
+                .sum();
+    if (unreadBytes > 0) {
+      throw new PawlException(
+          ErrorCode.CONFIRMATION_REQUIRED,
+          ("only subscription %s retains %d bytes of outputs that it has not committed; read them,"
+                  + " create another subscription, or discard them with --discard-unread")
+              .formatted(name, unreadBytes));
+    }
     callCatalog(new DeleteSubscription(streamId, name));
   }
 
@@ -258,7 +281,10 @@ public final class Admin {
     return listings.listDeadLetters(findStreamId(tenant, stream), pageToken);
   }
 
-  /** Runs a dead letter's callback again. {@code id} is from {@link DeadLetter#getId}. */
+  /**
+   * Runs a dead letter's callback again. {@code id} is from {@link DeadLetter#getId}. If it traps
+   * again, this fails with {@link ErrorCode#CALLBACK_TRAPPED}.
+   */
   public void resubmitDeadLetter(String tenant, String stream, String id) {
     removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ false);
   }

@@ -79,6 +79,9 @@ final class FakeCluster implements AutoCloseable {
   /** Sequences whose messages are applied, but get no answer. */
   final Set<Long> unansweredSequences = ConcurrentHashMap.newKeySet();
 
+  /** Their reads of outputs fail as unavailable. */
+  final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger sendFrameCount = new AtomicInteger();
   final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
 
@@ -328,6 +331,9 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private OutputPage readOutputs(int partition, ReadOutputs read) {
+    if (unreadablePartitions.contains(partition)) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
+    }
     List<Output> outputs = outputsByPartition.get(partition);
     long stored = read.subscription() == null ? 0 : committedCursors[partition];
     int start = (int) (read.cursor() == PartitionRequest.STORED_CURSOR ? stored : read.cursor());

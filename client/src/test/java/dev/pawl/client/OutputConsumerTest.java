@@ -68,6 +68,65 @@ class OutputConsumerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void cursorFromBeforeTheFirstPollDoesNotMoveWithALaterCommit() {
+    ConsumerOptions options = TO_END.withSubscription("alerts");
+    sendMessages(200);
+    OutputConsumer consumer = client.createConsumer(options);
+    Cursor start = consumer.getCursor();
+    readAll(consumer);
+    consumer.commit();
+
+    assertThat(readAll(client.createConsumer(options.withCursor(start)))).hasSize(200);
+  }
+
+  @Test
+  void unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn() {
+    sendMessages(200);
+    long unreadableCount =
+        cluster.getOutputs().stream().filter(output -> output.partition() == 1).count();
+    cluster.unreadablePartitions.add(1);
+    Cursor cursor;
+    try (OutputConsumer consumer =
+        client.createConsumer(ConsumerOptions.of(1).withSubscription("alerts"))) {
+      for (int count = 0; count < 200 - unreadableCount; ) {
+        count += consumer.poll(POLL_TIMEOUT).size();
+      }
+      cursor = consumer.getCursor();
+    }
+    cluster.unreadablePartitions.clear();
+    ConsumerOptions options = TO_END.withSubscription("alerts");
+    OutputConsumer other = client.createConsumer(options);
+    readAll(other);
+    other.commit();
+
+    assertThat(readAll(client.createConsumer(options.withCursor(cursor))))
+        .hasSize((int) unreadableCount)
+        .allMatch(output -> output.partition() == 1);
+  }
+
+  @Test
+  void resumesFromACursorOfRelease010UnlessItIsFromAnotherCluster() {
+    sendMessages(200);
+    // Its sequences are 3, 0, the stored cursor, 10, 1 and 2.
+    Cursor cursor = Cursor.parse("AfnDp3EEAQALAgM");
+
+    assertThat(readAll(client.createConsumer(TO_END.withCursor(cursor)))).hasSize(200 - 16);
+    assertFails(
+        () -> client.createConsumer(TO_END.withCursor(Cursor.parse("AampgpsHBAEACwID"))),
+        ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void cursorTextKeepsCheckedPositionsAndIsRefusedIfCutShort() {
+    Cursor cursor = new Cursor(7, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
+    String text = cursor.encode();
+
+    assertThat(Cursor.parse(text)).isEqualTo(cursor);
+    assertFails(
+        () -> Cursor.parse(text.substring(0, text.length() - 1)), ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
   void refusesForeignMalformedAndExpiredCursors() {
     Cursor cursor = client.createConsumer(TO_END).getCursor();
     Cursor expired = cursor.advance(new Output(1, 99, "", "", "", "", 0, 0, Bytes.EMPTY));

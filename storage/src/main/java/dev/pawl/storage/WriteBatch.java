@@ -22,8 +22,8 @@ public final class WriteBatch {
     buffer.deleteRange(range);
   }
 
-  public int getSizeBytes() {
-    return Math.clamp(buffer.getSizeBytes(), 0, Integer.MAX_VALUE);
+  public long getSizeBytes() {
+    return buffer.getSizeBytes();
   }
 
   /** Returns the encoded changes, for the state store. */

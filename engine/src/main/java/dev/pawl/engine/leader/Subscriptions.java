@@ -130,6 +130,9 @@ final class Subscriptions {
 
   /** Runs at the end of each turn, and so also after each load of outputs. */
   void continueTrims() {
+    if (trims.isEmpty() || leader.replica().isHandingOver()) {
+      return;
+    }
     trims.removeIf(
         trim -> {
           trim.streamIds().removeIfInt(this::trimLoadedOutputs);

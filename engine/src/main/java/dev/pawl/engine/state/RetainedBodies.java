@@ -37,10 +37,13 @@ public final class RetainedBodies {
       byte[] input,
       String reason) {}
 
+  private static final int TYPICAL_FIELD_BYTES = 64;
+
   private RetainedBodies() {}
 
   static byte[] encode(OutputBody output) {
-    WireWriter writer = new WireWriter().writeString(output.module()).writeString(output.key());
+    WireWriter writer = new WireWriter(TYPICAL_FIELD_BYTES + output.payload().length);
+    writer.writeString(output.module()).writeString(output.key());
     writer.writeVarint(output.generation()).writeVarint(output.timeMillis());
     return writer.writeSized(output.payload()).toByteArray();
   }

@@ -217,7 +217,17 @@ final class Api {
   private Principal authenticate(Exchange exchange) throws IOException {
     Principal principal = PawlClient.await(node.authenticate(getBearerToken(exchange))).principal();
     exchange.admit(principal);
+    exchange.setTokenCheck(() -> !isRevoked(getBearerToken(exchange)));
     return principal;
+  }
+
+  private boolean isRevoked(String token) {
+    try {
+      PawlClient.await(node.authenticate(token));
+      return false;
+    } catch (PawlException e) {
+      return e.getCode() == ErrorCode.UNAUTHENTICATED;
+    }
   }
 
   private static String getBearerToken(Exchange exchange) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class Exchange implements AutoCloseable {
   private final Map<String, String> queryParameters = new HashMap<>();
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
+  private BooleanSupplier isTokenValid = () -> false;
   private long heldBodyBytes;
   private boolean isAwaitingContinue;
   private boolean isBodyRead;
@@ -74,6 +76,11 @@ final class Exchange implements AutoCloseable {
   void admit(Principal caller) throws IOException {
     connections.startRequest(connection, caller.tenantId());
     principal = caller;
+  }
+
+  /** An event stream waits for a slow reader for as long as {@code isTokenValid} holds. */
+  void setTokenCheck(BooleanSupplier isTokenValid) {
+    this.isTokenValid = isTokenValid;
   }
 
   /** Returns the caller of an admitted request. */
@@ -189,7 +196,7 @@ final class Exchange implements AutoCloseable {
       HttpUtil.setTransferEncodingChunked(head, isChunked);
       writeHead(head);
     }
-    connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(events)));
+    connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(events)), isTokenValid);
   }
 
   void writeEvents(String events) throws IOException {
@@ -213,7 +220,7 @@ final class Exchange implements AutoCloseable {
   boolean finishRequest() throws IOException {
     close();
     if (isStreaming) {
-      connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
+      connection.write(LastHttpContent.EMPTY_LAST_CONTENT, isTokenValid);
     }
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT_NANOS;
     while (!isBodyRead && !isAwaitingContinue && System.nanoTime() - deadlineNanos < 0) {
@@ -261,7 +268,7 @@ final class Exchange implements AutoCloseable {
         .headers()
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff");
-    connection.write(response);
+    connection.write(response, () -> isStreaming && isTokenValid.getAsBoolean());
   }
 
   /** Raises the reserved memory to {@code sizeBytes}, or throws. */

@@ -10,17 +10,17 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Blocking reads and writes on a channel, for the connection's virtual thread. The channel is read
  * only on demand, so a client cannot send faster than its requests are handled.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final long WRITE_TIMEOUT_SECONDS = 30;
-
   sealed interface Event {}
 
   private record Head(HttpRequest request) implements Event {}
@@ -31,10 +31,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private record EndOfInput() implements Event {}
 
   private final Channel channel;
+  private final Duration writeTimeout;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
-  HttpConnection(Channel channel) {
+  HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
+    this.writeTimeout = writeTimeout;
   }
 
   HttpRequest readHead(long deadlineNanos) throws IOException {
@@ -53,9 +55,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Returns once the kernel has accepted the message. */
   void write(HttpObject message) throws IOException {
+    write(message, () -> false);
+  }
+
+  /** Like {@link #write(HttpObject)}, but asks {@code keepsWaiting} after each timeout. */
+  void write(HttpObject message, BooleanSupplier keepsWaiting) throws IOException {
     ChannelFuture written = channel.writeAndFlush(message);
-    if (!written.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        || !written.isSuccess()) {
+    while (!written.awaitUninterruptibly(writeTimeout.toMillis())) {
+      if (!keepsWaiting.getAsBoolean()) {
+        break;
+      }
+    }
+    if (!written.isSuccess()) {
       throw new IOException("the response could not be written", written.cause());
     }
   }

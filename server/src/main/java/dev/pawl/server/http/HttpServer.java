@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -22,6 +23,8 @@ public final class HttpServer {
 
   /** Request bodies may fill one part in this many of the heap. */
   private static final int BODY_HEAP_DIVISOR = 32;
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Api api;
   private final ConnectionTable connections = new ConnectionTable();
@@ -49,7 +52,7 @@ public final class HttpServer {
   }
 
   private void accept(Channel channel) {
-    HttpConnection connection = new HttpConnection(channel);
+    HttpConnection connection = new HttpConnection(channel, WRITE_TIMEOUT);
     connections.add(connection);
     channel.config().setAutoRead(false);
     HttpDecoderConfig decoderConfig =

@@ -176,6 +176,22 @@ class HttpApiTest extends HttpTestBase {
   }
 
   @Test
+  void everyEventIdExpiresOnceALaterOutputIsDropped() throws Exception {
+    Caller caller = createTenant("expiry");
+    caller.callSuccessfully("POST", "/messages", createBatch(10));
+    List<String> ids = readEventFields(caller, "id", "");
+    caller.callSuccessfully("PUT", "/subscriptions/default/cursor", ids.getLast());
+
+    for (String query : List.of("?follow=false", "?subscription=default")) {
+      for (String id : ids.subList(0, 9)) {
+        assertProblem(
+            caller.call("GET", "/outputs" + query, "", "Last-Event-ID", id), 410, "CURSOR_EXPIRED");
+      }
+    }
+    assertThat(readEventFields(caller, "id", "", "Last-Event-ID", ids.getLast())).isEmpty();
+  }
+
+  @Test
   void aConsumerThatDiscardsPagesStillReadsEveryOutputOnce() throws Exception {
     createTenant("buffer").callSuccessfully("POST", "/messages", createBatch(100));
     List<Output> outputs = new ArrayList<>();
