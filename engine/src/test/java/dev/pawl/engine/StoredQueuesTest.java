@@ -75,7 +75,9 @@ class StoredQueuesTest {
         }
         default -> {
           int count = 1 + random.nextInt(60);
-          partition.send(streamId, "k", "emit x;".repeat(count));
+          // Keeps the tenant within its fuel quota.
+          partition.advanceMillis(5);
+          assertThat(partition.send(streamId, "k", "emit x;".repeat(count))).isEqualTo("APPLIED");
           for (; count > 0; count--) {
             streamIdsBySequence.put(++lastSequence, streamId);
           }

@@ -1,7 +1,8 @@
 package dev.pawl.engine.guest;
 
+import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.log.Timers;
@@ -28,21 +29,21 @@ public final class CallbackContext implements GuestHost {
 
   // What the host's own work costs, in fuel, besides one per byte.
   private static final long CHECKPOINT_FUEL = 300;
-  private static final long TEXT_FUEL = 600;
+  private static final long TYPED_EFFECT_FUEL = 600;
   private static final long TIMER_FUEL = 2_000;
 
   private final GuestExecutor executor;
   private final StagedBytes state = new StagedBytes(Limits.MAX_STATE_BYTES);
   private final StagedBytes timers =
       new StagedBytes(Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES);
-  private final WireWriter texts = new WireWriter();
-  private final WireWriter effects = new WireWriter();
+  private final WireWriter typedEffects = new WireWriter();
   private final Slice logLine = new Slice();
   private Invocation invocation = new Invocation();
   private LogSink logSink = LogSink.DISCARD;
-  private int textCount;
+  private int typedEffectCount;
   private int outputBytes;
-  private long randomState;
+  private int effectBytes;
+  private long randomCount;
 
   public CallbackContext(GuestExecutor executor) {
     this.executor = executor;
@@ -51,6 +52,7 @@ public final class CallbackContext implements GuestHost {
   /**
    * Runs a callback on an instance's state and timers.
    *
+   * @param effects an empty buffer, which receives the effects of a {@link Checkpoint}
    * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
    */
   public @Nullable Trap run(
@@ -59,29 +61,38 @@ public final class CallbackContext implements GuestHost {
       Invocation newInvocation,
       Slice oldState,
       Slice oldTimers,
-      LogSink newLogSink) {
+      LogSink newLogSink,
+      WireWriter effects) {
     invocation = newInvocation;
     logSink = newLogSink;
-    randomState = invocation.getSeed();
+    randomCount = 0;
     discardEffects(oldState, oldTimers);
-    Trap trap =
-        executor.run(
-            module,
-            invocation.getCallback(),
-            invocation.getArgument(),
-            GuestExecutor.DEFAULT_FUEL_LIMIT,
-            this);
+    Trap trap = runExport(module);
     if (trap != null) {
       discardEffects(oldState, oldTimers);
-      texts.writeString(String.valueOf(trap.getMessage()));
-      textCount = 1;
+      EffectCursor.writeTrap(
+          typedEffects, invocation.getInput(), String.valueOf(trap.getMessage()));
+      typedEffectCount = 1;
     }
-    effects.truncate(0);
     state.writeDelta(effects);
     timers.writeDelta(effects);
-    effects.writeVarint(textCount);
-    if (textCount > 0) {
-      effects.writeString(moduleName).writeRaw(texts.getArray(), 0, texts.getSize());
+    if (typedEffectCount > 0) {
+      effects.writeString(moduleName).writeRaw(typedEffects.getArray(), 0, typedEffects.getSize());
+    }
+    effectBytes = effects.getSize();
+    return trap;
+  }
+
+  private @Nullable Trap runExport(GuestModule module) {
+    Callback callback = invocation.getCallback();
+    Trap trap =
+        executor.run(
+            module, callback, invocation.getArgument(), GuestExecutor.DEFAULT_FUEL_LIMIT, this);
+    if (callback == Callback.TIMER
+        && !module.hasCallback(callback)
+        && !invocation.isMissingExportAllowed()) {
+      return new Trap(
+          "module version " + invocation.getModuleVersion() + " does not export on_timer");
     }
     return trap;
   }
@@ -89,17 +100,17 @@ public final class CallbackContext implements GuestHost {
   private void discardEffects(Slice oldState, Slice oldTimers) {
     state.reset(oldState);
     timers.reset(oldTimers);
-    texts.truncate(0);
-    textCount = 0;
+    typedEffects.truncate(0);
+    typedEffectCount = 0;
     outputBytes = 0;
     if (invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted()) {
       cancelTimer(invocation.getArgument());
     }
   }
 
-  /** Returns the last callback's effects, in the form of a {@link RecordType#CHECKPOINT}. */
-  public WireWriter getEffects() {
-    return effects;
+  /** Returns whether the last callback drew a random value. */
+  public boolean hasUsedSeed() {
+    return randomCount > 0;
   }
 
   public long getFuelUsed() {
@@ -110,8 +121,8 @@ public final class CallbackContext implements GuestHost {
   public long getCheckpointFuel() {
     return CHECKPOINT_FUEL
         + getInputSize()
-        + effects.getSize()
-        + textCount * (TEXT_FUEL + invocation.getKey().getLength())
+        + effectBytes
+        + typedEffectCount * (TYPED_EFFECT_FUEL + invocation.getKey().getLength())
         + (invocation.getCallback() == Callback.TIMER ? TIMER_FUEL : 0);
   }
 
@@ -165,16 +176,16 @@ public final class CallbackContext implements GuestHost {
     if (length > Limits.MAX_OUTPUT_BYTES) {
       throw new Trap("emit: length " + length + " exceeds " + Limits.MAX_OUTPUT_BYTES + " bytes");
     }
-    if (textCount == Limits.MAX_OUTPUTS_PER_CALLBACK) {
-      throw new Trap("emit: more than " + textCount + " outputs in one callback");
+    if (typedEffectCount == Limits.MAX_OUTPUTS_PER_CALLBACK) {
+      throw new Trap("emit: more than " + typedEffectCount + " outputs in one callback");
     }
     if (outputBytes + length > Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
       throw new Trap(
           "emit: more than " + Limits.MAX_OUTPUT_BYTES_PER_CALLBACK + " bytes in one callback");
     }
-    texts.writeSized(memory, source, length);
+    EffectCursor.writeOutput(typedEffects, memory, source, length);
     outputBytes += length;
-    textCount++;
+    typedEffectCount++;
   }
 
   @Override
@@ -184,8 +195,7 @@ public final class CallbackContext implements GuestHost {
 
   @Override
   public long nextRandom() {
-    randomState += SplitMix.INCREMENT;
-    return SplitMix.mix(randomState);
+    return SplitMix.mix(invocation.getSeed() + ++randomCount * SplitMix.INCREMENT);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.pawl.engine.guest;
 
 import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.Trap;
 import java.util.ArrayList;
@@ -37,21 +39,24 @@ public final class DetachedInstance {
       String moduleName,
       Invocation invocation,
       CallbackContext.LogSink logSink) {
+    WireWriter effects = new WireWriter();
     Trap trap =
-        context.run(module, moduleName, invocation, Slice.of(state), Slice.of(timers), logSink);
-    byte[] effects = context.getEffects().toByteArray();
-    WireReader reader = new WireReader(effects);
+        context.run(
+            module, moduleName, invocation, Slice.of(state), Slice.of(timers), logSink, effects);
+    WireReader reader = effects.toReader();
     state = Delta.redo(reader, state);
     timers = Delta.redo(reader, timers);
     List<byte[]> outputs = new ArrayList<>();
-    if (reader.readCount() > 0 && trap == null) {
-      reader.readString();
-      while (reader.hasRemaining()) {
-        outputs.add(reader.readSized());
+    for (EffectCursor effect = new EffectCursor().open(reader); effect.advance(); ) {
+      if (effect.getType() == EffectCursor.Type.OUTPUT) {
+        outputs.add(effect.copyPayload());
       }
     }
     return new Result(
-        outputs, trap == null ? null : trap.getMessage(), context.getFuelUsed(), effects);
+        outputs,
+        trap == null ? null : trap.getMessage(),
+        context.getFuelUsed(),
+        effects.toByteArray());
   }
 
   /** Goes back to before the checkpoint with these {@code effects}. */

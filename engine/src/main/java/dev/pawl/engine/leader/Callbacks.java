@@ -3,21 +3,18 @@ package dev.pawl.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.guest.CallbackContext;
-import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
-import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
 
-/** Runs guests' callbacks on a leader, and logs a checkpoint after each. */
+/** Runs guests' callbacks on a leader. Nothing is logged until all of a message's have ended. */
 final class Callbacks {
-  private static final Slice NO_INPUT = new Slice();
-
   private final LeaderContext leader;
   private final StorageQuotas quotas;
   private final GuestLogs logs;
@@ -66,11 +63,9 @@ final class Callbacks {
     if (isConverted) {
       return Task.Progress.DONE;
     }
-    leader.log().appendSubject(stream, key, NO_INPUT);
     run(
         stream,
         module,
-        instance,
         version,
         new Invocation().setEvent(Callback.UPGRADE, Instances.getModuleVersion(instance), key));
     return leader.loop().scheduler().canRun(stream.tenant())
@@ -83,22 +78,47 @@ final class Callbacks {
     return requireNonNull(instances.find(module.getId(), key));
   }
 
-  /** Runs a callback of a prepared instance, whose key is the subject of the open entry. */
-  void run(ActiveStream stream, ActiveModule module, Invocation invocation) {
-    byte[] instance = getPrepared(module, invocation.getKey());
-    run(stream, module, instance, getVersion(module, instance), invocation);
+  /** Runs a message on the prepared instance of each module, and changes none of them. */
+  Execution executeMessage(ActiveStream stream, Invocation invocation) {
+    Execution execution = leader.loop().execution().clear();
+    for (ActiveModule module : stream.modules()) {
+      byte[] instance = getPrepared(module, invocation.getKey());
+      execute(stream, module, instance, getVersion(module, instance), invocation, execution);
+    }
+    return execution;
   }
 
-  private void run(
+  /** Runs and logs one callback of a prepared instance, and leaves its entry open. */
+  void run(ActiveStream stream, ActiveModule module, Invocation invocation) {
+    run(stream, module, getVersion(module, getPrepared(module, invocation.getKey())), invocation);
+  }
+
+  private void run(ActiveStream stream, ActiveModule module, int version, Invocation invocation) {
+    leader.log().proposeIfFull();
+    Execution execution = leader.loop().execution().clear();
+    execute(
+        stream, module, getPrepared(module, invocation.getKey()), version, invocation, execution);
+    leader.log().appendEvent(stream, invocation, execution);
+    if (invocation.getCallback() == Callback.UPGRADE && execution.getCheckpoint(0).isTrapped()) {
+      limitUpgradeDeadLetters(stream);
+    }
+  }
+
+  private void execute(
       ActiveStream stream,
       ActiveModule module,
       byte[] instance,
       int version,
-      Invocation invocation) {
-    CallbackContext context = leader.loop().context();
-    EntryWriter entry = leader.log().openEntry();
+      Invocation invocation,
+      Execution execution) {
+    LoopServices loop = leader.loop();
+    CallbackContext context = loop.context();
     invocation.setRecordedValues(
-        version, leader.state().getTimeMillis(), entry.getNextCallbackSeed());
+        version, leader.log().readCallbackTimeMillis(), loop.random().nextLong());
+    Checkpoint checkpoint =
+        execution
+            .addCheckpoint()
+            .open(module.getId(), Instances.getGeneration(instance), invocation);
     Trap trap =
         context.run(
             requireNonNull(module.findCode(version)),
@@ -106,26 +126,13 @@ final class Callbacks {
             invocation,
             Instances.viewState(instance, stateView),
             Instances.viewTimers(instance, timersView),
-            logs.openSink(stream, module, invocation));
-    WireWriter effects = context.getEffects();
-    leader
-        .log()
-        .apply(
-            entry.writeCheckpoint(
-                module.getId(),
-                Instances.getGeneration(instance),
-                invocation,
-                trap != null,
-                effects));
-    leader
-        .loop()
-        .scheduler()
+            logs.openSink(stream, module, invocation),
+            checkpoint.getEffects());
+    checkpoint.setOutcome(trap != null, context.hasUsedSeed());
+    loop.scheduler()
         .chargeCallback(stream.tenant(), context.getFuelUsed(), context.getCheckpointFuel());
     if (trap != null) {
       stream.tenant().getMetrics().traps().add(1);
-      if (invocation.getCallback() == Callback.UPGRADE) {
-        limitUpgradeDeadLetters(stream);
-      }
     }
   }
 
@@ -138,22 +145,23 @@ final class Callbacks {
       long sequence = leader.state().getRetained().getLastSequence();
       leader
           .log()
-          .append(RecordType.REMOVE_DEAD_LETTER, stream.tenant().getId(), stream.id(), sequence, 0);
+          .appendToOpenEntry(
+              RecordType.REMOVE_DEAD_LETTER, stream.tenant().getId(), stream.id(), sequence, 0);
     }
   }
 
   /** Logs an administrative or housekeeping change of an existing instance. */
   void change(
       RecordType type, ActiveStream stream, ActiveModule module, Slice key, byte[] instance) {
-    LeaderLog log = leader.log();
-    log.appendSubject(stream, key, NO_INPUT);
-    log.apply(
-        log.openEntry()
-            .writeInstanceRecord(
-                type,
-                module.getId(),
-                Instances.getGeneration(instance),
-                module.getCurrentVersion()));
+    leader
+        .log()
+        .appendInstanceChange(
+            type,
+            stream,
+            module.getId(),
+            key,
+            Instances.getGeneration(instance),
+            module.getCurrentVersion());
   }
 
   private static int getVersion(ActiveModule module, byte[] instance) {

@@ -62,7 +62,7 @@ final class Changes {
       return false;
     }
     byte[] result = failure == null ? Bytes.EMPTY : encodeFailure(failure);
-    leader.log().apply(leader.log().openEntry().writeChangeResult(changeId.nonce(), result));
+    leader.log().appendChangeResult(changeId.nonce(), result);
     return true;
   }
 

@@ -140,12 +140,11 @@ final class DeadLetterRequests {
     }
     Slice input = Slice.of(body.input());
     long previousSequence = retained.getLastSequence();
-    leader.log().appendSubject(stream, key, input);
-    remove(stream, entry);
     callbacks.run(
         stream,
         module,
         new Invocation().set(body.callback(), body.argument(), key, input).markResubmitted());
+    remove(stream, entry);
     // What the callback has just added is in memory, so this calls back at once.
     readDeadLetters(stream.id(), previousSequence, newLetters -> reply(call, entry, newLetters));
     return Task.Progress.DONE;
@@ -199,7 +198,7 @@ final class DeadLetterRequests {
   private void remove(ActiveStream stream, Retained entry) {
     leader
         .log()
-        .append(
+        .appendToOpenEntry(
             RecordType.REMOVE_DEAD_LETTER,
             stream.tenant().getId(),
             stream.id(),

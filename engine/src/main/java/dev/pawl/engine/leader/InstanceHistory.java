@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.Format1Entry;
+import dev.pawl.engine.log.InputCursor;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
@@ -41,8 +43,11 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
       return true;
     }
     List<Checkpoint> found = new ArrayList<>();
-    cursor.openEntry(entry.payload(), entry.payload().length);
+    byte[] payload = Format1Entry.translate(entry.payload(), 0);
+    cursor.openEntry(payload);
+    InputCursor inputs = new InputCursor(payload);
     while (cursor.advance()) {
+      inputs.follow(cursor);
       if (!cursor.isInstanceRecord()
           || cursor.getModuleId() != moduleId
           || !cursor.getKey().hasSameBytes(key.getArray(), key.getOffset(), key.getLength())) {
@@ -56,7 +61,9 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
       if (cursor.getType() == RecordType.CHECKPOINT) {
         Checkpoint checkpoint =
             new Checkpoint(
-                Invocation.copyOf(cursor), cursor.isTrapped(), cursor.getEffects().toByteArray());
+                inputs.copyInvocation(cursor),
+                cursor.isTrapped(),
+                cursor.getEffects().toByteArray());
         found.add(checkpoint);
         sizeBytes +=
             CHECKPOINT_OVERHEAD_BYTES

@@ -17,7 +17,6 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.SendResults.Outcome;
-import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,24 +27,10 @@ import org.jspecify.annotations.Nullable;
  * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
  */
 final class Intake {
-  private static final Failure OUT_OF_ORDER =
-      Failure.of(ErrorCode.OUT_OF_ORDER, "an earlier message of this source has not been applied");
-  private static final Failure FENCED =
-      Failure.of(ErrorCode.SOURCE_FENCED, "another producer has opened this source");
-  private static final Failure NOT_OPEN =
-      Failure.of(ErrorCode.SOURCE_EXPIRED, "this named source has not been opened with this epoch");
-  private static final Failure EXPIRED =
-      Failure.of(
-          ErrorCode.SOURCE_EXPIRED,
-          "the message is older than the retention of its source's mark, so it may have been applied");
-  private static final Failure MISMATCH =
-      Failure.of(
-          ErrorCode.SOURCE_MISMATCH,
-          "this source sent other content with the same sequence before");
-
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
+  private final SourceCheck sourceCheck;
   private final SourceMarks marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
@@ -60,6 +45,7 @@ final class Intake {
     this.leader = leader;
     this.callbacks = callbacks;
     this.quotas = quotas;
+    sourceCheck = new SourceCheck(leader, quotas);
     marks = leader.state().getMarks();
     directory = leader.loop().directory();
     prefetcher = new SendPrefetcher(leader.state(), directory);
@@ -139,7 +125,7 @@ final class Intake {
     }
     Tenant tenant = stream.tenant();
     int mark = marks.find(stream.id(), message.getSourceId());
-    Failure rejection = checkSource(tenant, mark);
+    Failure rejection = sourceCheck.checkMessage(message, tenant, mark);
     if (rejection == null
         && mark != SourceMarks.NO_SLOT
         && message.getSequence() <= marks.getSequence(mark)) {
@@ -169,34 +155,6 @@ final class Intake {
     return Task.Progress.DONE;
   }
 
-  /** Returns why the message is neither the next of its source nor a duplicate, or null. */
-  private @Nullable Failure checkSource(Tenant tenant, int mark) {
-    boolean isNamed = Sources.isNamed(message.getSourceId());
-    if (mark == SourceMarks.NO_SLOT) {
-      if (isNamed) {
-        return NOT_OPEN;
-      }
-      long ageMillis =
-          leader.log().readTimeMillis() - Sources.getIssueTimeMillis(message.getEpoch());
-      if (ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS) {
-        return EXPIRED;
-      }
-      return message.getPreviousSequence() == Sources.NO_SEQUENCE
-          ? quotas.checkNewSource(tenant)
-          : OUT_OF_ORDER;
-    }
-    if (isNamed && message.getEpoch() != marks.getEpoch(mark)) {
-      return message.getEpoch() < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
-    }
-    long lastSequence = marks.getSequence(mark);
-    if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {
-      return MISMATCH;
-    }
-    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
-        ? null
-        : OUT_OF_ORDER;
-  }
-
   private static Failure describeMissingModule(ActiveStream stream) {
     String path = stream.definition().tenant() + "/" + stream.definition().name();
     return Failure.of(
@@ -206,13 +164,10 @@ final class Intake {
   }
 
   private void apply(ActiveStream stream) {
-    LeaderLog log = leader.log();
-    log.proposeIfFull();
-    log.apply(log.openEntry().writeMessage(stream.tenant().getId(), message, key, payload));
+    leader.log().proposeIfFull();
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    for (ActiveModule module : stream.modules()) {
-      callbacks.run(stream, module, invocation.setMessage(key, payload));
-    }
+    Execution execution = callbacks.executeMessage(stream, invocation.setMessage(key, payload));
+    leader.log().appendMessage(stream, message, invocation, execution);
   }
 
   private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {

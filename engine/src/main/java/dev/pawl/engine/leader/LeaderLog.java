@@ -1,16 +1,21 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.MessageCursor;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's open entry. Records are applied as they are written, and {@link #propose} hands the
@@ -18,6 +23,7 @@ import java.util.List;
  */
 final class LeaderLog {
   private static final int FULL_ENTRY_BYTES = 256 << 10;
+  private static final Slice NO_INPUT = new Slice();
 
   private final Replica replica;
   private final PartitionState state;
@@ -27,6 +33,9 @@ final class LeaderLog {
   private final List<GatedAction> awaitingCommit = new ArrayList<>();
   private final List<GatedAction> awaitingConfirmation = new ArrayList<>();
 
+  private final long startElapsedMillis;
+  private final long startNanos;
+
   private boolean isEntryTimeTrusted;
 
   LeaderLog(Replica replica, PartitionState state, RecordApplier applier, LoopServices loop) {
@@ -34,6 +43,8 @@ final class LeaderLog {
     this.state = state;
     this.applier = applier;
     this.loop = loop;
+    startElapsedMillis = state.getElapsedMillis();
+    startNanos = loop.clock().getMonotonicNanos();
   }
 
   /**
@@ -43,8 +54,14 @@ final class LeaderLog {
     if (!entry.isOpen()) {
       long revision = Math.max(state.getRevision(), loop.directory().getRevision());
       isEntryTimeTrusted = replica.isClockTrusted();
-      applier.applyHeader(
-          entry.open(readTimeMillis(isEntryTimeTrusted), revision, loop.random().nextLong()));
+      EntryHeader header =
+          new EntryHeader(
+              state.getPosition(),
+              readTimeMillis(isEntryTimeTrusted),
+              readElapsedMillis(),
+              revision);
+      entry.open(header);
+      applier.applyHeader(header);
     }
     return entry;
   }
@@ -52,6 +69,18 @@ final class LeaderLog {
   /** Returns the time that a new entry would have. */
   long readTimeMillis() {
     return readTimeMillis(replica.isClockTrusted());
+  }
+
+  /** Returns the elapsed time that a new entry would have. No wall clock affects it. */
+  long readElapsedMillis() {
+    long termNanos = Math.max(0, loop.scheduler().getNowNanos() - startNanos);
+    return startElapsedMillis + TimeUnit.NANOSECONDS.toMillis(termNanos);
+  }
+
+  /** Returns the time for a callback that starts now, which no later entry's time precedes. */
+  long readCallbackTimeMillis() {
+    openEntry();
+    return state.getTimeMillis();
   }
 
   /** Returns whether a callback would get a trusted time. An open entry has its time already. */
@@ -65,23 +94,71 @@ final class LeaderLog {
         : state.getTimeMillis();
   }
 
-  /** Applies the record that a method of {@link #openEntry}'s writer just returned. */
-  void apply(RecordCursor record) {
+  private void apply(RecordCursor record) {
     applier.apply(record);
   }
 
   void append(RecordType type, int tenantId, int streamId, long id, long value) {
-    apply(openEntry().writeStreamRecord(type, tenantId, streamId, id, value));
+    proposeIfFull();
+    appendToOpenEntry(type, tenantId, streamId, id, value);
+  }
+
+  /** Appends a record that must commit together with the ones before it. */
+  void appendToOpenEntry(RecordType type, int tenantId, int streamId, long id, long value) {
+    apply(openEntry().advancePosition().writeStreamRecord(type, tenantId, streamId, id, value));
   }
 
   void append(RecordType type, StreamState stream, long id, long value) {
     append(type, stream.getTenantId(), stream.getId(), id, value);
   }
 
-  /** Names the key and input of the instance records that follow. */
-  void appendSubject(ActiveStream stream, Slice key, Slice input) {
+  /** Appends a message's source mark and the checkpoints of all its modules, atomically. */
+  void appendMessage(
+      ActiveStream stream, MessageCursor message, Invocation invocation, Execution execution) {
+    apply(
+        openEntry()
+            .writeMessage(
+                stream.tenant().getId(),
+                stream.id(),
+                message.getSourceId(),
+                message.getSequence(),
+                message.getChecksum(),
+                invocation.getKey(),
+                invocation.getInput()));
+    appendCheckpoints(execution);
+  }
+
+  /** Appends the checkpoint of a timer, an upgrade or a resubmitted dead letter. */
+  void appendEvent(ActiveStream stream, Invocation invocation, Execution execution) {
+    appendSubject(stream, invocation.getKey(), invocation.getInput());
+    appendCheckpoints(execution);
+  }
+
+  /** Appends a change of an existing instance that runs no callback. */
+  void appendInstanceChange(
+      RecordType type, ActiveStream stream, int moduleId, Slice key, long generation, int version) {
     proposeIfFull();
+    appendSubject(stream, key, NO_INPUT);
+    apply(entry.advancePosition().writeInstanceRecord(type, moduleId, generation, version));
+  }
+
+  /** Appends the result of an administrative change, in the same entry as its effects. */
+  void appendChangeResult(long nonce, byte[] result) {
+    apply(openEntry().writeChangeResult(nonce, result));
+  }
+
+  private void appendSubject(ActiveStream stream, Slice key, Slice input) {
     apply(openEntry().writeSubject(stream.tenant().getId(), stream.id(), key, input));
+  }
+
+  private void appendCheckpoints(Execution execution) {
+    for (int index = 0; index < execution.getCheckpointCount(); index++) {
+      Checkpoint checkpoint = execution.getCheckpoint(index);
+      if (checkpoint.startsLifetime()) {
+        entry.advancePosition();
+      }
+      apply(entry.writeCheckpoint(checkpoint));
+    }
   }
 
   /** Gates an action on everything written so far. */

@@ -34,7 +34,7 @@ final class SendPrefetcher {
   }
 
   void open(byte[] frame) {
-    prefetcher.prefetchBytes(frame);
+    prefetcher.prefetchBytes(frame, frame.length);
     message.wrap(frame, Frames.HEADER_BYTES, frame.length);
   }
 

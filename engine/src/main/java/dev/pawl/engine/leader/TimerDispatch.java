@@ -124,7 +124,6 @@ final class TimerDispatch {
       if (Timers.getDeadlineMillis(timers, earliest) > leader.state().getTimeMillis()) {
         callbacks.change(RecordType.REARM, stream, module, key, instance);
       } else {
-        leader.log().appendSubject(stream, key, new Slice());
         callbacks.run(
             stream,
             module,

@@ -1,13 +1,15 @@
 package dev.pawl.engine.log;
 
+import static dev.pawl.engine.log.RecordCursor.HAS_POSITION_STEP;
 import static dev.pawl.engine.log.RecordCursor.SAME_CALL;
 import static dev.pawl.engine.log.RecordCursor.SAME_CHECKSUM;
 import static dev.pawl.engine.log.RecordCursor.SAME_MODULE;
 import static dev.pawl.engine.log.RecordCursor.SAME_SOURCE;
 import static dev.pawl.engine.log.RecordCursor.SAME_STREAM;
 
-import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
 
 /**
  * Builds one entry at a time. Each write returns a cursor on the new record, so that the leader
@@ -17,124 +19,148 @@ public final class EntryWriter {
   private static final int RETAINED_BUFFER_BYTES = 1 << 20;
 
   private final RecordCursor cursor = new RecordCursor();
-  private WireWriter buffer = new WireWriter();
+  private WireWriter records = new WireWriter();
+  private WireWriter inputs = new WireWriter();
+  private long positionStep;
 
   public boolean isOpen() {
-    return buffer.getSize() > 0;
+    return records.getSize() > 0;
   }
 
   public int getSizeBytes() {
-    return buffer.getSize();
+    return records.getSize() + inputs.getSize();
   }
 
-  public RecordCursor open(long timeMillis, long revision, long seed) {
-    buffer.writeByte(RecordCursor.FORMAT_VERSION);
-    buffer.writeVarint(timeMillis).writeVarint(revision).writeLong(seed);
-    return cursor.openEntry(buffer.getArray(), buffer.getSize());
+  public void open(EntryHeader header) {
+    header.writeTo(records.writeByte(RecordCursor.FORMAT_VERSION).writeInt(0));
+    writeRecordsEnd();
+    cursor.openEntry(records.getArray());
   }
 
   /** Returns the finished entry. */
   public byte[] close() {
-    byte[] entry = buffer.toByteArray();
-    buffer.truncate(0);
+    writeRecordsEnd();
+    byte[] entry = Arrays.copyOf(records.getArray(), getSizeBytes());
+    System.arraycopy(inputs.getArray(), 0, entry, records.getSize(), inputs.getSize());
+    records.truncate(0);
+    inputs.truncate(0);
     if (entry.length > RETAINED_BUFFER_BYTES) {
-      buffer = new WireWriter();
+      records = new WireWriter();
+      inputs = new WireWriter();
     }
     return entry;
   }
 
-  /** Returns the random seed for a callback whose checkpoint is the next record. */
-  public long getNextCallbackSeed() {
-    return cursor.deriveSeed(buffer.getSize());
+  private void writeRecordsEnd() {
+    Bytes.putInt(records.getArray(), RecordCursor.RECORDS_END_OFFSET, records.getSize());
   }
 
-  public RecordCursor writeMessage(int tenantId, MessageCursor message, Slice key, Slice input) {
-    int streamId = message.getStreamId();
+  /** Makes the next record, other than a message, raise the partition's position by one more. */
+  public EntryWriter advancePosition() {
+    positionStep++;
+    return this;
+  }
+
+  /** Writes the source mark of a message whose key and input are {@code key} and {@code input}. */
+  public RecordCursor writeMessage(
+      int tenantId,
+      int streamId,
+      long sourceId,
+      long sequence,
+      int checksum,
+      Slice key,
+      Slice input) {
     int head =
         RecordType.MESSAGE.ordinal()
             | (streamId == cursor.getStreamId() && tenantId == cursor.getTenantId()
                 ? SAME_STREAM
                 : 0)
-            | (message.getSourceId() == cursor.getId() ? SAME_SOURCE : 0)
-            | (message.getChecksum() == cursor.getChecksum() ? SAME_CHECKSUM : 0);
-    writeStream(head, tenantId, streamId);
-    key.writeTo(buffer);
-    input.writeTo(buffer);
+            | (sourceId == cursor.getId() ? SAME_SOURCE : 0)
+            | (checksum == cursor.getChecksum() ? SAME_CHECKSUM : 0);
+    records.writeByte(head);
+    if ((head & SAME_STREAM) == 0) {
+      records.writeVarint(tenantId).writeVarint(streamId);
+    }
+    key.writeTo(records);
     if ((head & SAME_SOURCE) == 0) {
-      buffer.writeLong(message.getSourceId());
+      records.writeLong(sourceId);
     }
-    buffer.writeVarint(message.getSequence() - cursor.getSequenceBase(head));
+    records.writeVarint(sequence - cursor.getSequenceBase(head));
     if ((head & SAME_CHECKSUM) == 0) {
-      buffer.writeInt(message.getChecksum());
+      records.writeInt(checksum);
     }
+    input.writeTo(inputs);
     return readBack();
   }
 
   public RecordCursor writeSubject(int tenantId, int streamId, Slice key, Slice input) {
-    writeStream(RecordType.SUBJECT.ordinal(), tenantId, streamId);
-    key.writeTo(buffer);
-    input.writeTo(buffer);
+    writeHead(RecordType.SUBJECT.ordinal());
+    key.writeTo(records.writeVarint(tenantId).writeVarint(streamId));
+    input.writeTo(inputs);
     return readBack();
   }
 
-  public RecordCursor writeCheckpoint(
-      int moduleId, long generation, Invocation invocation, boolean isTrapped, WireWriter effects) {
-    int version = invocation.getModuleVersion();
-    int flags =
-        invocation.getCallback().ordinal()
-            | (isTrapped ? RecordCursor.TRAPPED_FLAG : 0)
-            | (invocation.isResubmitted() ? RecordCursor.RESUBMITTED_FLAG : 0);
+  /** The callback's time may not be later than the entry's. */
+  public RecordCursor writeCheckpoint(Checkpoint checkpoint) {
     int head =
         RecordType.CHECKPOINT.ordinal()
-            | (moduleId == cursor.getModuleId() ? SAME_MODULE : 0)
-            | (cursor.hasCall(version, flags, invocation.getArgument()) ? SAME_CALL : 0);
-    writeInstance(head, moduleId, generation);
+            | (checkpoint.moduleId == cursor.getModuleId() ? SAME_MODULE : 0)
+            | (cursor.hasSameCall(checkpoint) ? SAME_CALL : 0);
+    writeInstance(head, checkpoint.moduleId, checkpoint.generation);
     if ((head & SAME_CALL) == 0) {
-      buffer.writeVarint(version).writeByte(flags);
-      buffer.writeVarint(Integer.toUnsignedLong(invocation.getArgument()));
+      records.writeVarint(checkpoint.moduleVersion).writeByte(checkpoint.flags);
+      records.writeVarint(Integer.toUnsignedLong(checkpoint.argument));
+      records.writeVarint(cursor.getTimeMillis() - checkpoint.timeMillis);
     }
-    buffer.writeSized(effects.getArray(), 0, effects.getSize());
+    WireWriter effects = checkpoint.getEffects();
+    records.writeSized(effects.getArray(), 0, effects.getSize());
+    if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
+      inputs.writeLong(checkpoint.seed);
+    }
     return readBack();
   }
 
-  /** Writes a reset, delete, evict or rearm. */
+  /** Writes a record of a type that has the fields {@code module, generation, version}. */
   public RecordCursor writeInstanceRecord(
       RecordType type, int moduleId, long generation, int version) {
     writeInstance(type.ordinal(), moduleId, generation);
-    buffer.writeVarint(version);
+    records.writeVarint(version);
     return readBack();
   }
 
   /** Writes a record of a type that has the fields {@code tenant, stream, id, value}. */
   public RecordCursor writeStreamRecord(
       RecordType type, int tenantId, int streamId, long id, long value) {
-    writeStream(type.ordinal(), tenantId, streamId);
-    buffer.writeVarint(id).writeVarint(value);
+    writeHead(type.ordinal());
+    records.writeVarint(tenantId).writeVarint(streamId).writeVarint(id).writeVarint(value);
     return readBack();
   }
 
   public RecordCursor writeChangeResult(long nonce, byte[] result) {
-    buffer.writeByte(RecordType.DECIDE_CHANGE.ordinal()).writeLong(nonce).writeSized(result);
+    writeHead(RecordType.DECIDE_CHANGE.ordinal());
+    records.writeLong(nonce).writeSized(result);
     return readBack();
   }
 
-  private void writeStream(int head, int tenantId, int streamId) {
-    buffer.writeByte(head);
-    if ((head & SAME_STREAM) == 0) {
-      buffer.writeVarint(tenantId).writeVarint(streamId);
+  private void writeInstance(int head, int moduleId, long generation) {
+    writeHead(head);
+    if ((head & SAME_MODULE) == 0) {
+      records.writeVarint(moduleId);
     }
+    records.writeVarint(generation);
   }
 
-  private void writeInstance(int head, int moduleId, long generation) {
-    buffer.writeByte(head);
-    if ((head & SAME_MODULE) == 0) {
-      buffer.writeVarint(moduleId);
+  private void writeHead(int head) {
+    if (positionStep == 0) {
+      records.writeByte(head);
+    } else {
+      records.writeByte(head | HAS_POSITION_STEP).writeVarint(positionStep);
+      positionStep = 0;
     }
-    buffer.writeVarint(generation);
   }
 
   private RecordCursor readBack() {
-    cursor.extendEntry(buffer.getArray(), buffer.getSize());
+    cursor.extendEntry(records.getArray(), records.getSize());
     cursor.advance();
     return cursor;
   }

@@ -9,6 +9,7 @@ public final class Invocation {
   private Callback callback = Callback.MESSAGE;
   private int argument;
   private boolean isResubmitted;
+  private boolean isMissingExportAllowed;
   private Slice key = NO_INPUT;
   private Slice input = NO_INPUT;
   private int moduleVersion;
@@ -31,6 +32,7 @@ public final class Invocation {
     this.key = key;
     this.input = input;
     isResubmitted = false;
+    isMissingExportAllowed = false;
     return this;
   }
 
@@ -48,17 +50,13 @@ public final class Invocation {
     return this;
   }
 
-  /** Returns a copy of the invocation that a checkpoint records. */
-  public static Invocation copyOf(RecordCursor checkpoint) {
-    Invocation invocation = new Invocation();
-    invocation.set(
-        checkpoint.getCallback(),
-        checkpoint.getArgument(),
-        Slice.of(checkpoint.getKey().toByteArray()),
-        Slice.of(checkpoint.copyCallbackInput()));
-    invocation.isResubmitted = checkpoint.isResubmitted();
-    return invocation.setRecordedValues(
-        checkpoint.getModuleVersion(), checkpoint.getTimeMillis(), checkpoint.getCallbackSeed());
+  /** For replay: release 0.1.0 consumed a timer, with no trap, if {@code on_timer} was missing. */
+  void allowMissingExport() {
+    isMissingExportAllowed = true;
+  }
+
+  public boolean isMissingExportAllowed() {
+    return isMissingExportAllowed;
   }
 
   public boolean isResubmitted() {

@@ -10,17 +10,20 @@ import dev.pawl.sandbox.Callback;
  * A field keeps its value until a later record has that field.
  */
 public final class RecordCursor {
-  static final int FORMAT_VERSION = 1;
-  static final int CALLBACK_MASK = 3;
-  static final int TRAPPED_FLAG = 4;
-  static final int RESUBMITTED_FLAG = 8;
+  static final int FORMAT_VERSION = 2;
+  static final int RECORDS_END_OFFSET = 1;
 
-  // In a record's first byte: the fields that a message omits, and those that a checkpoint omits.
+  // In a message's first byte: the fields that it omits.
   static final int SAME_STREAM = 1 << 5;
   static final int SAME_SOURCE = 1 << 6;
   static final int SAME_CHECKSUM = 1 << 7;
+
+  // In a checkpoint's first byte: the fields that it omits.
   static final int SAME_MODULE = 1 << 5;
   static final int SAME_CALL = 1 << 6;
+
+  /** In the first byte of any record but a message. */
+  static final int HAS_POSITION_STEP = 1 << 7;
 
   private static final int TYPE_MASK = 31;
   private static final RecordType[] TYPES = RecordType.values();
@@ -28,13 +31,10 @@ public final class RecordCursor {
 
   private final WireReader reader = new WireReader(Bytes.EMPTY);
   private final Slice key = new Slice();
-  private final Slice input = new Slice();
   private final Slice effects = new Slice();
+  private EntryHeader header = new EntryHeader(0, 0, 0, 0);
   private RecordType type = RecordType.START_TERM;
-  private long timeMillis;
-  private long revision;
-  private long entrySeed;
-  private int recordOffset;
+  private long positionStep;
   private int tenantId;
   private int streamId;
   private long id;
@@ -45,22 +45,27 @@ public final class RecordCursor {
   private int moduleVersion;
   private int flags;
   private int argument;
+  private long callbackTimeMillis;
 
-  /** Reads the header of the entry in the first {@code length} bytes of {@code entry}. */
-  public RecordCursor openEntry(byte[] entry, int length) {
-    FormatVersions.requireSupported(
-        "a log entry", reader.wrap(entry, 0, length).readByte(), FORMAT_VERSION);
-    timeMillis = reader.readVarint();
-    revision = reader.readVarint();
-    entrySeed = reader.readLong();
+  /** Returns the offset of an entry's inputs. The bytes before it can be applied without them. */
+  public static int getRecordsEnd(byte[] entry) {
+    return Bytes.getInt(entry, RECORDS_END_OFFSET);
+  }
+
+  /** Reads the header of an entry, which has passed {@link Format1Entry#translate}. */
+  public RecordCursor openEntry(byte[] entry) {
+    FormatVersions.requireSupported("a log entry", Byte.toUnsignedInt(entry[0]), FORMAT_VERSION);
+    reader.wrap(entry, RECORDS_END_OFFSET + Integer.BYTES, getRecordsEnd(entry));
+    header = EntryHeader.readFrom(reader);
+    callbackTimeMillis = header.timeMillis();
     tenantId = streamId = checksum = moduleId = moduleVersion = flags = argument = 0;
     id = value = 0;
     return this;
   }
 
-  /** Continues in an entry that has grown to {@code length} bytes, and may have moved. */
-  void extendEntry(byte[] entry, int length) {
-    reader.wrap(entry, reader.getPosition(), length);
+  /** Continues in an entry whose records now end at {@code recordsEnd}, and may have moved. */
+  void extendEntry(byte[] entry, int recordsEnd) {
+    reader.wrap(entry, reader.getPosition(), recordsEnd);
   }
 
   /** Moves to the next record, and returns whether there is one. */
@@ -68,12 +73,16 @@ public final class RecordCursor {
     if (!reader.hasRemaining()) {
       return false;
     }
-    recordOffset = reader.getPosition();
     int head = reader.readByte();
     type = TYPES[head & TYPE_MASK];
+    positionStep =
+        (head & HAS_POSITION_STEP) == 0 || type == RecordType.MESSAGE ? 0 : reader.readVarint();
     switch (type) {
       case MESSAGE -> readMessage(head);
-      case SUBJECT -> readSubject(head);
+      case SUBJECT -> {
+        readStream();
+        key.readFrom(reader);
+      }
       case CHECKPOINT -> readCheckpoint(head);
       case RESET, DELETE, EVICT, REARM -> {
         readInstance(head);
@@ -97,16 +106,11 @@ public final class RecordCursor {
     streamId = reader.readCount();
   }
 
-  private void readSubject(int head) {
+  private void readMessage(int head) {
     if ((head & SAME_STREAM) == 0) {
       readStream();
     }
     key.readFrom(reader);
-    input.readFrom(reader);
-  }
-
-  private void readMessage(int head) {
-    readSubject(head);
     if ((head & SAME_SOURCE) == 0) {
       id = reader.readLong();
     }
@@ -134,13 +138,17 @@ public final class RecordCursor {
       moduleVersion = reader.readCount();
       flags = reader.readByte();
       argument = (int) reader.readVarint();
+      callbackTimeMillis = header.timeMillis() - reader.readVarint();
     }
     effects.readFrom(reader);
   }
 
-  /** Returns whether a checkpoint with these fields may have the flag {@link #SAME_CALL}. */
-  boolean hasCall(int otherModuleVersion, int otherFlags, int otherArgument) {
-    return moduleVersion == otherModuleVersion && flags == otherFlags && argument == otherArgument;
+  /** Returns whether the record of {@code checkpoint} may have the flag {@link #SAME_CALL}. */
+  boolean hasSameCall(Checkpoint checkpoint) {
+    return moduleVersion == checkpoint.moduleVersion
+        && flags == checkpoint.flags
+        && argument == checkpoint.argument
+        && callbackTimeMillis == checkpoint.timeMillis;
   }
 
   /** Returns whether the record changes the instance of its module and the subject's key. */
@@ -151,32 +159,31 @@ public final class RecordCursor {
     };
   }
 
-  /** Returns the random seed of the callback that this checkpoint records. */
-  public long getCallbackSeed() {
-    return deriveSeed(recordOffset);
-  }
-
-  /** Returns the random seed of a callback whose checkpoint starts at {@code offset}. */
-  long deriveSeed(int offset) {
-    return SplitMix.mix(entrySeed + offset);
-  }
-
   public Callback getCallback() {
-    return CALLBACKS[flags & CALLBACK_MASK];
+    return CALLBACKS[flags & Checkpoint.CALLBACK_MASK];
   }
 
   public boolean isTrapped() {
-    return (flags & TRAPPED_FLAG) != 0;
+    return (flags & Checkpoint.TRAPPED_FLAG) != 0;
   }
 
   /** Returns whether the callback was run for a resubmitted dead letter. */
   public boolean isResubmitted() {
-    return (flags & RESUBMITTED_FLAG) != 0;
+    return (flags & Checkpoint.RESUBMITTED_FLAG) != 0;
   }
 
-  /** Returns the bytes that the callback could read: only a message has any. */
-  public byte[] copyCallbackInput() {
-    return getCallback() == Callback.MESSAGE ? input.toByteArray() : Bytes.EMPTY;
+  /** Returns whether the callback drew a random value, so that its seed is among the inputs. */
+  boolean hasSeed() {
+    return (flags & Checkpoint.SEEDED_FLAG) != 0;
+  }
+
+  public EntryHeader getHeader() {
+    return header;
+  }
+
+  /** Returns by how much this record raises the partition's position before it takes effect. */
+  public long getPositionStep() {
+    return positionStep;
   }
 
   public RecordType getType() {
@@ -191,12 +198,14 @@ public final class RecordCursor {
     return effects;
   }
 
+  /** Returns the time of the entry. */
   public long getTimeMillis() {
-    return timeMillis;
+    return header.timeMillis();
   }
 
-  public long getRevision() {
-    return revision;
+  /** Returns the time that a checkpoint's callback saw. */
+  public long getCallbackTimeMillis() {
+    return callbackTimeMillis;
   }
 
   public int getTenantId() {

@@ -4,29 +4,31 @@ package dev.pawl.engine.log;
  * The records of a log entry. Ordinals are stored. Fields are varints unless a type is given.
  *
  * <pre>
- * entry:  | format version u8 | time | catalog revision | random seed u64 | records |
- * record: | type in 5 bits, and 3 flags for omitted fields | fields |
+ * entry:  | format version u8 | offset of the inputs u32 | {@link EntryHeader} | records | inputs |
+ * record: | type in 5 bits, and 3 flags | position step, if flagged | fields |
+ * inputs: | in order of the records: each subject's payload, sized, and each used seed u64 |
  * </pre>
+ *
+ * <p>An entry is atomic. A {@link #MESSAGE} or {@link #SUBJECT} names the key of the instance
+ * records that follow it, so a fan-out stores the key and the payload once. Only replay reads the
+ * inputs: a replica can apply an entry that ends before them.
+ *
+ * <p>The partition's position, from which generations are taken, rises only by the steps that
+ * records state. So it does not depend on how many records describe a change.
  *
  * <p>A message or checkpoint omits fields that equal their last value in the entry, which is 0 at
  * first; {@link RecordCursor} has the flags. A message with the last stream and source also stores
  * its sequence as the difference from the last.
- *
- * <p>An entry is atomic. A {@link #MESSAGE} or {@link #SUBJECT} names the key and input of the
- * instance records that follow it, so a fan-out stores them once.
  */
 public enum RecordType {
-  /**
-   * {@code tenant, stream, key, input, source u64, sequence, checksum u32}: moves a source mark.
-   */
+  /** {@code tenant, stream, key, source u64, sequence, checksum u32}: moves a source mark. */
   MESSAGE,
-  /** {@code tenant, stream, key, input}. */
+  /** {@code tenant, stream, key}. */
   SUBJECT,
   /**
-   * {@code module, generation, version, flags u8, argument, effects}: one callback. The generation
-   * is the one that it ran on, or 0 if there was no instance. The effects are a {@link Delta} of
-   * the state, one of the timers, and a count of texts: the outputs, or the trap's reason. If there
-   * are any, the module's name precedes them.
+   * {@code module, generation, version, flags u8, argument, age, effects}: one callback. The
+   * generation is the one that it ran on, or 0 if there was no instance. The age is how many
+   * milliseconds the callback's time precedes the entry's. {@link EffectCursor} has the effects.
    */
   CHECKPOINT,
   /** {@code module, generation, version}: empties an instance and starts a new lifetime. */

@@ -1,6 +1,7 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -21,6 +22,7 @@ final class InstanceRecordApplier {
   private final InstanceTable table;
   private final InstanceCollector collector;
   private final WireReader effects = new WireReader(Bytes.EMPTY);
+  private final EffectCursor effect = new EffectCursor();
   private final Slice timersView = new Slice();
 
   InstanceRecordApplier(PartitionState state, Replica replica) {
@@ -118,21 +120,25 @@ final class InstanceRecordApplier {
     } else if (record.getCallback() == Callback.UPGRADE) {
       Instances.setAttemptedVersion(markDirty(instance, HEAD_PAGE), record.getModuleVersion());
     }
-    int textCount = effects.readCount();
-    if (textCount > 0) {
-      retainTexts(record, textCount, state.getPublishedGeneration(instance));
+    for (effect.open(effects); effect.advance(); ) {
+      applyEffect(record, state.getPublishedGeneration(instance));
     }
     if (Instances.isEmpty(instance)) {
       endLifetime(slot);
     }
   }
 
-  private void retainTexts(RecordCursor record, int textCount, long generation) {
+  private void applyEffect(RecordCursor record, long generation) {
     StreamState stream = editStream(record);
-    String module = effects.readString();
+    String module = effect.getModuleName();
     String key = record.getKey().decodeText();
-    for (int index = 0; index < textCount; index++) {
-      if (record.isTrapped()) {
+    long timeMillis = record.getCallbackTimeMillis();
+    switch (effect.getType()) {
+      case OUTPUT -> {
+        OutputBody body = new OutputBody(module, key, generation, timeMillis, effect.copyPayload());
+        state.getRetained().appendOutput(stream, body);
+      }
+      case TRAP -> {
         DeadLetterBody body =
             new DeadLetterBody(
                 module,
@@ -140,14 +146,10 @@ final class InstanceRecordApplier {
                 record.getModuleVersion(),
                 record.getCallback(),
                 record.getArgument(),
-                record.getTimeMillis(),
-                record.copyCallbackInput(),
-                effects.readString());
+                timeMillis,
+                effect.copyPayload(),
+                effect.getReason());
         state.getRetained().appendDeadLetter(stream, record.getModuleId(), body);
-      } else {
-        OutputBody body =
-            new OutputBody(module, key, generation, record.getTimeMillis(), effects.readSized());
-        state.getRetained().appendOutput(stream, body);
       }
     }
   }

@@ -53,7 +53,7 @@ public final class PartitionState {
   private long collectedPosition;
   private long storedPosition;
 
-  /** Rises with every record, and skips values at the start of each term. */
+  /** Rises by the steps that records state, and skips values at the start of each term. */
   long position;
 
   long termStartPosition;
@@ -152,7 +152,8 @@ public final class PartitionState {
    */
   void startTerm(long skippedCount, long historyEpoch) {
     long floor = historyEpoch << HISTORY_EPOCH_SHIFT;
-    position = lostPositions.skipTo(position, floor) + skippedCount;
+    // The record's own step of 1 comes after the skip, since the lost log may have used that value.
+    position = lostPositions.skipTo(position - 1, floor) + 1 + skippedCount;
     retained.lastSequence = lostSequences.skipTo(retained.lastSequence, floor) + skippedCount;
     termStartPosition = position;
   }

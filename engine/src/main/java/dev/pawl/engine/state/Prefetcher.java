@@ -35,9 +35,9 @@ public final class Prefetcher {
   }
 
   /** Reads a frame or entry, whose parser would find each cache line only after the last one. */
-  public void prefetchBytes(byte[] bytes) {
+  public void prefetchBytes(byte[] bytes, int length) {
     int sum = 0;
-    for (int offset = 0; offset < bytes.length; offset += CACHE_LINE_BYTES) {
+    for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
       sum += bytes[offset];
     }
     sink = sum;

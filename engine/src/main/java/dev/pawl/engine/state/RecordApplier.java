@@ -2,6 +2,8 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.EntryHeader;
+import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.protocol.Sources;
@@ -26,13 +28,14 @@ public final class RecordApplier {
   }
 
   /** Applies a whole entry or, if instances must be loaded first, nothing; returns which. */
-  public boolean applyEntry(byte[] entry) {
+  public boolean applyEntry(byte[] stored) {
+    byte[] entry = Format1Entry.translate(stored, state.position);
     if (!state.getInstances().isComplete() && !requestInstances(entry)) {
       return false;
     }
-    prefetcher.prefetchBytes(entry);
-    applyHeader(entryCursor.openEntry(entry, entry.length));
-    lookahead.openEntry(entry, entry.length);
+    applyHeader(entryCursor.openEntry(entry).getHeader());
+    prefetcher.prefetchBytes(entry, RecordCursor.getRecordsEnd(entry));
+    lookahead.openEntry(entry);
     for (int count = prefetchNext(); count > 0; count = prefetchNext()) {
       for (; count > 0 && entryCursor.advance(); count--) {
         apply(entryCursor);
@@ -58,7 +61,7 @@ public final class RecordApplier {
   /** Starts to load the instances that an entry changes, and returns whether all are in memory. */
   public boolean requestInstances(byte[] entry) {
     boolean areAllResident = true;
-    entryCursor.openEntry(entry, entry.length);
+    entryCursor.openEntry(Format1Entry.translate(entry, state.position));
     while (entryCursor.advance()) {
       if (entryCursor.isInstanceRecord()
           && entryCursor.getGeneration() != Instances.NO_GENERATION) {
@@ -70,14 +73,20 @@ public final class RecordApplier {
     return areAllResident;
   }
 
-  public void applyHeader(RecordCursor entry) {
-    state.timeMillis = entry.getTimeMillis();
-    state.revision = entry.getRevision();
+  public void applyHeader(EntryHeader header) {
+    if (header.startPosition() != state.position) {
+      throw new IllegalStateException(
+          "an entry that starts at position %d was applied at position %d"
+              .formatted(header.startPosition(), state.position));
+    }
+    state.timeMillis = header.timeMillis();
+    state.elapsedMillis = header.elapsedMillis();
+    state.revision = header.revision();
   }
 
   /** Applies one record. An existing instance that it changes must be in memory. */
   public void apply(RecordCursor record) {
-    state.position++;
+    state.position += record.getPositionStep();
     switch (record.getType()) {
       case MESSAGE -> moveMark(record, record.getChecksum());
       case CLAIM_IDEMPOTENCY_KEY -> {

@@ -2,8 +2,6 @@ package dev.pawl.engine.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.MessageCursor;
-import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class EntryFormatTest {
+  private static final long TIME_MILLIS = 1_000;
   private static final Slice KEY = Slice.of(new byte[] {1, 2, 3});
   private static final Slice INPUT = Slice.of(new byte[] {4, 5});
 
@@ -20,7 +19,7 @@ class EntryFormatTest {
   @Test
   void omittedFieldsAreReadBackInEachEntryAlone() {
     for (int round = 0; round < 500; round++) {
-      writer.open(round, 1, 0);
+      writer.open(new EntryHeader(0, TIME_MILLIS, 0, 1));
       List<List<Object>> expected = new ArrayList<>();
       for (int count = random.nextInt(12); count >= 0; count--) {
         expected.add(
@@ -33,9 +32,11 @@ class EntryFormatTest {
       byte[] entry = writer.close();
 
       List<List<Object>> actual = new ArrayList<>();
-      RecordCursor cursor = new RecordCursor().openEntry(entry, entry.length);
+      RecordCursor cursor = new RecordCursor().openEntry(entry);
+      InputCursor inputs = new InputCursor(entry);
       while (cursor.advance()) {
-        actual.add(listFields(cursor));
+        inputs.follow(cursor);
+        actual.add(listFields(cursor, inputs));
       }
       assertThat(actual).isEqualTo(expected);
     }
@@ -43,11 +44,11 @@ class EntryFormatTest {
 
   @Test
   void nextMessageOfASourceTakesFourBytesBesidesItsKeyAndInput() {
-    writer.open(0, 1, 0);
-    writer.writeMessage(300, createMessage(300, -7, 1L << 40, 9), KEY, INPUT);
+    writer.open(new EntryHeader(0, TIME_MILLIS, 0, 1));
+    writer.writeMessage(300, 300, -7, 1L << 40, 9, KEY, INPUT);
     int sizeBytes = writer.getSizeBytes();
 
-    writer.writeMessage(300, createMessage(300, -7, (1L << 40) + 100, 9), KEY, INPUT);
+    writer.writeMessage(300, 300, -7, (1L << 40) + 100, 9, KEY, INPUT);
 
     assertThat(writer.getSizeBytes() - sizeBytes).isEqualTo(4 + 3 + 2);
   }
@@ -58,8 +59,7 @@ class EntryFormatTest {
     long sourceId = -pickSmallValue();
     long sequence = random.nextBoolean() ? pickSmallValue() : Long.MAX_VALUE - pickSmallValue();
     int checksum = -pickSmallValue();
-    writer.writeMessage(
-        tenantId, createMessage(streamId, sourceId, sequence, checksum), KEY, INPUT);
+    writer.writeMessage(tenantId, streamId, sourceId, sequence, checksum, KEY, INPUT);
     return List.of(tenantId, streamId, sourceId, sequence, checksum);
   }
 
@@ -69,10 +69,28 @@ class EntryFormatTest {
     int argument = -pickSmallValue();
     Callback callback = random.nextBoolean() ? Callback.MESSAGE : Callback.TIMER;
     boolean isTrapped = random.nextBoolean();
+    long timeMillis = TIME_MILLIS - pickSmallValue();
+    long seed = random.nextLong();
+    boolean hasUsedSeed = random.nextBoolean();
+    long positionStep = random.nextInt(3);
     Invocation invocation =
-        new Invocation().setEvent(callback, argument, KEY).setRecordedValues(version, 0, 0);
-    writer.writeCheckpoint(moduleId, 5, invocation, isTrapped, new WireWriter().writeInt(1));
-    return List.of(moduleId, version, argument, callback, isTrapped);
+        new Invocation()
+            .setEvent(callback, argument, KEY)
+            .setRecordedValues(version, timeMillis, seed);
+    for (int count = 0; count < positionStep; count++) {
+      writer.advancePosition();
+    }
+    writer.writeCheckpoint(
+        new Checkpoint().open(moduleId, 5, invocation).setOutcome(isTrapped, hasUsedSeed));
+    return List.of(
+        moduleId,
+        version,
+        argument,
+        callback,
+        isTrapped,
+        timeMillis,
+        hasUsedSeed ? seed : 0,
+        positionStep);
   }
 
   private List<Object> writeRandomStreamRecord() {
@@ -89,7 +107,7 @@ class EntryFormatTest {
     return random.nextInt(2);
   }
 
-  private static List<Object> listFields(RecordCursor record) {
+  private static List<Object> listFields(RecordCursor record, InputCursor inputs) {
     return switch (record.getType()) {
       case MESSAGE ->
           List.of(
@@ -104,20 +122,12 @@ class EntryFormatTest {
               record.getModuleVersion(),
               record.getArgument(),
               record.getCallback(),
-              record.isTrapped());
+              record.isTrapped(),
+              record.getCallbackTimeMillis(),
+              inputs.copyInvocation(record).getSeed(),
+              record.getPositionStep());
       default ->
           List.of(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
     };
-  }
-
-  private static MessageCursor createMessage(
-      int streamId, long sourceId, long sequence, int checksum) {
-    WireWriter frame =
-        MessageCursor.writeHeader(new WireWriter(), streamId, sourceId, 0, 0, sequence, checksum);
-    KEY.writeTo(frame);
-    INPUT.writeTo(frame);
-    MessageCursor message = new MessageCursor().wrap(frame.getArray(), 0, frame.getSize());
-    message.advance();
-    return message;
   }
 }

@@ -1,0 +1,65 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Sources;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a message against the mark of its source. */
+final class SourceCheck {
+  private static final Failure OUT_OF_ORDER =
+      Failure.of(ErrorCode.OUT_OF_ORDER, "an earlier message of this source has not been applied");
+  private static final Failure FENCED =
+      Failure.of(ErrorCode.SOURCE_FENCED, "another producer has opened this source");
+  private static final Failure NOT_OPEN =
+      Failure.of(ErrorCode.SOURCE_EXPIRED, "this named source has not been opened with this epoch");
+  private static final Failure EXPIRED =
+      Failure.of(
+          ErrorCode.SOURCE_EXPIRED,
+          "the message is older than the retention of its source's mark, so it may have been applied");
+  private static final Failure MISMATCH =
+      Failure.of(
+          ErrorCode.SOURCE_MISMATCH,
+          "this source sent other content with the same sequence before");
+
+  private final LeaderContext leader;
+  private final StorageQuotas quotas;
+  private final SourceMarks marks;
+
+  SourceCheck(LeaderContext leader, StorageQuotas quotas) {
+    this.leader = leader;
+    this.quotas = quotas;
+    marks = leader.state().getMarks();
+  }
+
+  /** Returns why the message is neither the next of its source nor a duplicate, or null. */
+  @Nullable Failure checkMessage(MessageCursor message, Tenant tenant, int mark) {
+    boolean isNamed = Sources.isNamed(message.getSourceId());
+    if (mark == SourceMarks.NO_SLOT) {
+      if (isNamed) {
+        return NOT_OPEN;
+      }
+      long ageMillis =
+          leader.log().readTimeMillis() - Sources.getIssueTimeMillis(message.getEpoch());
+      if (ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS) {
+        return EXPIRED;
+      }
+      return message.getPreviousSequence() == Sources.NO_SEQUENCE
+          ? quotas.checkNewSource(tenant)
+          : OUT_OF_ORDER;
+    }
+    if (isNamed && message.getEpoch() != marks.getEpoch(mark)) {
+      return message.getEpoch() < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
+    }
+    long lastSequence = marks.getSequence(mark);
+    if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {
+      return MISMATCH;
+    }
+    return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
+        ? null
+        : OUT_OF_ORDER;
+  }
+}

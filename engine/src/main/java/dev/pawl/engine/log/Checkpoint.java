@@ -1,0 +1,65 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.sandbox.Callback;
+
+/**
+ * The result of a callback, before it is logged. It depends on no entry, so that any later one can
+ * take it. Mutable, for reuse.
+ */
+public final class Checkpoint {
+  static final int CALLBACK_MASK = 3;
+  static final int TRAPPED_FLAG = 4;
+  static final int RESUBMITTED_FLAG = 8;
+  static final int SEEDED_FLAG = 16;
+
+  private static final int RETAINED_BUFFER_BYTES = 256 << 10;
+
+  private WireWriter effects = new WireWriter();
+
+  int moduleId;
+  long generation;
+  int moduleVersion;
+  int flags;
+  int argument;
+  long timeMillis;
+  long seed;
+
+  /** Starts the checkpoint of {@code invocation}, on an instance of the given generation. */
+  public Checkpoint open(int moduleId, long generation, Invocation invocation) {
+    this.moduleId = moduleId;
+    this.generation = generation;
+    moduleVersion = invocation.getModuleVersion();
+    flags =
+        invocation.getCallback().ordinal() | (invocation.isResubmitted() ? RESUBMITTED_FLAG : 0);
+    argument = invocation.getArgument();
+    timeMillis = invocation.getTimeMillis();
+    seed = invocation.getSeed();
+    if (effects.getSize() > RETAINED_BUFFER_BYTES) {
+      effects = new WireWriter();
+    }
+    effects.truncate(0);
+    return this;
+  }
+
+  /** Returns the buffer for the effects, in the form that {@link EffectCursor} describes. */
+  public WireWriter getEffects() {
+    return effects;
+  }
+
+  /** The seed is logged only if {@code hasUsedSeed}, since replay needs no other. */
+  public Checkpoint setOutcome(boolean isTrapped, boolean hasUsedSeed) {
+    flags |= (isTrapped ? TRAPPED_FLAG : 0) | (hasUsedSeed ? SEEDED_FLAG : 0);
+    return this;
+  }
+
+  public boolean isTrapped() {
+    return (flags & TRAPPED_FLAG) != 0;
+  }
+
+  /** Returns whether the callback created or converted its instance. */
+  public boolean startsLifetime() {
+    return generation == 0
+        || ((flags & CALLBACK_MASK) == Callback.UPGRADE.ordinal() && !isTrapped());
+  }
+}

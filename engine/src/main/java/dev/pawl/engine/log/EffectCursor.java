@@ -1,0 +1,79 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+
+/**
+ * Steps through the typed effects of a checkpoint, which follow its two deltas.
+ *
+ * <pre>
+ * effects: | {@link Delta} of the state | delta of the timers | module name | typed effects |
+ * output:  | type u8 | payload, sized |
+ * trap:    | type u8 | the callback's input, sized | reason, sized |
+ * </pre>
+ *
+ * <p>Without a typed effect, the module's name is omitted too.
+ */
+public final class EffectCursor {
+  /** Ordinals are stored. */
+  public enum Type {
+    OUTPUT,
+    /** Becomes a dead letter. It has a copy of the input, because a replica may lack inputs. */
+    TRAP
+  }
+
+  private static final Type[] TYPES = Type.values();
+
+  private final Slice payload = new Slice();
+  private WireReader reader = new WireReader(Bytes.EMPTY);
+  private String moduleName = "";
+  private Type type = Type.OUTPUT;
+  private String reason = "";
+
+  public static void writeOutput(WireWriter writer, byte[] source, int offset, int length) {
+    writer.writeByte(Type.OUTPUT.ordinal()).writeSized(source, offset, length);
+  }
+
+  public static void writeTrap(WireWriter writer, Slice input, String reason) {
+    input.writeTo(writer.writeByte(Type.TRAP.ordinal()));
+    writer.writeString(reason);
+  }
+
+  /** Continues in {@code effects}, which has read both deltas. */
+  public EffectCursor open(WireReader effects) {
+    reader = effects;
+    moduleName = effects.hasRemaining() ? effects.readString() : "";
+    return this;
+  }
+
+  /** Moves to the next effect, and returns whether there is one. */
+  public boolean advance() {
+    if (!reader.hasRemaining()) {
+      return false;
+    }
+    type = reader.readEnum(TYPES);
+    payload.readFrom(reader);
+    if (type == Type.TRAP) {
+      reason = reader.readString();
+    }
+    return true;
+  }
+
+  public String getModuleName() {
+    return moduleName;
+  }
+
+  public Type getType() {
+    return type;
+  }
+
+  /** Returns the payload of an output, or the input of a trap. */
+  public byte[] copyPayload() {
+    return payload.toByteArray();
+  }
+
+  public String getReason() {
+    return reason;
+  }
+}
