@@ -36,3 +36,12 @@ An epoch is a count of seconds, so this assumes that a partition averages fewer 
 That alone was not enough. A leader that crashes can hold records that it never replicated, and its successor numbers other outputs from the same
 point. If the crashed leader's disk is the only one that survives, both sets have the same ids. So every term skips 2^20 values. Ids are no longer
 dense, which nothing promised. One case remains: a leader that crashes before even its first record is replicated skips to the same value as its successor.
+
+## Slow readers of an event stream
+
+A write that took 30 s closed the stream, and no `problem` event can reach a reader that is not reading. Any longer timeout would still cut off a reader
+that makes steady progress, because the kernel accepts more only when a third of its buffer is free. So a stream now waits while its token is valid.
+
+The first fix removed only Pawl's own timeout, and passed a test on a fake channel. On a real cluster a reader that paused for 40 s was still reset:
+`TCP_USER_TIMEOUT`, which every accepted socket has, also counts the time for which the peer's window is closed. An event stream now turns it off, and
+the test uses a real socket. The price is that a reader whose machine vanishes holds its stream until the kernel's retransmissions end, about 15 minutes.

@@ -6,6 +6,7 @@ import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,24 @@ class DeadLettersTest {
 
     assertThat(fixture.getError(RESUBMIT_FIRST)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-1");
+  }
+
+  @Test
+  void timerOfVersionWithoutOnTimerBecomesADeadLetterThatALaterVersionRuns() {
+    fixture.send(1, "k", "append a; timer 7 10");
+    fixture.changeCatalog(catalog -> catalog.replaceModule(1, ScriptedGuests.WITHOUT_ON_TIMER));
+    fixture.advanceMillis(10);
+
+    DeadLetter letter = fixture.listDeadLetters().getFirst();
+    assertThat(letter.argument()).isEqualTo(7);
+    assertThat(letter.reason()).isEqualTo("module version 2 does not export on_timer");
+    assertThat(fixture.getError(RESUBMIT_FIRST)).isEqualTo(ErrorCode.CALLBACK_TRAPPED);
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+
+    fixture.changeCatalog(catalog -> catalog.replaceModule(1, "append b"));
+    fixture.call(new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false));
+    assertThat(fixture.readOutputs()).containsExactly("timer7");
+    assertThat(fixture.listDeadLetters()).isEmpty();
   }
 
   @Test

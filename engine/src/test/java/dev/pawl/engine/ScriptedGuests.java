@@ -16,10 +16,13 @@ import dev.pawl.sandbox.Trap;
  * its id.
  */
 final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvider {
+  /** The upgrade script of a module that does not export {@code on_timer}. */
+  static final String WITHOUT_ON_TIMER = "log without-on_timer";
+
   private record Module(String upgradeScript) implements GuestModule {
     @Override
     public boolean hasCallback(Callback callback) {
-      return true;
+      return callback != Callback.TIMER || !upgradeScript.equals(WITHOUT_ON_TIMER);
     }
   }
 
@@ -48,6 +51,9 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   @Override
   public Trap run(
       GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
+    if (!module.hasCallback(callback)) {
+      return null;
+    }
     byte[] input = new byte[host.getInputSize()];
     host.readInput(input, 0, 0, input.length);
     String script =

@@ -51,7 +51,6 @@ final class Subscriptions {
       call.replyAfterCommit(new Done());
       return;
     }
-    leader.log().proposeIfFull();
     leader.log().append(RecordType.COMMIT_CURSOR, scope, subscriptionId, request.cursor());
     Runnable reply = () -> call.replyAfterCommit(new Done());
     if (streamId == PartitionRequest.ALL_STREAMS) {
@@ -159,7 +158,6 @@ final class Subscriptions {
     }
     long lastPassed = retained.findLastLoadedOutput(held, bound);
     if (lastPassed > 0) {
-      leader.log().proposeIfFull();
       leader.log().append(RecordType.TRIM_OUTPUTS, held, 0, lastPassed);
     }
     return retained.requestOutputs(held, bound);

@@ -188,6 +188,7 @@ final class Exchange implements AutoCloseable {
   void writeEvents(byte[] events) throws IOException {
     if (!isStreaming) {
       isStreaming = true;
+      connection.disableUserTimeout();
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
       // Proxies often speak HTTP/1.0, which has no chunks: closing the connection ends the stream.

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -69,6 +70,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!written.isSuccess()) {
       throw new IOException("the response could not be written", written.cause());
     }
+  }
+
+  /**
+   * The kernel's TCP user timeout also resets a connection whose peer is alive but does not read.
+   * Without it, the kernel's limits on retransmissions and probes still detect a dead peer.
+   */
+  void disableUserTimeout() {
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
   }
 
   boolean isOpen() {

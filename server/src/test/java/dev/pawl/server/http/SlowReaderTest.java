@@ -1,94 +1,105 @@
 package dev.pawl.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.local.LocalChannel;
-import io.netty.channel.local.LocalIoHandler;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
-/** An event stream whose writes complete only when the test says so. */
+/** An event stream on a socket whose write timeout and TCP user timeout are short. */
 @Timeout(60)
+@EnabledOnOs(OS.LINUX)
 class SlowReaderTest {
+  private static final int TIMEOUT_MILLIS = 100;
+  private static final int SOCKET_BUFFER_BYTES = 64 << 10;
+  private static final String EVENTS = "data: x\n\n".repeat(200_000);
+
   private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
-  private final BlockingQueue<ChannelPromise> pendingWrites = new LinkedBlockingQueue<>();
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final Socket reader = new Socket();
+  private HttpConnection connection;
   private Exchange exchange;
 
   @BeforeEach
   void startRequest() throws IOException {
-    Channel channel = new LocalChannel();
-    loops.register(channel).syncUninterruptibly();
-    HttpConnection connection = new HttpConnection(channel, Duration.ofMillis(5));
-    channel.pipeline().addLast(new StalledWriter(), connection);
-    channel
-        .pipeline()
-        .fireChannelRead(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+    CompletableFuture<HttpConnection> accepted = new CompletableFuture<>();
+    Channel listener =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, TIMEOUT_MILLIS)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    HttpConnection handler =
+                        new HttpConnection(channel, Duration.ofMillis(TIMEOUT_MILLIS));
+                    channel.pipeline().addLast(new HttpServerCodec(), handler);
+                    accepted.complete(handler);
+                  }
+                })
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .syncUninterruptibly()
+            .channel();
+    reader.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    reader.connect(listener.localAddress());
+    reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+    connection = accepted.join();
     exchange = new Exchange(connection, new ConnectionTable(), new SharedLimit("bytes", 1));
   }
 
   @AfterEach
-  void stopLoop() {
+  void closeSockets() throws IOException {
+    reader.close();
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   @Test
-  void eventsAndTheEndOfTheStreamOutlastTheWriteTimeout() throws IOException {
-    AtomicInteger timeoutCount = new AtomicInteger();
-    exchange.setTokenCheck(
-        () -> {
-          if (timeoutCount.incrementAndGet() > 3 && !pendingWrites.isEmpty()) {
-            pendingWrites.remove().setSuccess();
-          }
-          return true;
-        });
+  void readerThatPausesForLongerThanTheTimeoutsGetsEveryEvent() throws Exception {
+    exchange.setTokenCheck(() -> true);
+    FutureTask<String> response =
+        new FutureTask<>(
+            () -> {
+              Thread.sleep(20 * TIMEOUT_MILLIS);
+              return new String(reader.getInputStream().readAllBytes(), UTF_8);
+            });
+    Thread.ofVirtual().start(response);
 
-    exchange.writeEvents("data: 1\n\n");
+    exchange.writeEvents(EVENTS);
+    exchange.finishRequest();
+    connection.close();
 
-    assertThat(exchange.finishRequest()).isTrue();
-    assertThat(timeoutCount).hasValueGreaterThan(4);
+    assertThat(response.get().endsWith("\r\n\r\n" + EVENTS)).isTrue();
   }
 
   @Test
   void stalledStreamEndsOnceItsTokenIsRevoked() {
     exchange.setTokenCheck(() -> false);
 
-    assertThatIOException().isThrownBy(() -> exchange.writeEvents("data: 1\n\n"));
-  }
-
-  private final class StalledWriter extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-      if (message instanceof HttpResponse) {
-        promise.setSuccess();
-      } else {
-        pendingWrites.add(promise);
-      }
-    }
-
-    @Override
-    public void flush(ChannelHandlerContext context) {}
-
-    @Override
-    public void read(ChannelHandlerContext context) {}
+    assertThatIOException().isThrownBy(() -> exchange.writeEvents(EVENTS));
   }
 }
