@@ -55,7 +55,7 @@ public record HistoryEpochs(List<Start> starts) {
     return new HistoryEpochs(extended);
   }
 
-  static long getEpochOfTerm(long term) {
+  public static long getEpochOfTerm(long term) {
     return term >>> Integer.SIZE;
   }
 

@@ -238,6 +238,11 @@ final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public boolean hasQuarantinedData() {
+      return storage.hasQuarantinedData();
+    }
+
+    @Override
     public void onRecovered() {
       backgroundExecutor.execute(storage::deleteQuarantinedData);
     }

@@ -76,7 +76,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
 
     err.printf("Starting %d nodes in %s...%n", spec.nodeCount(), root);
-    StatusReport.print(LocalCluster.up(root, spec).getStatus(), out, options.isJson);
+    StatusReport.print(LocalCluster.up(root, spec).getStatus(), root, out, options.isJson);
     if (!options.isJson) {
       for (NodeConfig config : files.readNodeConfigs()) {
         config

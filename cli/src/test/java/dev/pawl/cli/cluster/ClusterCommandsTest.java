@@ -87,6 +87,43 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void upNamesTheCommandThatContinuesAfterTwoDamagedDisks() throws IOException {
+    runPawl("cluster up --data-dir DIR --partitions 2" + SMALL_NODES);
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.stop(3);
+    runPawl("tenant create lost --data-dir DIR");
+    cluster.stopAll();
+    damageManifest(1);
+    damageManifest(2);
+
+    assertFails("cluster up --data-dir DIR", 1, "proceed-without 1 2 --accept-data-loss");
+
+    JsonNode status = getStatus();
+    assertThat(status.get("healthy").asBoolean()).isFalse();
+    runPawl(status.at("/blockers/0/command").asText().replace("pawl ", "") + " --data-dir DIR");
+    runPawl("cluster status --wait 2m --data-dir DIR");
+    assertThat(runPawl("tenant list --data-dir DIR")).doesNotContain("lost");
+    assertThat(directory.resolve("node-1/damaged-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void soleNodeWithDamagedDataIsNotReplacedByAnEmptyCluster() throws IOException {
+    runPawl("cluster up --data-dir DIR --nodes 1 --partitions 2" + SMALL_NODES);
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.stopAll();
+    damageManifest(1);
+
+    assertFails("cluster up --data-dir DIR", 1, "replace the node-N/ directories with a copy");
+
+    assertThat(cluster.findProcess(1)).isEmpty();
+    cluster.startAll();
+    assertFails("cluster init --data-dir DIR", 1, "has the damaged data of an earlier cluster");
+    cluster.stopAll();
+    Files.move(directory.resolve("node-1"), directory.resolve("saved"));
+    assertThat(runPawl("cluster up --data-dir DIR --partitions 2")).contains("is healthy");
+  }
+
+  @Test
   void initFormsTlsClusterThatGrowsAndShrinks() throws IOException {
     int port = Ports.findFreeRange(5);
     runPawl(
@@ -119,6 +156,13 @@ class ClusterCommandsTest {
     assertFails("cluster up --data-dir DIR --nodes 0", 1, "node count 0 is not in 1..");
     assertFails("cluster up --data-dir DIR --set memory=1", 1, "unknown key 'memory'");
     assertFails("node run --config DIR/absent", 1, "does not exist");
+  }
+
+  private void damageManifest(int nodeId) throws IOException {
+    Path file = directory.resolve("node-" + nodeId + "/data/state/MANIFEST");
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
   }
 
   private void assertFails(String commandLine, int expectedStatus, String expectedMessage) {

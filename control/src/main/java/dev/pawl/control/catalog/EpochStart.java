@@ -10,7 +10,7 @@ import dev.pawl.replication.HistoryEpochs;
  *   <li>The version and the revision skip to a range that belongs to the epoch. So every node
  *       adopts this catalog, and no partition waits for a revision that it has logged.
  *   <li>Ids skip to a floor. Partitions then treat the objects of lost transactions as removed.
- *   <li>The next version number of each existing module skips too.
+ *   <li>After an accepted loss, the next version number of each existing module skips too.
  *   <li>Every assignment is issued again, so that it overrules the moves that were lost.
  * </ul>
  */
@@ -38,7 +38,7 @@ public final class EpochStart {
   }
 
   /**
-   * Returns a number that rises by at least 512 with each epoch, or 0 for a module of this epoch.
+   * Returns a number that rises by at least 512 with each loss, or 0 for a module created since.
    */
   static int computeVersionNumberFloor(int moduleId, int idFloor) {
     return moduleId > idFloor ? 0 : idFloor / 1_024;
@@ -48,14 +48,18 @@ public final class EpochStart {
    * Starts {@code epoch}, unless the catalog is in it already.
    *
    * @param idFloor that of the last override that reached this node, which may be an earlier one
+   * @param acceptedLossEpoch that of the last one that accepted a loss
    */
-  public static void write(Transaction transaction, long epoch, int idFloor) {
+  public static void write(
+      Transaction transaction, long epoch, int idFloor, long acceptedLossEpoch) {
     Catalog catalog = transaction.getCatalog();
-    if (epoch <= getEpochOfVersion(catalog.getVersion())) {
+    long previousEpoch = getEpochOfVersion(catalog.getVersion());
+    if (epoch <= previousEpoch) {
       return;
     }
     int fallbackFloor = computeIdFloor(epoch, catalog.getCounters().getHighestId()) - ID_GAP / 2;
-    transaction.skipCounters(epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor));
+    transaction.skipCounters(
+        epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor), acceptedLossEpoch > previousEpoch);
     for (Assignment assignment : catalog.getAssignments()) {
       transaction.put(assignment.reissue(transaction.getVersion()));
     }

@@ -66,7 +66,7 @@ public sealed interface Row
    * @param revision see {@link Definitions#getRevision}
    * @param routingRevision the version that last changed a node or an assignment
    * @param lastObjectId the highest id of a tenant, module or subscription
-   * @param idFloor the id above which the current history epoch allocates; 0 in the first
+   * @param lossIdFloor the id above which objects were created since the last accepted loss, or 0
    */
   record CountersRow(
       long version,
@@ -74,7 +74,7 @@ public sealed interface Row
       long routingRevision,
       int lastStreamId,
       int lastObjectId,
-      int idFloor)
+      int lossIdFloor)
       implements Row {
     /** Creates counters of the first history epoch. */
     public CountersRow(

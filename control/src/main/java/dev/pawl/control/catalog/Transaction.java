@@ -74,14 +74,22 @@ public final class Transaction {
 
   /** Returns the number of a module's next version, which no lost transaction has used. */
   public int allocateVersionNumber(int moduleId, int lastNumber) {
-    return Math.max(lastNumber, EpochStart.computeVersionNumberFloor(moduleId, base.idFloor())) + 1;
+    return Math.max(lastNumber, EpochStart.computeVersionNumberFloor(moduleId, base.lossIdFloor()))
+        + 1;
   }
 
   /** Continues the version and the revision from {@code version}, and ids from {@code idFloor}. */
-  void skipCounters(long version, int idFloor) {
+  void skipCounters(long version, int idFloor, boolean isLossAccepted) {
     lastStreamId = Math.max(lastStreamId, idFloor);
     lastObjectId = Math.max(lastObjectId, idFloor);
-    base = new CountersRow(version, version, version, lastStreamId, lastObjectId, idFloor);
+    base =
+        new CountersRow(
+            version,
+            version,
+            version,
+            lastStreamId,
+            lastObjectId,
+            isLossAccepted ? idFloor : base.lossIdFloor());
   }
 
   public void put(Row row) {
@@ -116,7 +124,7 @@ public final class Transaction {
             hasRouting ? getVersion() : base.routingRevision(),
             lastStreamId,
             lastObjectId,
-            base.idFloor()));
+            base.lossIdFloor()));
     return List.copyOf(mutations);
   }
 

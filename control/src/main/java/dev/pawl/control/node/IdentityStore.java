@@ -113,7 +113,8 @@ public final class IdentityStore {
     if (current == null) {
       throw new PawlException(
           ErrorCode.NOT_INITIALIZED,
-          "node %d belongs to no cluster yet; run 'pawl cluster init' to create one"
+          ("node %d belongs to no cluster yet; a member of its cluster brings it back if it has lost"
+                  + " its data; to create a new cluster, run 'pawl cluster init'")
               .formatted(nodeId));
     }
     return current;

@@ -105,9 +105,8 @@ public final class OverrideService {
             request.runningNodeIds(),
             request.survivingGroupIds());
     store.save(
-        request.historyEpoch(),
-        request.idFloor(),
-        request.lostNodeIds().contains(nodeId),
+        request,
+        nodeId,
         () -> {
           catalogHost.applyOverride(override);
           loops.gather(

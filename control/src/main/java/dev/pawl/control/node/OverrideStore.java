@@ -1,6 +1,7 @@
 package dev.pawl.control.node;
 
 import dev.pawl.protocol.FormatVersions;
+import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -15,11 +16,12 @@ public final class OverrideStore {
   private static final int LOG_ID = Integer.MAX_VALUE - 2;
   private static final int FORMAT_VERSION = 2;
 
-  private record Stored(long historyEpoch, int idFloor, boolean isDataGivenUp) {}
+  private record Stored(
+      long historyEpoch, int idFloor, long acceptedLossEpoch, boolean isDataGivenUp) {}
 
   private final Storage storage;
   private final GroupLog log;
-  private Stored stored = new Stored(0, 0, false);
+  private Stored stored = new Stored(0, 0, 0, false);
 
   public OverrideStore(Storage storage) {
     this.storage = storage;
@@ -41,17 +43,24 @@ public final class OverrideStore {
     return stored.idFloor();
   }
 
+  /** Returns the history epoch of the last override that accepted a loss of data, or 0. */
+  public long getAcceptedLossEpoch() {
+    return stored.acceptedLossEpoch();
+  }
+
   /** Returns whether an operator has accepted the loss of this node's earlier data. */
   public boolean isDataGivenUp() {
     return stored.isDataGivenUp();
   }
 
-  void save(long historyEpoch, int idFloor, boolean isDataGivenUp, Runnable onDurable) {
+  void save(ApplyOverride override, int nodeId, Runnable onDurable) {
+    long acceptedLossEpoch = override.lostNodeIds().isEmpty() ? 0 : override.historyEpoch();
     stored =
         new Stored(
-            Math.max(historyEpoch, stored.historyEpoch()),
-            Math.max(idFloor, stored.idFloor()),
-            isDataGivenUp || stored.isDataGivenUp());
+            Math.max(override.historyEpoch(), stored.historyEpoch()),
+            Math.max(override.idFloor(), stored.idFloor()),
+            Math.max(acceptedLossEpoch, stored.acceptedLossEpoch()),
+            override.lostNodeIds().contains(nodeId) || stored.isDataGivenUp());
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, stored);
     log.saveHardState(writer.toByteArray());

@@ -93,7 +93,7 @@ final class ModuleCommands {
   }
 
   private int getNextVersionNumber(ModuleDefinition module) {
-    return module.getCurrentVersion().number() + 1;
+    return transaction.allocateVersionNumber(module.id(), module.getCurrentVersion().number());
   }
 
   /** Puts {@code base} with one more version into the stream, replacing the module of that name. */

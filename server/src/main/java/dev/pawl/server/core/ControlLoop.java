@@ -335,7 +335,11 @@ final class ControlLoop implements NodeLoop {
       }
       writer.update(
           transaction ->
-              EpochStart.write(transaction, writer.getHistoryEpoch(), overrides.getIdFloor()));
+              EpochStart.write(
+                  transaction,
+                  writer.getHistoryEpoch(),
+                  overrides.getIdFloor(),
+                  overrides.getAcceptedLossEpoch()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
               formation.probeNodes(nodes, _ -> onJoinable.run(), onFailure);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
@@ -255,6 +257,9 @@ public final class LocalCluster implements AutoCloseable {
     for (NodeProcess node : nodes) {
       node.waitUntilListening(READY_TIMEOUT);
     }
+    if (joinedCount > 0) {
+      requireClusterData();
+    }
     try {
       joinNodes(joinedCount, partitionCount);
     } catch (PawlException e) {
@@ -264,12 +269,42 @@ public final class LocalCluster implements AutoCloseable {
     Files.writeString(countFile, nodes.size() + "\n");
 
     List<Integer> memberIds =
-        waitUntilReady().members().stream().map(member -> member.spec().id()).toList();
+        waitUntilStarted().members().stream().map(member -> member.spec().id()).toList();
     for (int nodeId = 1; nodeId <= joinedCount; nodeId++) {
       if (!memberIds.contains(nodeId)) {
         stop(nodeId);
       }
     }
+  }
+
+  /** Stops the nodes and throws if none of them has the cluster that they once formed. */
+  private void requireClusterData() throws IOException {
+    for (NodeProcess node : nodes) {
+      Credentials nodeCredentials = credentials.withAddresses(List.of(node.getConfig().address()));
+      NodeStatus status =
+          PawlClient.callOnce(nodeCredentials.toClientOptions(), new GetNodeStatus());
+      if (status.clusterId() != NodeStatus.NO_CLUSTER) {
+        return;
+      }
+    }
+    stopAll();
+    throw new IOException(
+        ("no node in %s has the cluster's data, so the nodes have been stopped. Their files were"
+                + " deleted, or were damaged and moved to node-N/damaged-N/; node-N.log has the"
+                + " cause. To recover, replace the node-N/ directories with a copy. To give up the"
+                + " data and create an empty cluster, move them elsewhere and run this command again")
+            .formatted(directory));
+  }
+
+  /** Like {@link #waitUntilReady()}, but fails soon if only an operator can end the wait. */
+  private ClusterStatus waitUntilStarted() throws IOException {
+    List<NodeProcess> running = getRunningNodes();
+    DataLossWatchdog dataLoss = new DataLossWatchdog(createOperator());
+    return waitUntilReady(
+        () -> {
+          requireRunning(running);
+          dataLoss.check();
+        });
   }
 
   private void joinNodes(int joinedCount, int partitionCount) {

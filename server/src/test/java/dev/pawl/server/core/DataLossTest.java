@@ -226,9 +226,11 @@ class DataLossTest {
     String name = "stream-" + lastBinaryIndex;
     int moduleId = deploy(name).id();
     StreamDefinition stream = cluster.callCatalog(new DescribeStream("acme", name));
+    int versionNumber = deploy("kept").getCurrentVersion().number();
     long revision =
         cluster.findProcess(cluster.getCatalogLeaderId()).node.findDefinitions().getRevision();
-    return List.of(revision, (long) tenantId, (long) moduleId, (long) stream.id());
+    return List.of(
+        revision, (long) tenantId, (long) moduleId, (long) stream.id(), (long) versionNumber);
   }
 
   private ModuleDefinition deploy(String stream) {

@@ -37,6 +37,10 @@ final class Cluster {
     return durability;
   }
 
+  CommitMonitor getCommits() {
+    return commits;
+  }
+
   List<Machine> getMachines() {
     return machines;
   }

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.replication.HistoryEpochs;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.GroupLog;
 import java.util.HashMap;
@@ -12,7 +13,15 @@ import java.util.TreeMap;
  * fenced leader's commit even when no client happened to see it, and covers the catalog too.
  */
 final class CommitMonitor {
-  private final Map<Integer, NavigableMap<Long, Long>> termsByIndexByGroup = new HashMap<>();
+  private record HistoryId(int groupId, long epoch) {}
+
+  private final Map<HistoryId, NavigableMap<Long, Long>> termsByIndexByHistory = new HashMap<>();
+  private boolean isLossAllowed;
+
+  /** From now on, each history epoch has a history of its own. */
+  void allowLoss() {
+    isLossAllowed = true;
+  }
 
   void checkReplica(int nodeId, ReplicaStatus status, GroupLog log) {
     long commitIndex = status.commitIndex();
@@ -20,9 +29,15 @@ final class CommitMonitor {
     if (commitIndex <= log.getBaseIndex() || commitIndex > log.getLastIndex()) {
       return;
     }
-    NavigableMap<Long, Long> termsByIndex =
-        termsByIndexByGroup.computeIfAbsent(status.groupId(), _ -> new TreeMap<>());
     long term = log.getTerm(commitIndex);
+    long epoch = isLossAllowed ? status.getHistoryEpoch() : 0;
+    if (HistoryEpochs.getEpochOfTerm(term) < epoch) {
+      // The new epoch has no committed entry here yet, and may replace this one.
+      return;
+    }
+    NavigableMap<Long, Long> termsByIndex =
+        termsByIndexByHistory.computeIfAbsent(
+            new HistoryId(status.groupId(), epoch), _ -> new TreeMap<>());
     Map.Entry<Long, Long> earlier = termsByIndex.floorEntry(commitIndex);
     Map.Entry<Long, Long> later = termsByIndex.higherEntry(commitIndex);
     boolean followsEarlier =

@@ -68,6 +68,23 @@ final class FaultInjector {
     List.copyOf(repairsByFaultNumber.keySet()).forEach(this::repair);
   }
 
+  /** Exceeds the fault bound: {@code survivor} misses entries, and the others lose their disks. */
+  void isolateThenWipe(Machine survivor, List<Machine> wiped, long maxDelayMillis) {
+    List<Machine> others = new ArrayList<>(cluster.getMachines());
+    others.remove(survivor);
+    int faultNumber = partition(List.of(survivor), others, true, maxDelayMillis);
+    environment.scheduleWithin(
+        maxDelayMillis,
+        () -> {
+          for (Machine machine : wiped) {
+            crash(machine);
+            environment.addTrace("wipe the disk of " + machine);
+            machine.getDisk().wipe();
+          }
+          repair(faultNumber);
+        });
+  }
+
   private void injectAndRepeat() {
     inject(environment.drawElement(cluster.getScenario().faults()));
     scheduleFault(cluster.getScenario().faultIntervalMillis(), this::injectAndRepeat);

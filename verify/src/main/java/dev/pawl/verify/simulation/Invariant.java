@@ -36,6 +36,10 @@ public enum Invariant {
    * a removal that succeeded is in force on every partition.
    */
   ANSWERS_ARE_TRUE,
+  /** A group gives up acknowledged data only after an operator has accepted that. */
+  LOSS_NEEDS_OVERRIDE,
+  /** After an accepted loss, no id, generation or cursor gets another meaning. */
+  NOTHING_REUSED_AFTER_LOSS,
   /** No node throws, and no client gets an error that its request cannot cause. */
   NO_UNEXPECTED_ERROR,
   /** Once the faults end, all work completes and every replica recovers. */

@@ -37,6 +37,7 @@ final class Operator {
   private boolean isChanging = true;
   private long normalAtNanos = -1;
   private long settledAtNanos = -1;
+  private long lastStatusNanos = -1;
   private @Nullable ClusterStatus lastStatus;
 
   Operator(Environment environment, Cluster cluster) {
@@ -59,6 +60,11 @@ final class Operator {
   /** Returns whether, moreover, every partition had a leader and no change was in progress. */
   boolean hasSettledSince(long timeNanos) {
     return !isChanging && settledAtNanos > timeNanos;
+  }
+
+  /** Returns the last status, if it was requested after {@code timeNanos}. */
+  @Nullable ClusterStatus findStatusSince(long timeNanos) {
+    return lastStatusNanos > timeNanos ? lastStatus : null;
   }
 
   boolean isChanging() {
@@ -183,6 +189,7 @@ final class Operator {
 
   private void onStatus(ClusterStatus status, long startNanos) {
     lastStatus = status;
+    lastStatusNanos = startNanos;
     if (cluster.getScenario().usesOverride()) {
       status.blockers().forEach(blocker -> proceedWithout(blocker.nodeId()));
     }

@@ -46,10 +46,10 @@ record Scenario(
       MAX_CLOCK_SKEW_MILLIS + 2 * Machine.MAX_CLOCK_OFFSET_MILLIS;
   static final int REPLICA_COUNT = 3;
 
-  static Scenario draw(Environment environment) {
+  static Scenario draw(Environment environment, boolean losesMajorities) {
     RandomGenerator random = environment.getRandom();
     // The first disks must list a node that stays, or they equal those after a power loss.
-    boolean replacesNodes = environment.drawBoolean(0.05);
+    boolean replacesNodes = !losesMajorities && environment.drawBoolean(0.05);
     // The controller plans for seconds, so only a long run with a light load has many moves.
     boolean isLong = replacesNodes || environment.drawBoolean(0.12);
     int nodeCount =
@@ -57,9 +57,9 @@ record Scenario(
             ? 2 * REPLICA_COUNT
             : environment.drawElement(isLong ? List.of(4, 5, 6) : List.of(3, 3, 4, 4, 5, 6));
     long heartbeatIntervalMillis = random.nextInt(30, 80);
-    boolean usesOverride = !replacesNodes && environment.drawBoolean(0.2);
+    boolean usesOverride = !replacesNodes && !losesMajorities && environment.drawBoolean(0.2);
     List<Fault> faults = drawFaults(environment);
-    if (usesOverride || replacesNodes) {
+    if (usesOverride || replacesNodes || losesMajorities) {
       faults.replaceAll(fault -> fault.losesData() ? Fault.CRASH_MAJORITY : fault);
     }
     if (replacesNodes) {
@@ -67,6 +67,9 @@ record Scenario(
       faults.addAll(Collections.nCopies(2 * faults.size() + 1, Fault.REMOVED_NODES_ON_OLD_DISKS));
     } else if (isLong) {
       faults.addAll(Collections.nCopies(faults.size() / 3, Fault.MEMBERSHIP_CHANGE));
+    }
+    if (losesMajorities) {
+      faults.replaceAll(fault -> fault.fitsDataLossRun() ? fault : Fault.CRASH_ONE);
     }
     return new Scenario(
         nodeCount,

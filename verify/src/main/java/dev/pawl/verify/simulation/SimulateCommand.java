@@ -42,6 +42,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "The first seed (default: random). A single seed prints its trace if it fails.")
   private @Nullable Long seedOption;
 
+  @Option(
+      names = "--data-loss",
+      description = "Destroy most of the disks, and accept the loss as an operator would.")
+  private boolean losesMajorities;
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
@@ -65,7 +70,7 @@ public final class SimulateCommand implements Callable<Integer> {
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, seedCount)
         .parallel()
-        .mapToObj(_ -> Simulation.runSeed(nextSeed.getAndIncrement()))
+        .mapToObj(_ -> Simulation.runSeed(nextSeed.getAndIncrement(), losesMajorities))
         .forEach(result -> addResult(result, seedCount, commandLine.getErr()));
     commandLine.getOut().println(isJson ? formatJson(firstSeed) : formatText(firstSeed));
     return failuresBySeed.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -81,8 +86,12 @@ public final class SimulateCommand implements Callable<Integer> {
         result.trace().forEach(errors::println);
       }
       errors.printf(
-          "seed %d violates %s: %s%nrepeat it with: pawl verify simulate --seed %d%n",
-          result.seed(), failure.invariant(), failure.message(), result.seed());
+          "seed %d violates %s: %s%nrepeat it with: pawl verify simulate --seed %d%s%n",
+          result.seed(),
+          failure.invariant(),
+          failure.message(),
+          result.seed(),
+          losesMajorities ? " --data-loss" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

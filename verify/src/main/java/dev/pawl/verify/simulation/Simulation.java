@@ -56,26 +56,45 @@ public final class Simulation {
   private final List<Source> sources = new ArrayList<>();
   private final List<OutputConsumer> consumers = new ArrayList<>();
 
-  private Simulation(long seed) {
+  private final @Nullable DataLossRun dataLossRun;
+
+  private Simulation(long seed, boolean losesMajorities) {
     this.environment = new Environment(seed);
-    this.scenario = Scenario.draw(environment);
+    this.scenario = Scenario.draw(environment, losesMajorities);
     this.cluster = new Cluster(environment, scenario);
     this.history = new History(environment, cluster.getDurability());
     this.operator = new Operator(environment, cluster);
     this.faults = new FaultInjector(environment, cluster, operator);
     this.setupClient = new Client(environment, cluster);
+    this.dataLossRun =
+        losesMajorities
+            ? new DataLossRun(environment, cluster, operator, faults, this::waitUntil)
+            : null;
   }
 
   public static SimulationResult runSeed(long seed) {
-    Simulation simulation = new Simulation(seed);
+    return runSeed(seed, false);
+  }
+
+  /**
+   * With {@code losesMajorities}, the faults and the workload are those of a {@link DataLossRun}.
+   */
+  public static SimulationResult runSeed(long seed, boolean losesMajorities) {
+    Simulation simulation = new Simulation(seed, losesMajorities);
     SimulationResult.Failure failure = simulation.findFailure();
     return new SimulationResult(
         seed,
-        simulation.history.messages.stream().filter(Message::isAcknowledged).count(),
+        simulation.countAcknowledgedMessages(),
         simulation.faults.getFaultCount(),
         simulation.environment.getFingerprint(),
         simulation.environment.getTrace(),
         failure);
+  }
+
+  private long countAcknowledgedMessages() {
+    return dataLossRun != null
+        ? dataLossRun.getAcknowledgedCount()
+        : history.messages.stream().filter(Message::isAcknowledged).count();
   }
 
   private SimulationResult.@Nullable Failure findFailure() {
@@ -103,6 +122,10 @@ public final class Simulation {
       faults.injectFor(SETUP_FAULT_MILLIS);
     }
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
+    if (dataLossRun != null) {
+      dataLossRun.run();
+      return;
+    }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
     startClients(workload);
     StreamChurn churn = new StreamChurn(workload);

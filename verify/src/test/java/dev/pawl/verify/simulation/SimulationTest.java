@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 80;
+  private static final int DATA_LOSS_SEED_COUNT = 20;
 
   static LongStream getSeeds() {
     return LongStream.rangeClosed(1, SEED_COUNT);
@@ -22,6 +23,18 @@ class SimulationTest {
 
     assertThat(result.failure()).as("pawl verify simulate --seed %d", seed).isNull();
     assertThat(result.acknowledgedCount()).isPositive();
+  }
+
+  static LongStream getDataLossSeeds() {
+    return LongStream.rangeClosed(1, DATA_LOSS_SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getDataLossSeeds")
+  void keepsEveryInvariantAcrossAcceptedLosses(long seed) {
+    SimulationResult result = Simulation.runSeed(seed, true);
+
+    assertThat(result.failure()).as("pawl verify simulate --data-loss --seed %d", seed).isNull();
   }
 
   @Test

@@ -1,0 +1,145 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of a run that exceeds the fault bound. In each round, under other faults, one node is
+ * cut off and most or all of the others lose their disks. The faults end, the groups that wait must
+ * keep waiting, and the operator then runs the command that the cluster's status prints.
+ */
+final class DataLossRun {
+  private static final long FAULT_MILLIS = 4_000;
+  private static final long WAIT_CHECK_MILLIS = 2_000;
+  private static final long QUIET_PERIOD_MILLIS = 3_000;
+
+  /** Lets the simulation wait for a condition, and report a stall. */
+  interface Waiter {
+    void waitUntil(BooleanSupplier condition, Supplier<String> describeStall);
+  }
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final FaultInjector faults;
+  private final Waiter waiter;
+  private final Client client;
+  private final DataLossWorkload workload;
+  private final DataLossHistory history;
+  private boolean isCommandPending;
+
+  DataLossRun(
+      Environment environment,
+      Cluster cluster,
+      Operator operator,
+      FaultInjector faults,
+      Waiter waiter) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.faults = faults;
+    this.waiter = waiter;
+    client = new Client(environment, cluster);
+    workload = new DataLossWorkload(environment, cluster);
+    history = workload.getHistory();
+  }
+
+  long getAcknowledgedCount() {
+    return history.getAcknowledgedCount();
+  }
+
+  void run() {
+    workload.start();
+    waitForAcknowledgement();
+    waitUntilSettled();
+    for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
+      environment.scheduleWithin(FAULT_MILLIS / 2, this::loseDisks);
+      faults.injectFor(FAULT_MILLIS);
+      recover();
+    }
+    int probeCount = workload.getProbes().size();
+    waiter.waitUntil(() -> workload.getProbes().size() > probeCount, () -> "no stream is created");
+    waitForAcknowledgement();
+    workload.stop();
+    environment.runFor(QUIET_PERIOD_MILLIS);
+    workload.getProbes().forEach(DataLossProbe::startAudit);
+    for (DataLossProbe probe : workload.getProbes()) {
+      waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
+    }
+  }
+
+  private void waitForAcknowledgement() {
+    long count = history.getAcknowledgedCount();
+    waiter.waitUntil(() -> history.getAcknowledgedCount() > count, () -> "no message is applied");
+  }
+
+  private void loseDisks() {
+    List<Machine> machines =
+        new ArrayList<>(cluster.getMachines().subList(0, cluster.getScenario().initialNodeCount()));
+    Collections.shuffle(machines, environment.getRandom());
+    Machine survivor = machines.removeFirst();
+    int lostCount = environment.getRandom().nextInt(machines.size() / 2 + 1, machines.size() + 1);
+    faults.isolateThenWipe(survivor, machines.subList(0, lostCount), FAULT_MILLIS / 2);
+  }
+
+  private void recover() {
+    long startNanos = environment.getNowNanos();
+    while (true) {
+      long sinceNanos = environment.getNowNanos();
+      waiter.waitUntil(
+          () -> operator.hasSettledSince(startNanos) || findLoss(sinceNanos) != null,
+          () -> "the cluster neither settles nor reports a loss");
+      if (operator.hasSettledSince(startNanos)) {
+        history.onRecovered(environment.getNowNanos());
+        return;
+      }
+      environment.runFor(WAIT_CHECK_MILLIS);
+      Blocker loss = findLoss(environment.getNowNanos() - Environment.toNanos(1_000));
+      if (loss != null) {
+        acceptLoss(loss.command());
+      }
+      Invariant.PROGRESS.require(
+          environment.getNowNanos() - startNanos < Environment.toNanos(120_000),
+          "the printed command does not end the wait: %s",
+          operator);
+    }
+  }
+
+  private @Nullable Blocker findLoss(long sinceNanos) {
+    ClusterStatus status = operator.findStatusSince(sinceNanos);
+    return status == null || !status.members().stream().allMatch(ClusterStatus.Member::isUp)
+        ? null
+        : status.blockers().stream().filter(Blocker::needsAcceptedLoss).findFirst().orElse(null);
+  }
+
+  private void acceptLoss(String command) {
+    environment.addTrace(command);
+    List<Integer> nodeIds =
+        Pattern.compile(" ")
+            .splitAsStream(command)
+            .filter(word -> word.matches("\\d+"))
+            .map(Integer::valueOf)
+            .toList();
+    history.onLossAccepted();
+    cluster.getCommits().allowLoss();
+    isCommandPending = true;
+    client.callUntilSuccess(
+        Frames.NO_GROUP, new ProceedWithout(nodeIds, true), _ -> isCommandPending = false);
+    waiter.waitUntil(() -> !isCommandPending, () -> "no answer to " + command);
+  }
+
+  private void waitUntilSettled() {
+    long startNanos = environment.getNowNanos();
+    waiter.waitUntil(
+        () -> operator.hasSettledSince(startNanos), () -> "the cluster has not settled");
+  }
+}
