@@ -99,7 +99,8 @@ public final class Engine implements StateMachine.Factory {
   /** Runs queued work, proposes each leader's entry, and keeps memory within its budget. */
   public void endTurn() {
     loop.scheduler().readClock();
-    forEachLeader(Leader::prepareQueuedWork);
+    long epochMillis = loop.clock().getEpochMillis();
+    partitions.forEach(partition -> partition.startTurn(epochMillis));
     loop.scheduler().runQueuedWork();
     forEachLeader(Leader::endTurn);
     partitions.forEach(Partition::startLoads);

@@ -2,6 +2,7 @@ package dev.pawl.engine;
 
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.leader.TimerHold;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.replication.Replica;
@@ -21,6 +22,7 @@ final class Partition implements StateMachine {
   private final Consumer<Partition> onClosed;
   private final PartitionState state;
   private final RecordApplier applier;
+  private final TimerHold timerHold;
   private @Nullable Leader leader;
   private boolean isWaitingToApply;
   private long lastSweepNanos;
@@ -34,6 +36,7 @@ final class Partition implements StateMachine {
         new PartitionState(replica, loop.budget(), loop.random().nextLong(), this::onStoreEvent);
     applier = new RecordApplier(state, replica);
     lastSweepNanos = loop.scheduler().getNowNanos();
+    timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
   }
 
   int getId() {
@@ -93,13 +96,23 @@ final class Partition implements StateMachine {
         && loop.scheduler().getNowNanos() - lastSweepNanos < BLOCKED_SWEEP_INTERVAL_NANOS;
   }
 
+  void startTurn(long epochMillis) {
+    if (leader != null) {
+      leader.prepareQueuedWork();
+    } else {
+      boolean hasLeader = replica.getLeaderId() != Replica.NO_NODE;
+      timerHold.onFollowerTurn(loop.scheduler().getNowNanos(), epochMillis, hasLeader);
+    }
+  }
+
   void startLoads() {
     state.getInstances().startLoads();
   }
 
   @Override
   public void onLeadershipGained() {
-    leader = new Leader(id, replica, state, applier, loop);
+    timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
+    leader = new Leader(id, replica, state, applier, timerHold, loop);
   }
 
   @Override

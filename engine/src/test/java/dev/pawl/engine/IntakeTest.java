@@ -231,8 +231,8 @@ class IntakeTest {
 
   @Test
   void reloadsTheEvictedInstancesOfDueTimersTogether() {
-    PartitionFixture overBudget = createEvictedInstances("timer 1 1000");
-    overBudget.epochMillis += 2000;
+    PartitionFixture overBudget = createEvictedInstances("timer 1 100");
+    overBudget.epochMillis += 200;
     overBudget.engine.endTurn();
     overBudget.replica.hasCapacity = false;
 

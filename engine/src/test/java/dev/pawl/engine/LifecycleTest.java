@@ -104,7 +104,7 @@ class LifecycleTest {
     fixture.epochMillis += 60_000;
     for (int round = 0; round < 5; round++) {
       fixture.restart();
-      fixture.advanceMillis(10);
+      fixture.advanceMillis(10_001);
     }
     assertThat(fixture.readOutputs()).containsExactly("timer2", "timer3", "timer1");
     assertThat(fixture.getUsage().instanceCount()).isZero();

@@ -39,6 +39,8 @@ import java.util.function.Consumer;
 final class PartitionFixture implements Clock, ClientSession {
   static final long SOURCE_ID = Sources.getEphemeralId(2);
 
+  private static final long IDLE_TURN_INTERVAL_MILLIS = 400;
+
   final FakeCatalog catalog = new FakeCatalog();
   final FakeReplica replica = new FakeReplica();
   private final Map<Long, byte[]> repliesByRequestId = new HashMap<>();
@@ -120,7 +122,17 @@ final class PartitionFixture implements Clock, ClientSession {
     }
   }
 
+  /** Lets time pass with the turns of an idle loop. */
   void advanceMillis(long millis) {
+    long remaining = millis;
+    for (; remaining > IDLE_TURN_INTERVAL_MILLIS; remaining -= IDLE_TURN_INTERVAL_MILLIS) {
+      pauseMillis(IDLE_TURN_INTERVAL_MILLIS);
+    }
+    pauseMillis(remaining);
+  }
+
+  /** Lets time pass with no turn, as in a paused process. */
+  void pauseMillis(long millis) {
     epochMillis += millis;
     monotonicNanos += TimeUnit.MILLISECONDS.toNanos(millis);
     runTurns(5);

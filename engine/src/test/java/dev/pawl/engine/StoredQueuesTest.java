@@ -110,9 +110,13 @@ class StoredQueuesTest {
       long delayMillis = 1L + random.nextInt(20_000);
       switch (random.nextInt(40)) {
         case 0, 1 -> partition.flush();
-        case 2 -> partition.restart();
+        case 2 -> {
+          partition.send(1, "last", "cancel 1");
+          partition.restart();
+        }
         case 3 -> {
-          partition.advanceMillis(delayMillis / 10);
+          // A new leader holds timers for a second.
+          partition.advanceMillis(1_000 + delayMillis / 10);
           partition.runTurns(400);
           expectedKeys.addAll(keysByDeadline.headMap(partition.epochMillis, true).values());
           keysByDeadline.headMap(partition.epochMillis, true).clear();

@@ -22,6 +22,9 @@ final class Peer {
   /** The node's wall clock minus the local monotonic clock; null before its first frame. */
   @Nullable Long clockOffsetMillis;
 
+  /** The local monotonic time at which {@link #clockOffsetMillis} was measured. */
+  long clockReadAtMillis;
+
   /** The {@link Scheduler} time until which an operator's override excludes this node. */
   long excludedUntilNanos;
 

@@ -59,7 +59,8 @@ final class Peers {
   void onFrame(int senderId, FrameReader.Frame frame, long ageNanos) {
     Peer peer = get(senderId);
     peer.frameAgeNanos = ageNanos;
-    peer.clockOffsetMillis = frame.epochMillis() - getMonotonicMillis();
+    peer.clockReadAtMillis = getMonotonicMillis();
+    peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
     peer.excludedUntilNanos = 0;
@@ -80,7 +81,7 @@ final class Peers {
 
   /** Returns whether the wall clock of the peer {@code nodeId} is close to the local one. */
   boolean isClockClose(int nodeId) {
-    return isClose(get(nodeId).clockOffsetMillis, getLocalOffsetMillis());
+    return isClose(findRecentOffsetMillis(nodeId), getLocalOffsetMillis());
   }
 
   private boolean isClose(@Nullable Long offsetMillis, long otherOffsetMillis) {
@@ -92,7 +93,15 @@ final class Peers {
   }
 
   private @Nullable Long getClockOffsetMillis(int nodeId, long localOffsetMillis) {
-    return nodeId == localNodeId ? Long.valueOf(localOffsetMillis) : get(nodeId).clockOffsetMillis;
+    return nodeId == localNodeId ? Long.valueOf(localOffsetMillis) : findRecentOffsetMillis(nodeId);
+  }
+
+  /** A silent peer's clock may have been corrected since, so it has no vote. */
+  private @Nullable Long findRecentOffsetMillis(int nodeId) {
+    Peer peer = get(nodeId);
+    return getMonotonicMillis() - peer.clockReadAtMillis <= maxClockSkewMillis
+        ? peer.clockOffsetMillis
+        : null;
   }
 
   private long getMonotonicMillis() {

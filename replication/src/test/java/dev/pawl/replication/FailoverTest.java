@@ -222,6 +222,19 @@ class FailoverTest {
     cluster.waitUntil("it hands over", () -> preferred.isLeading(GROUP));
   }
 
+  @Test
+  void clockOfADeadNodeHasNoVote() {
+    Replica replica = leader.getMachine(GROUP).getReplica();
+    other.setClockSkewMillis(1_800_000);
+    cluster.runFor(1_000);
+    other.kill();
+    cluster.runFor(6_000);
+
+    leader.setClockSkewMillis(1_800_000);
+
+    assertThat(replica.isClockTrusted()).isFalse();
+  }
+
   private void assertLeaderUnchanged() {
     cluster.runFor(3_000);
     cluster.healAndConverge(cluster.getNodes());

@@ -36,6 +36,7 @@ public final class Leader {
       Replica replica,
       PartitionState state,
       RecordApplier applier,
+      TimerHold timerHold,
       LoopServices loop) {
     log = new LeaderLog(replica, state, applier, loop);
     waiting = new WaitingWork(loop.scheduler());
@@ -45,7 +46,7 @@ public final class Leader {
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
     intake = new Intake(context, callbacks, quotas);
-    timers = new TimerDispatch(context, callbacks, quotas);
+    timers = new TimerDispatch(context, timerHold, callbacks, quotas);
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions);
     requests =

@@ -35,6 +35,7 @@ final class LeaderLog {
 
   private final long startElapsedMillis;
   private final long startNanos;
+  private final RecordedClock clock;
 
   private boolean isEntryTimeTrusted;
 
@@ -45,6 +46,7 @@ final class LeaderLog {
     this.loop = loop;
     startElapsedMillis = state.getElapsedMillis();
     startNanos = loop.clock().getMonotonicNanos();
+    clock = new RecordedClock(state.getTimeMillis(), startNanos);
   }
 
   /**
@@ -57,7 +59,10 @@ final class LeaderLog {
       EntryHeader header =
           new EntryHeader(
               state.getPosition(),
-              readTimeMillis(isEntryTimeTrusted),
+              isEntryTimeTrusted
+                  ? clock.recordMillis(
+                      loop.scheduler().getNowNanos(), loop.clock().getEpochMillis())
+                  : state.getTimeMillis(),
               readElapsedMillis(),
               revision);
       entry.open(header);
@@ -68,7 +73,12 @@ final class LeaderLog {
 
   /** Returns the time that a new entry would have. */
   long readTimeMillis() {
-    return readTimeMillis(replica.isClockTrusted());
+    return replica.isClockTrusted() ? estimateTimeMillis() : state.getTimeMillis();
+  }
+
+  /** Like {@link #readTimeMillis}, without the cost of checking that the clock is trusted. */
+  long estimateTimeMillis() {
+    return clock.readMillis(loop.scheduler().getNowNanos(), loop.clock().getEpochMillis());
   }
 
   /** Returns the elapsed time that a new entry would have. No wall clock affects it. */
@@ -86,12 +96,6 @@ final class LeaderLog {
   /** Returns whether a callback would get a trusted time. An open entry has its time already. */
   boolean hasTrustedTime() {
     return entry.isOpen() ? isEntryTimeTrusted : replica.isClockTrusted();
-  }
-
-  private long readTimeMillis(boolean isClockTrusted) {
-    return isClockTrusted
-        ? Math.max(state.getTimeMillis(), loop.clock().getEpochMillis())
-        : state.getTimeMillis();
   }
 
   private void apply(RecordCursor record) {

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -13,6 +15,7 @@ import dev.pawl.engine.state.Wakeups;
 import dev.pawl.protocol.Failure;
 import dev.pawl.sandbox.Callback;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each module that has due {@link Wakeup}s a task, which fires one timer in each step. */
 final class TimerDispatch {
@@ -24,20 +27,28 @@ final class TimerDispatch {
   /** A later wake-up needs no deadline yet, because heartbeats cause earlier turns. */
   private static final long MAX_WAIT_MILLIS = 1_000;
 
+  private static final long MAX_UNRECORDED_MILLIS = 5_000;
+
   private final LeaderContext leader;
+  private final TimerHold hold;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final Wakeups wakeups;
 
-  TimerDispatch(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
+  TimerDispatch(LeaderContext leader, TimerHold hold, Callbacks callbacks, StorageQuotas quotas) {
     this.leader = leader;
+    this.hold = hold;
     this.callbacks = callbacks;
     this.quotas = quotas;
     wakeups = leader.state().getWakeups();
   }
 
   void dispatchDueWakeups() {
-    if (getWaitMillis() > 0 || !leader.canRunCallbacks()) {
+    if (!canFireTimers()) {
+      return;
+    }
+    recordSlewedTime();
+    if (getWaitMillis() > 0) {
       return;
     }
     long nowMillis = leader.log().readTimeMillis();
@@ -54,26 +65,52 @@ final class TimerDispatch {
 
   long getNextDeadlineNanos() {
     long waitMillis = getWaitMillis();
-    if (waitMillis <= 0) {
+    if (waitMillis > MAX_WAIT_MILLIS) {
+      return Long.MAX_VALUE;
+    } else if (waitMillis <= 0) {
       waitMillis = leader.canRunCallbacks() ? 0 : STALLED_RETRY_MILLIS;
     }
-    return waitMillis > MAX_WAIT_MILLIS
-        ? Long.MAX_VALUE
-        : leader.loop().scheduler().getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    return Math.max(hold.getEndNanos(), getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis));
+  }
+
+  /** Tells the hold whether the partition is available, and returns whether the hold has ended. */
+  private boolean canFireTimers() {
+    if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
+      return false;
+    }
+    hold.onAvailable(getNowNanos(), leader.loop().clock().getEpochMillis());
+    return wakeups.hasTimers() && getNowNanos() >= hold.getEndNanos();
+  }
+
+  /** While recorded time is ahead of the wall clock, a new leader continues from the last entry. */
+  private void recordSlewedTime() {
+    long recordedMillis = leader.state().getTimeMillis();
+    if (recordedMillis > leader.loop().clock().getEpochMillis()
+        && leader.log().estimateTimeMillis() - recordedMillis >= MAX_UNRECORDED_MILLIS) {
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    }
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
   }
 
   /**
    * Returns the time until the earliest wake-up, without the cost of checking the clock's trust.
    */
   private long getWaitMillis() {
-    return wakeups.getEarliestMillis()
-        - Math.max(leader.state().getTimeMillis(), leader.loop().clock().getEpochMillis());
+    return wakeups.getEarliestMillis() - leader.log().estimateTimeMillis();
   }
 
   /** Handles a module's wake-ups up to a time, and then returns the module to the schedule. */
   private final class DueWakeups implements Task {
     private final ModuleWakeups due;
     private final long throughMillis;
+
+    /** Since when the stream has refused messages, or null if it takes them. */
+    private @Nullable Long refusingSinceNanos;
+
+    private long resumeNanos = Long.MIN_VALUE;
 
     DueWakeups(ModuleWakeups due, long throughMillis) {
       this.due = due;
@@ -83,8 +120,7 @@ final class TimerDispatch {
     @Override
     public Progress run() {
       ActiveStream stream = leader.loop().directory().find(due.getStreamId());
-      if (stream != null
-          && (!leader.canRunCallbacks(stream) || quotas.areTimersPaused(stream.tenant()))) {
+      if (stream != null && (!hasStreamResumed(stream) || !canFireTimers())) {
         return Progress.BLOCKED;
       }
       ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
@@ -97,6 +133,19 @@ final class TimerDispatch {
       }
       Wakeup wakeup = due.findFirst();
       return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
+    }
+
+    /** A deploy or a full backlog is an outage of one stream, after which messages go first too. */
+    private boolean hasStreamResumed(ActiveStream stream) {
+      if (stream.isHeld() || quotas.areTimersPaused(stream.tenant())) {
+        refusingSinceNanos = requireNonNullElse(refusingSinceNanos, getNowNanos());
+        return false;
+      } else if (refusingSinceNanos != null) {
+        long outageMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - refusingSinceNanos);
+        resumeNanos = getNowNanos() + TimerHold.getHoldNanos(outageMillis);
+        refusingSinceNanos = null;
+      }
+      return getNowNanos() >= resumeNanos;
     }
 
     private Progress handleWakeup(ActiveStream stream, ActiveModule module, Wakeup wakeup) {

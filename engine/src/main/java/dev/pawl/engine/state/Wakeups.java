@@ -59,6 +59,11 @@ public final class Wakeups implements RowKind {
     }
   }
 
+  /** Returns whether some module has had timers since it was loaded or deployed. */
+  public boolean hasTimers() {
+    return !wakeupsByModuleId.isEmpty();
+  }
+
   /** Returns a time that no wake-up precedes, except those of taken modules. */
   public long getEarliestMillis() {
     return schedule.isEmpty() ? Instances.NO_WAKEUP : schedule.first().scheduledMillis;

@@ -1,0 +1,82 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.state.PartitionState;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delays a partition's timers after an outage, for as long as it lasted and at most 10 s. A timer
+ * that detects silence would otherwise fire before the messages that senders are still retrying.
+ *
+ * <p>Every replica keeps its own, from what it sees, so the delay survives a handover. An outage is
+ * any gap between two moments at which the partition was available. Gaps count on the wall clock
+ * too, which covers a suspended machine, and a jump of all clocks that makes timers due at once.
+ */
+public final class TimerHold {
+  private static final long MAX_HOLD_MILLIS = 10_000;
+
+  /** Longer than the interval between the turns of an idle loop. */
+  private static final long MIN_OUTAGE_MILLIS = 500;
+
+  /** How long a leader may have been dead before its followers notice. */
+  private static final long DETECTION_MILLIS = 1_000;
+
+  private final PartitionState state;
+  private long availableEpochMillis;
+  private long availableNanos;
+  private long endNanos;
+
+  public TimerHold(PartitionState state, long nowNanos) {
+    this.state = state;
+    availableNanos = nowNanos;
+    endNanos = nowNanos;
+  }
+
+  /** Returns how long to delay timers after an outage of {@code outageMillis}. */
+  static long getHoldNanos(long outageMillis) {
+    return outageMillis < MIN_OUTAGE_MILLIS
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(Math.min(outageMillis, MAX_HOLD_MILLIS));
+  }
+
+  /**
+   * A follower's outage ends with a recent entry, not with an election, because the winner may
+   * still have its log to apply.
+   */
+  public void onFollowerTurn(long nowNanos, long epochMillis, boolean hasLeader) {
+    if (Math.abs(epochMillis - state.getTimeMillis()) < DETECTION_MILLIS
+        || (hasLeader && getGapMillis(nowNanos, epochMillis) < MIN_OUTAGE_MILLIS)) {
+      onAvailable(nowNanos, epochMillis);
+    }
+  }
+
+  /** A new leader cannot tell how long its predecessor was silent, so it assumes the longest. */
+  public void onLeadershipGained(long nowNanos, long epochMillis) {
+    extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);
+  }
+
+  /** Reports that the partition takes messages. */
+  void onAvailable(long nowNanos, long epochMillis) {
+    extend(nowNanos, getGapMillis(nowNanos, epochMillis));
+    availableNanos = nowNanos;
+    availableEpochMillis = epochMillis;
+  }
+
+  /** Returns the monotonic time before which no timer may fire. */
+  long getEndNanos() {
+    return endNanos;
+  }
+
+  private long getGapMillis(long nowNanos, long epochMillis) {
+    // Before this replica was opened, its entries are all that shows when the partition ran.
+    long sinceEpochMillis =
+        availableEpochMillis == 0 ? state.getTimeMillis() : availableEpochMillis;
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - availableNanos), epochMillis - sinceEpochMillis);
+  }
+
+  private void extend(long nowNanos, long outageMillis) {
+    if (state.getWakeups().hasTimers()) {
+      endNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
+    }
+  }
+}

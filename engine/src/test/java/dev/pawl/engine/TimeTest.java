@@ -1,0 +1,107 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers and recorded time across outages and jumps of the wall clock. */
+class TimeTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final String REPORT = "timer 1 6000";
+
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "pause", "jump"})
+  void retriedMessagesGoBeforeTimersThatCameDueInAnOutage(String outage) {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    switch (outage) {
+      case "pause" -> fixture.pauseMillis(8_000);
+      case "jump" -> fixture.epochMillis += 8_000;
+      default -> {
+        fixture.epochMillis += 8_000;
+        fixture.restart();
+      }
+    }
+
+    fixture.advanceMillis(7_500);
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.send(1, "reporting", REPORT);
+    fixture.advanceMillis(2_000);
+    assertThat(fixture.readOutputs()).containsExactly("timer2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 2000", "60000, 10000"})
+  void timersWaitAsLongAsTheOutageAndAtMostTenSeconds(long outageMillis, long expectedMillis) {
+    fixture.send(1, "k", "timer 1 1000");
+    fixture.pauseMillis(outageMillis);
+
+    fixture.advanceMillis(expectedMillis - 1);
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.advanceMillis(1);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @Test
+  void idlePartitionFiresOnTime() {
+    fixture.send(1, "k", "timer 1 60000");
+    fixture.advanceMillis(59_999);
+    assertThat(fixture.readOutputs()).isEmpty();
+    fixture.advanceMillis(1);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @Test
+  void timersKeepFiringAfterAJumpIsCorrected() {
+    recordTimeAnHourAhead();
+    fixture.send(1, "k", "timer 1 11000");
+
+    fixture.advanceMillis(11_000);
+    assertThat(fixture.readOutputs()).containsExactly("ahead");
+    fixture.advanceMillis(1_100);
+    assertThat(fixture.readOutputs()).containsExactly("ahead", "timer1");
+  }
+
+  @Test
+  void longTimerProgressesAcrossLeadersWhileTimeIsAhead() {
+    recordTimeAnHourAhead();
+    fixture.send(1, "k", "timer 1 60000");
+    for (int term = 0; term < 3; term++) {
+      fixture.advanceMillis(30_000);
+      fixture.restart();
+    }
+
+    assertThat(fixture.readOutputs()).containsExactly("ahead", "timer1");
+  }
+
+  @Test
+  void recordedTimeNeverDecreasesAndRejoinsTheWallClock() {
+    fixture.epochMillis += 10_000;
+    fixture.send(1, "k", "emit ahead");
+    fixture.epochMillis -= 10_000;
+    for (int step = 0; step < 13; step++) {
+      fixture.advanceMillis(10_000);
+      fixture.send(1, "k", "emit later");
+    }
+
+    List<Long> times =
+        fixture.call(new ReadOutputs(1, null, 0, 0)).outputs().stream()
+            .map(Output::timeMillis)
+            .toList();
+    assertThat(times).isSorted().doesNotHaveDuplicates().endsWith(fixture.epochMillis);
+  }
+
+  private void recordTimeAnHourAhead() {
+    fixture.epochMillis += HOUR_MILLIS;
+    fixture.send(1, "k", "emit ahead");
+    fixture.epochMillis -= HOUR_MILLIS;
+  }
+}
