@@ -59,6 +59,28 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
 
     run("module", "rollback", module).assertSuccess();
     assertThat(getState("truck")).isEqualTo("ab");
+    // The withdrawn version created this state, in its own layout.
+    assertThat(run("instance", "list", module, "--outdated", "--json").parseColumn("key"))
+        .containsExactly("van");
+    assertThat(getUsage("failed_upgrade_count")).isOne();
+  }
+
+  @Test
+  void rollbackListsConvertedInstancesUntilItIsForced() throws IOException {
+    sendPayloads("truck", "a");
+    sendPayloads("van", "b");
+    deployCallbacks(storeCharacter('M'), "", storeCharacter('U'));
+    assertThat(getState("truck")).isEqualTo("U");
+
+    run("module", "rollback", module).assertSuccess();
+    assertThat(getUsage("failed_upgrade_count")).isOne();
+    assertThat(run("instance", "list", module, "--outdated", "--json").parseColumn("key"))
+        .containsExactly("truck");
+    assertThat(getState("van")).isEqualTo("b");
+
+    run("module", "rollback", module, "--force").assertSuccess();
+    sendPayloads("truck", "c");
+    assertThat(getState("truck")).isEqualTo("Uc");
     assertThat(getUsage("failed_upgrade_count")).isZero();
   }
 

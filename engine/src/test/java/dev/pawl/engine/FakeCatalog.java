@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** Streams 1 and 2, of tenants 1 and 2, each with a module {@code m}, in a single partition. */
 final class FakeCatalog implements Definitions {
@@ -39,10 +40,22 @@ final class FakeCatalog implements Definitions {
     define(streamId, false, modules);
   }
 
+  /** Deploys a binary that has an {@code on_upgrade}, and so a new layout. */
   void replaceModule(int streamId, String upgradeScript) {
+    addVersion(streamId, number -> createVersion(number, upgradeScript));
+  }
+
+  /** Adds the version that {@code createVersion} makes from the next number. */
+  void addVersion(int streamId, IntFunction<ModuleDefinition.Version> createVersion) {
     ModuleDefinition module = findStream(streamId).modules().getFirst();
     List<ModuleDefinition.Version> versions = new ArrayList<>(module.versions());
-    versions.add(createVersion(versions.size() + 1, upgradeScript));
+    versions.add(createVersion.apply(module.getCurrentVersion().number() + 1));
+    define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
+  }
+
+  void loseCurrentVersion(int streamId) {
+    ModuleDefinition module = findStream(streamId).modules().getFirst();
+    var versions = module.versions().subList(0, module.versions().size() - 1);
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
   }
 

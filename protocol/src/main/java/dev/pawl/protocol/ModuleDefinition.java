@@ -32,11 +32,6 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
       int imageBytes,
       int restoredNumber,
       boolean isForced) {
-    /** Creates a version that has only the fields of format 1. */
-    public Version(int number, String sha256, int sizeBytes, long deployedAtMillis) {
-      this(number, sha256, sizeBytes, deployedAtMillis, 0, 0, 0, 0, false);
-    }
-
     public boolean isRollback() {
       return restoredNumber != 0;
     }

@@ -194,11 +194,15 @@ class FormatFixtureTest {
 
   private void checkModuleVersions() {
     assertThat(admin.getModule(TENANT, STREAM, MODULE).versions())
-        .extracting(ModuleDefinition.Version::number)
-        .containsExactly(1, 2);
+        .extracting(ModuleDefinition.Version::number, ModuleDefinition.Version::layout)
+        .containsExactly(tuple(1, 1), tuple(2, 2));
+    assertThat(admin.replayInstance(TENANT, STREAM, MODULE, SHARED_KEY).isMatch()).isTrue();
     admin.rollBackModule(TENANT, STREAM, MODULE, 1);
+    assertThat(admin.getUsage(TENANT, STREAM).failedUpgradeCount()).isEqualTo(STATES_BY_KEY.size());
+    admin.restoreVersion(TENANT, STREAM, MODULE, 1, /* isForced= */ true);
     Instance instance = admin.getInstance(TENANT, STREAM, MODULE, "logged-small");
-    assertThat(instance.state()).asString(UTF_8).isEqualTo("logged+v1");
+    assertThat(instance.state()).asString(UTF_8).isEqualTo("logged");
+    assertThat(instance.moduleVersion()).isEqualTo(4);
   }
 
   private List<String> readOutputs(ConsumerOptions options) {

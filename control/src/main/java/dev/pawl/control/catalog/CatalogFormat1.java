@@ -19,6 +19,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.WireReader;
+import dev.pawl.sandbox.ExecutionLevel;
 import java.util.List;
 
 /**
@@ -105,7 +106,15 @@ public final class CatalogFormat1 {
 
   private static ModuleDefinition.Version readVersion(WireReader in) {
     return new ModuleDefinition.Version(
-        in.readCount(), in.readString(), in.readCount(), in.readVarint());
+        in.readCount(),
+        in.readString(),
+        in.readCount(),
+        in.readVarint(),
+        Format1Layouts.UNASSIGNED,
+        ExecutionLevel.START_FUNCTION.ordinal(),
+        /* imageBytes= */ 0,
+        /* restoredNumber= */ 0,
+        /* isForced= */ false);
   }
 
   /** Skips the ids of recent deployments, which only a client of this version could retry. */

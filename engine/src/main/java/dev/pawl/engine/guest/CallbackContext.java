@@ -42,6 +42,7 @@ public final class CallbackContext implements GuestHost {
   private LogSink logSink = LogSink.DISCARD;
   private int typedEffectCount;
   private int outputBytes;
+  private long fuelUsed;
   private int effectBytes;
   private long randomCount;
 
@@ -84,10 +85,18 @@ public final class CallbackContext implements GuestHost {
   }
 
   private @Nullable Trap runExport(GuestModule module) {
+    if (module instanceof LostModule) {
+      fuelUsed = 0;
+      return new Trap(
+          "the catalog has lost module version "
+              + invocation.getModuleVersion()
+              + "; deploy a version whose on_upgrade accepts the state, or force a rollback");
+    }
     Callback callback = invocation.getCallback();
     Trap trap =
         executor.run(
             module, callback, invocation.getArgument(), GuestExecutor.DEFAULT_FUEL_LIMIT, this);
+    fuelUsed = executor.getFuelUsed();
     if (callback == Callback.TIMER
         && !module.hasCallback(callback)
         && !invocation.isMissingExportAllowed()) {
@@ -114,7 +123,7 @@ public final class CallbackContext implements GuestHost {
   }
 
   public long getFuelUsed() {
-    return executor.getFuelUsed();
+    return fuelUsed;
   }
 
   /** Returns what it costs to log and apply the last callback's checkpoint. */

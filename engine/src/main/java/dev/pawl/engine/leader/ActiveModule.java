@@ -1,8 +1,10 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ModuleProvider;
+import dev.pawl.engine.guest.LostModule;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.sandbox.GuestModule;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A module of the current catalog revision, as an event loop uses it. */
@@ -12,7 +14,9 @@ final class ActiveModule {
   private final int id;
   private final String name;
   private final int currentVersion;
-  private final @Nullable GuestModule[] codeNewestFirst;
+  private @Nullable GuestModule currentCode;
+  private @Nullable Int2ObjectHashMap<GuestModule> earlierCodeByVersion;
+  private @Nullable UpgradePlan upgradePlan;
 
   ActiveModule(ModuleProvider provider, ModuleDefinition definition) {
     this.provider = provider;
@@ -20,7 +24,6 @@ final class ActiveModule {
     id = definition.id();
     name = definition.name();
     currentVersion = definition.getCurrentVersion().number();
-    codeNewestFirst = new GuestModule[definition.versions().size()];
   }
 
   /**
@@ -28,18 +31,43 @@ final class ActiveModule {
    * catalog's thread may remove it from the provider between two calls.
    */
   @Nullable GuestModule findCode(int version) {
-    int index = currentVersion - version;
-    if (codeNewestFirst[index] == null) {
-      ModuleDefinition.Version found = definition.getVersion(version);
-      codeNewestFirst[index] = provider.findModule(found.sha256(), found.executionLevel());
+    if (version == currentVersion) {
+      if (currentCode == null) {
+        currentCode = findProvidedCode(version);
+      }
+      return currentCode;
     }
-    return codeNewestFirst[index];
+    if (earlierCodeByVersion == null) {
+      earlierCodeByVersion = new Int2ObjectHashMap<>();
+    }
+    return earlierCodeByVersion.computeIfAbsent(version, (int _) -> findProvidedCode(version));
+  }
+
+  private @Nullable GuestModule findProvidedCode(int number) {
+    ModuleDefinition.Version version = definition.findVersion(number).orElse(null);
+    return version == null
+        ? LostModule.INSTANCE
+        : provider.findModule(version.sha256(), version.executionLevel());
+  }
+
+  UpgradePlan getUpgradePlan() {
+    if (upgradePlan == null) {
+      upgradePlan = new UpgradePlan(definition);
+    }
+    return upgradePlan;
+  }
+
+  /**
+   * Returns whether a callback of {@code version} at that time precedes this module's last reset.
+   */
+  boolean isBeforeReset(int version, long timeMillis) {
+    ModuleDefinition.Version first = definition.versions().getFirst();
+    return version < first.number() || timeMillis < first.deployedAtMillis();
   }
 
   /** Reads the objects that lead to the current code, to bring them into the CPU cache. */
   int touch() {
-    GuestModule code = codeNewestFirst[0];
-    return code == null ? 0 : code.touch();
+    return currentCode == null ? 0 : currentCode.touch();
   }
 
   public int getId() {

@@ -39,38 +39,44 @@ final class Callbacks {
   }
 
   /**
-   * Takes the steps before an instance can be run or read: it is in memory, every newer version has
-   * had its turn to convert it, and its code is compiled. It yields between conversions.
+   * Takes the steps before an instance can be run or read: it is in memory, it has followed its
+   * module's {@link UpgradePlan}, and its code is compiled. It yields between conversions.
    */
   Task.Progress prepare(ActiveStream stream, ActiveModule module, Slice key) {
     byte[] instance = instances.find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
     }
-    boolean isConverted =
-        !Instances.exists(instance)
-            || Instances.getAttemptedVersion(instance) == module.getCurrentVersion();
-    if (!isConverted && Instances.isEmpty(instance)) {
+    int version = getVersion(module, instance);
+    if (version == module.getCurrentVersion()) {
+      return awaitCode(module, version);
+    }
+    if (Instances.isEmpty(instance)) {
       // A reset left nothing to convert, and an on_upgrade that reads the state would trap.
       change(RecordType.RESET, stream, module, key, instance);
       return prepare(stream, module, key);
     }
-    int version =
-        isConverted ? getVersion(module, instance) : Instances.getAttemptedVersion(instance) + 1;
-    if (module.findCode(version) == null) {
-      return Task.Progress.BLOCKED;
+    switch (module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance))) {
+      case UpgradePlan.Stay _ -> {
+        return awaitCode(module, version);
+      }
+      case UpgradePlan.Adopt(int next) ->
+          change(RecordType.ADOPT, stream, module, key, instance, next);
+      case UpgradePlan.Convert(int next, int previous) -> {
+        if (module.findCode(next) == null) {
+          return Task.Progress.BLOCKED;
+        }
+        run(stream, module, next, new Invocation().setEvent(Callback.UPGRADE, previous, key));
+        if (!leader.loop().scheduler().canRun(stream.tenant())) {
+          return Task.Progress.YIELDED;
+        }
+      }
     }
-    if (isConverted) {
-      return Task.Progress.DONE;
-    }
-    run(
-        stream,
-        module,
-        version,
-        new Invocation().setEvent(Callback.UPGRADE, Instances.getModuleVersion(instance), key));
-    return leader.loop().scheduler().canRun(stream.tenant())
-        ? prepare(stream, module, key)
-        : Task.Progress.YIELDED;
+    return prepare(stream, module, key);
+  }
+
+  private static Task.Progress awaitCode(ActiveModule module, int version) {
+    return module.findCode(version) == null ? Task.Progress.BLOCKED : Task.Progress.DONE;
   }
 
   /** Returns an instance that {@link #prepare} has just finished with. */
@@ -153,15 +159,18 @@ final class Callbacks {
   /** Logs an administrative or housekeeping change of an existing instance. */
   void change(
       RecordType type, ActiveStream stream, ActiveModule module, Slice key, byte[] instance) {
-    leader
-        .log()
-        .appendInstanceChange(
-            type,
-            stream,
-            module.getId(),
-            key,
-            Instances.getGeneration(instance),
-            module.getCurrentVersion());
+    change(type, stream, module, key, instance, module.getCurrentVersion());
+  }
+
+  private void change(
+      RecordType type,
+      ActiveStream stream,
+      ActiveModule module,
+      Slice key,
+      byte[] instance,
+      int version) {
+    long generation = Instances.getGeneration(instance);
+    leader.log().appendInstanceChange(type, stream, module.getId(), key, generation, version);
   }
 
   private static int getVersion(ActiveModule module, byte[] instance) {

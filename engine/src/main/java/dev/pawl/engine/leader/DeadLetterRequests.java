@@ -161,9 +161,11 @@ final class DeadLetterRequests {
             .findAny()
             .orElseThrow(
                 () -> createRefusal(entry, "the stream no longer has module " + body.module()));
-    if (body.callback() == Callback.TIMER
-        && entry.getModuleId() != Retained.UNKNOWN_MODULE_ID
-        && entry.getModuleId() != module.getId()) {
+    boolean isBeforeReset =
+        entry.getModuleId() == Retained.UNKNOWN_MODULE_ID
+            ? module.isBeforeReset(body.moduleVersion(), body.timeMillis())
+            : entry.getModuleId() != module.getId();
+    if (body.callback() == Callback.TIMER && isBeforeReset) {
       throw createRefusal(
           entry, "the state that set its timer was reset with module " + body.module());
     }

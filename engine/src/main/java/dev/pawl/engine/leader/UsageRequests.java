@@ -4,6 +4,7 @@ import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
+import dev.pawl.engine.state.VersionCounts;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Usage;
 
@@ -22,10 +23,10 @@ final class UsageRequests {
     Streams streams = leader.state().getStreams();
     streams.select(streamId).forEach(housekeeping::dropUndefined);
     call.replyAfterConfirmation(
-        new Usage(streams.select(streamId).stream().map(UsageRequests::describeUsage).toList()));
+        new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
   }
 
-  private static StreamUsage describeUsage(StreamState stream) {
+  private StreamUsage describeUsage(StreamState stream) {
     ResourceUsage usage = stream.getUsage();
     return new StreamUsage(
         stream.getId(),
@@ -34,6 +35,21 @@ final class UsageRequests {
         usage.get(Resource.TIMERS),
         usage.get(Resource.BACKLOG_BYTES),
         usage.get(Resource.DEAD_LETTERS),
-        usage.get(Resource.FAILED_UPGRADES));
+        countInstancesLeftBehind(stream.getId()));
+  }
+
+  private long countInstancesLeftBehind(int streamId) {
+    long total = 0;
+    for (ActiveModule module : leader.loop().directory().get(streamId).modules()) {
+      for (VersionCounts.Count count :
+          leader.state().getVersionCounts().listCounts(module.getId())) {
+        total +=
+            module
+                .getUpgradePlan()
+                .countInstancesLeftBehind(
+                    count.getVersion(), count.getInstanceCount(), count.getFailedCount());
+      }
+    }
+    return total;
   }
 }

@@ -84,7 +84,7 @@ public final class RecordCursor {
         key.readFrom(reader);
       }
       case CHECKPOINT -> readCheckpoint(head);
-      case RESET, DELETE, EVICT, REARM -> {
+      case RESET, DELETE, EVICT, REARM, ADOPT -> {
         readInstance(head);
         moduleVersion = reader.readCount();
       }
@@ -154,7 +154,7 @@ public final class RecordCursor {
   /** Returns whether the record changes the instance of its module and the subject's key. */
   public boolean isInstanceRecord() {
     return switch (type) {
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM -> true;
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT -> true;
       default -> false;
     };
   }

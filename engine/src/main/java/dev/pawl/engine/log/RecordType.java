@@ -39,6 +39,8 @@ public enum RecordType {
   EVICT,
   /** {@code module, generation, version}: moves an instance's wake-up to its earliest timer. */
   REARM,
+  /** {@code module, generation, version}: passes an instance to that version, unchanged. */
+  ADOPT,
   /**
    * {@code tenant, stream, id, value}, like all that follow. Sets the epoch of source {@code id}.
    */

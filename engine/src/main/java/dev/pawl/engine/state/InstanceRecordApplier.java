@@ -44,13 +44,15 @@ final class InstanceRecordApplier {
     boolean didExist = Instances.exists(before);
     int oldStateSize = Instances.getStateSize(before);
     int oldTimersSize = Instances.getTimersSize(before);
-    boolean hadFailedUpgrade = hasFailedUpgrade(before);
+    int oldVersion = Instances.getModuleVersion(before);
+    int oldAttemptedVersion = Instances.getAttemptedVersion(before);
     table.setFlags(slot, InstanceTable.DIRTY | InstanceTable.REFERENCED);
     table.clearFlags(slot, InstanceTable.EXPENDABLE);
 
     switch (record.getType()) {
       case CHECKPOINT -> applyCheckpoint(record, slot);
       case RESET -> startLifetime(resize(slot, 0, 0), record.getModuleVersion());
+      case ADOPT -> startLifetime(before, record.getModuleVersion());
       case DELETE -> endLifetime(slot);
       case EVICT -> {
         Instances.setGeneration(markDirty(before, HEAD_PAGE), state.position);
@@ -65,8 +67,7 @@ final class InstanceRecordApplier {
     int addedInstances = Boolean.compare(Instances.exists(after), didExist);
     int addedStateBytes = Instances.getStateSize(after) - oldStateSize;
     int addedTimers = (Instances.getTimersSize(after) - oldTimersSize) / Timers.TIMER_BYTES;
-    int addedFailures = Boolean.compare(hasFailedUpgrade(after), hadFailedUpgrade);
-    if ((addedInstances | addedStateBytes | addedTimers | addedFailures) != 0) {
+    if ((addedInstances | addedStateBytes | addedTimers) != 0) {
       ResourceUsage usage =
           state.getStreams().getModuleUsage(editStream(record), record.getModuleId());
       usage.add(Resource.INSTANCES, addedInstances);
@@ -75,7 +76,18 @@ final class InstanceRecordApplier {
       }
       usage.add(Resource.STATE_BYTES, addedStateBytes);
       usage.add(Resource.TIMERS, addedTimers);
-      usage.add(Resource.FAILED_UPGRADES, addedFailures);
+    }
+    int version = Instances.getModuleVersion(after);
+    int attemptedVersion = Instances.getAttemptedVersion(after);
+    if (addedInstances != 0
+        || (didExist && (version != oldVersion || attemptedVersion != oldAttemptedVersion))) {
+      VersionCounts counts = state.getVersionCounts();
+      if (didExist) {
+        counts.addInstances(record.getModuleId(), oldVersion, oldAttemptedVersion, -1);
+      }
+      if (Instances.exists(after)) {
+        counts.addInstances(record.getModuleId(), version, attemptedVersion, 1);
+      }
     }
     if (!wasInTable && !Instances.exists(after)) {
       // A stateless callback leaves no row to delete.
@@ -221,10 +233,5 @@ final class InstanceRecordApplier {
   private static byte[] markDirty(byte[] instance, long pages) {
     Instances.setDirtyPages(instance, Instances.getDirtyPages(instance) | pages);
     return instance;
-  }
-
-  private static boolean hasFailedUpgrade(byte[] instance) {
-    return Instances.exists(instance)
-        && Instances.getAttemptedVersion(instance) != Instances.getModuleVersion(instance);
   }
 }

@@ -68,23 +68,37 @@ final class InstanceRows {
 
   /** Returns the instance whose head row was found by a scan. */
   static byte[] read(StoreReader.View store, KeyValue headRow) {
+    return decode(store, createAbsent(headRow), headRow.value());
+  }
+
+  /** Returns the instance of a head row, without its state and timers. */
+  static byte[] readFields(KeyValue headRow) {
+    return decodeFields(createAbsent(headRow), new WireReader(headRow.value()));
+  }
+
+  private static byte[] createAbsent(KeyValue headRow) {
     int moduleId = ByteBuffer.wrap(headRow.key()).getInt(Table.FIELDS_OFFSET);
-    return decode(store, Instances.createAbsent(moduleId, viewKey(headRow)), headRow.value());
+    return Instances.createAbsent(moduleId, viewKey(headRow));
   }
 
   static Slice viewKey(KeyValue headRow) {
     return new Slice().wrap(headRow.key(), KEY_OFFSET, headRow.key().length - KEY_OFFSET);
   }
 
-  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow) {
+  private static byte[] decodeFields(byte[] absent, WireReader reader) {
     byte[] fields = absent.clone();
-    WireReader reader = new WireReader(headRow);
     Instances.setGeneration(fields, reader.readVarint());
     Instances.setFirstGeneration(fields, reader.readVarint());
     Instances.setModuleVersion(fields, reader.readCount());
     Instances.setAttemptedVersion(fields, reader.readCount());
     long storedWakeup = reader.readVarint();
     Instances.setWakeupMillis(fields, storedWakeup == 0 ? Instances.NO_WAKEUP : storedWakeup - 1);
+    return fields;
+  }
+
+  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow) {
+    WireReader reader = new WireReader(headRow);
+    byte[] fields = decodeFields(absent, reader);
     int stateSize = reader.readCount();
     byte[] timers = reader.readSized();
     byte[] instance = Instances.resize(fields, stateSize, timers.length);

@@ -13,9 +13,9 @@ import dev.pawl.protocol.Bytes;
  * </pre>
  *
  * <p>The <em>first generation</em> is that of the last creation, reset or conversion; an eviction
- * raises only the generation. The <em>attempted version</em> is above the module version while an
- * upgrade has trapped. Generation 0 marks an absent instance: one whose rows are yet to be deleted,
- * or that the store was found not to have.
+ * raises only the generation. The <em>attempted version</em> is the last whose upgrade trapped in
+ * this lifetime, or else the module version. Generation 0 marks an absent instance: one whose rows
+ * are yet to be deleted, or that the store was found not to have.
  */
 public final class Instances {
   public static final long NO_GENERATION = 0;

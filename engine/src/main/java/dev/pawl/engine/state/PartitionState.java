@@ -43,6 +43,7 @@ public final class PartitionState {
   private final SourceMarks marks;
   private final RetainedLog retained;
   private final InstanceCache instances;
+  private final VersionCounts versionCounts = new VersionCounts();
 
   /** In order of loading. Rows are dropped in the reverse order. */
   private final List<RowKind> rowKinds;
@@ -74,7 +75,8 @@ public final class PartitionState {
     marks = new SourceMarks(hashSeed);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
-    rowKinds = List.of(streams, queues, retained, wakeups, marks, instances, changeResults);
+    rowKinds =
+        List.of(streams, queues, retained, wakeups, marks, instances, changeResults, versionCounts);
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
 
@@ -235,5 +237,9 @@ public final class PartitionState {
 
   public InstanceCache getInstances() {
     return instances;
+  }
+
+  public VersionCounts getVersionCounts() {
+    return versionCounts;
   }
 }

@@ -94,7 +94,7 @@ public final class RecordApplier {
           moveMark(record, 0);
         }
       }
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM -> instanceApplier.apply(record);
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT -> instanceApplier.apply(record);
       case OPEN_SOURCE -> marks.setStamp(findOrAddMark(record), record.getValue());
       case EXPIRE_SOURCES -> expireSources(record.getValue());
       case COMMIT_CURSOR ->

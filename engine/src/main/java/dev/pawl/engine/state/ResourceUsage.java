@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResourceUsage {
   private static final Resource[] RESOURCES = Resource.values();
-  private static final int FORMAT_1_AMOUNT_COUNT = 8;
+  private static final int FORMAT_1_AMOUNT_COUNT = 7;
 
   private final long[] amounts = new long[RESOURCES.length];
   private final @Nullable ResourceUsage parent;
@@ -50,6 +50,9 @@ public final class ResourceUsage {
   void readFrom(WireReader reader, int formatVersion) {
     int count = formatVersion == 1 ? FORMAT_1_AMOUNT_COUNT : reader.readCount();
     for (int index = 0; index < count; index++) {
+      if (formatVersion == 1 && RESOURCES[index] == Resource.SOURCES) {
+        reader.readVarint(); // The count of failed upgrades, which VersionCounts has now.
+      }
       add(RESOURCES[index], reader.readVarint() - amounts[index]);
     }
   }

@@ -17,6 +17,8 @@ enum Table {
   MARKS('m'),
   /** By module and key: an instance's fields, timers and first page. */
   INSTANCES('i'),
+  /** By module: the number of its instances on each version. */
+  VERSION_COUNTS('v'),
   /** By module, key length, key and page index: the further pages of a state. */
   PAGES('p'),
   /** By module, time and key: the stream of an instance that has timers. */

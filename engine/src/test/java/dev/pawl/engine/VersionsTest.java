@@ -1,0 +1,218 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Keys {@code hot} and {@code idle} start on version 1, and a read converts either. */
+class VersionsTest {
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @BeforeEach
+  void createInstances() {
+    List.of("hot", "idle").forEach(key -> fixture.send(1, key, "append a"));
+  }
+
+  @Test
+  void versionWithoutUpgradeLeavesFailedConversionBehindAndCounted() {
+    deployUpgrade("append b; trap no");
+    assertThat(readInstance("hot")).isEqualTo("a on 1");
+    deployWithoutUpgrade();
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("a on 1");
+    assertThat(countLeftBehind()).isEqualTo(2);
+    assertThat(fixture.listDeadLetters()).map(DeadLetter::key).containsExactly("hot", "idle");
+
+    deployUpgrade("append $previous");
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("av1 on 4");
+    assertThat(countLeftBehind()).isZero();
+  }
+
+  @Test
+  void idleInstanceConvertsFromTheSameVersionAsHotOne() {
+    deployWithoutUpgrade();
+    assertThat(readInstance("hot")).isEqualTo("a on 2");
+    deployUpgrade("append $previous");
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("av2 on 3");
+  }
+
+  @Test
+  void rollbackReturnsIdleInstanceWithNoCallbackAndCountsConvertedOneAtOnce() {
+    deployUpgrade("append b");
+    readInstance("hot");
+    rollBack(1, false);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(countLeftBehind()).isOne();
+      fixture.flush();
+      fixture.restart();
+    }
+    assertThat(readInstance("idle")).isEqualTo("a on 3");
+    assertThat(readInstance("hot")).isEqualTo("ab on 2");
+    assertThat(countLeftBehind()).isOne();
+    assertThat(fixture.readOutputs()).isEmpty();
+    Replay replay = fixture.call(new ReplayInstance(1, "m", "idle"));
+    assertThat(replay.steps()).map(ReplayStep::callback).containsExactly("message");
+    assertThat(replay.isMatch()).isTrue();
+  }
+
+  @Test
+  void rollbackToVersionWithUpgradeDoesNotRepeatIt() {
+    deployUpgrade("append b");
+    readInstance("hot");
+    deployWithoutUpgrade();
+    readInstance("hot");
+    rollBack(2, false);
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("ab on 4");
+  }
+
+  @Test
+  void rollbackEndsTheCountOfFailedConversions() {
+    deployUpgrade("trap no");
+    readInstance("hot");
+    rollBack(1, false);
+
+    assertThat(countLeftBehind()).isZero();
+    assertThat(readInstance("hot")).isEqualTo("a on 3");
+  }
+
+  @Test
+  void returnToWithdrawnVersionConvertsEachStateOnce() {
+    deployUpgrade("append $previous");
+    readInstance("hot");
+    rollBack(1, false);
+    readInstance("idle");
+    rollBack(2, false);
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("av1 on 4");
+    assertThat(countLeftBehind()).isZero();
+  }
+
+  @Test
+  void afterRollbackOnlyAnUpgradeTakesConvertedInstance() {
+    deployUpgrade("append b");
+    readInstance("hot");
+    rollBack(1, false);
+    deployWithoutUpgrade();
+    assertThat(readInstance("hot")).isEqualTo("ab on 2");
+    deployUpgrade("append $previous");
+
+    assertThat(readInstance("hot")).isEqualTo("abv2 on 5");
+    assertThat(readInstance("idle")).isEqualTo("av4 on 5");
+  }
+
+  @Test
+  void forcedRollbackPassesConvertedStateOnEvenAfterLaterDeploys() {
+    deployUpgrade("append b");
+    List.of("hot", "idle").forEach(this::readInstance);
+    rollBack(1, true);
+    assertThat(countLeftBehind()).isZero();
+    assertThat(readInstance("hot")).isEqualTo("ab on 3");
+    deployUpgrade("append $previous");
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("abv3 on 4");
+  }
+
+  @Test
+  void forcedRollbackDoesNotApplyToLaterConversions() {
+    deployUpgrade("append b");
+    rollBack(1, true);
+    rollBack(2, false);
+    readInstance("hot");
+    rollBack(1, false);
+
+    assertThat(readInstance("hot")).isEqualTo("ab on 4");
+  }
+
+  @Test
+  void forcedRollbackDoesNotTakeFailedConversion() {
+    deployUpgrade("trap no");
+    readInstance("hot");
+    deployUpgrade("append c");
+    rollBack(2, true);
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("a on 1");
+    assertThat(countLeftBehind()).isEqualTo(2);
+  }
+
+  @Test
+  void versionsNeedNotBeConsecutive() {
+    fixture.changeCatalog(
+        catalog -> catalog.addVersion(1, _ -> createVersion(7, "append $previous", 7)));
+    fixture.changeCatalog(
+        catalog -> catalog.addVersion(1, _ -> createVersion(20, "append $previous", 20)));
+
+    assertThat(readInstance("idle")).isEqualTo("av1v7 on 20");
+    assertThat(fixture.call(new ReplayInstance(1, "m", "idle")).isMatch()).isTrue();
+  }
+
+  @Test
+  void instanceOfLostVersionIsCountedAndKeepsItsMessagesUntilAnUpgradeTakesIt() {
+    deployUpgrade("append b");
+    readInstance("hot");
+    fixture.changeCatalog(catalog -> catalog.loseCurrentVersion(1));
+
+    assertThat(fixture.send(1, "hot", "append c")).isEqualTo("APPLIED");
+    assertThat(fixture.listDeadLetters().getFirst().reason()).contains("lost module version 2");
+    assertThat(countLeftBehind()).isOne();
+
+    fixture.changeCatalog(
+        catalog -> catalog.addVersion(1, _ -> createVersion(9, "append $previous", 9)));
+    assertThat(readInstance("hot")).isEqualTo("abv2 on 9");
+  }
+
+  private void deployUpgrade(String script) {
+    fixture.changeCatalog(catalog -> catalog.replaceModule(1, script));
+  }
+
+  /** The script would show if the version's missing {@code on_upgrade} were called. */
+  private void deployWithoutUpgrade() {
+    int layout = fixture.catalog.findStream(1).modules().getFirst().getCurrentVersion().layout();
+    fixture.changeCatalog(
+        catalog ->
+            catalog.addVersion(1, number -> createVersion(number, "append " + number, layout)));
+  }
+
+  private void rollBack(int targetNumber, boolean isForced) {
+    Version target = fixture.catalog.findStream(1).modules().getFirst().getVersion(targetNumber);
+    fixture.changeCatalog(
+        catalog ->
+            catalog.addVersion(
+                1,
+                number ->
+                    new Version(
+                        number,
+                        target.sha256(),
+                        0,
+                        0,
+                        target.layout(),
+                        0,
+                        0,
+                        targetNumber,
+                        isForced)));
+  }
+
+  private static Version createVersion(int number, String script, int layout) {
+    return new Version(number, script, 0, 0, layout, 0, 0, 0, false);
+  }
+
+  private String readInstance(String key) {
+    Instance instance = fixture.getInstance(key);
+    return new String(instance.state(), StandardCharsets.UTF_8) + " on " + instance.moduleVersion();
+  }
+
+  private long countLeftBehind() {
+    return fixture.getUsage().failedUpgradeCount();
+  }
+}
