@@ -2,6 +2,9 @@ package dev.pawl.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Message;
 import dev.pawl.client.OutputConsumer;
@@ -75,14 +78,25 @@ final class FormatFixture {
   }
 
   static void extractArchive(int formatVersion, Path directory) throws IOException {
-    String name = "/format-" + formatVersion + ".zip";
+    extractArchive("format-" + formatVersion + ".zip", directory);
+  }
+
+  static void extractArchive(String name, Path directory) throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(FormatFixture.class.getResourceAsStream(name))) {
+        new ZipInputStream(FormatFixture.class.getResourceAsStream("/" + name))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(archive, file);
       }
     }
+  }
+
+  static Map<Path, Integer> hashFiles(Path directory) throws IOException {
+    Map<Path, Integer> hashes = new HashMap<>();
+    for (Path file : listFiles(directory)) {
+      hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+    }
+    return hashes;
   }
 }

@@ -134,10 +134,10 @@ class FormatRefusalTest {
   }
 
   private void checkFilesAreRefused(String subject, String version) throws IOException {
-    Map<Path, Integer> hashesBefore = hashFiles();
+    Map<Path, Integer> hashesBefore = FormatFixture.hashFiles(dataPath);
     assertThatThrownBy(() -> new FixtureNode(directory).close())
         .hasMessageMatching(createRefusalPattern(subject, version));
-    assertThat(hashFiles()).containsAllEntriesOf(hashesBefore);
+    assertThat(FormatFixture.hashFiles(dataPath)).containsAllEntriesOf(hashesBefore);
     assertThat(directory.resolve("damaged-1")).doesNotExist();
   }
 
@@ -162,14 +162,6 @@ class FormatRefusalTest {
   private static String createRefusalPattern(String subject, String version) {
     return ".*%s has format version %s, and this release reads only .+; run the release that wrote it"
         .formatted(Pattern.quote(subject), version);
-  }
-
-  private Map<Path, Integer> hashFiles() throws IOException {
-    Map<Path, Integer> hashes = new HashMap<>();
-    for (Path file : FormatFixture.listFiles(dataPath)) {
-      hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
-    }
-    return hashes;
   }
 
   /** Runs {@code change} on the stopped node's storage, until it calls its second argument. */

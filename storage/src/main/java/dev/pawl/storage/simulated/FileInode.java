@@ -77,7 +77,7 @@ final class FileInode implements Inode {
       int index = (int) (position / PAGE_BYTES);
       int start = (int) (position % PAGE_BYTES);
       int count = Math.min(PAGE_BYTES - start, bytes.remaining());
-      byte[] page = current.getPage(index).clone();
+      byte[] page = count == PAGE_BYTES ? new byte[PAGE_BYTES] : current.getPage(index).clone();
       bytes.get(page, start, count);
       addChange(new PageWrite(index, page, position + count));
     }

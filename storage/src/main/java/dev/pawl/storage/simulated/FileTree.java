@@ -58,11 +58,10 @@ final class FileTree {
 
   @Nullable Inode find(Path path) {
     Inode inode = root;
-    for (Path name : path) {
-      inode =
-          inode instanceof DirectoryInode directory
-              ? directory.currentEntries.get(name.toString())
-              : null;
+    for (String name : path.toString().split("/", -1)) {
+      if (!name.isEmpty()) {
+        inode = inode instanceof DirectoryInode parent ? parent.currentEntries.get(name) : null;
+      }
     }
     return inode;
   }

@@ -45,7 +45,10 @@ public final class SimulatedDisk {
   private SimulatedThreads threads;
   private @Nullable NodeStorage storage;
   private StorageConfig config = SMALL_CONFIG;
+
+  /** What the node's files may take in all. They are far too small to fill the whole volume. */
   private long capacityBytes = TOTAL_BYTES;
+
   private Consumer<Throwable> onFatalError =
       error -> {
         throw new IllegalStateException(error);
@@ -163,6 +166,12 @@ public final class SimulatedDisk {
     capacityBytes = Math.min(TOTAL_BYTES, tree.getRoot().getSizeBytes() + freeBytes);
   }
 
+  public long getFreeBytes() {
+    return capacityBytes == TOTAL_BYTES
+        ? TOTAL_BYTES
+        : Math.max(0, capacityBytes - tree.getRoot().getSizeBytes());
+  }
+
   /** Makes this process's next sync of a file or directory fail. */
   public void failNextSync() {
     device.failNextSync();
@@ -202,10 +211,6 @@ public final class SimulatedDisk {
   /** Flips a random bit of the byte at {@code offset}, in the page cache and on the device. */
   public void flipBit(Path path, long offset) {
     getFile(path).flipBit(offset * Byte.SIZE + random.nextInt(Byte.SIZE));
-  }
-
-  private long getFreeBytes() {
-    return Math.max(0, capacityBytes - tree.getRoot().getSizeBytes());
   }
 
   private FileInode getFile(Path path) {
