@@ -71,6 +71,10 @@ final class Recovery {
     isNormal = true;
   }
 
+  @Nullable SettledMembership getSettledMembership() {
+    return settledMembership;
+  }
+
   void confirmMembership(SettledMembership settled) {
     settledMembership = settled;
     group.activate();

@@ -27,6 +27,7 @@ public final class ReplicaHost {
 
   private final HostContext context;
   private final DeferredFrames deferredFrames;
+  private final DamagedReplicas damagedReplicas;
   private final Map<Integer, Group> groupsById = new TreeMap<>();
   private final Set<Integer> requestedGroupIds = new TreeSet<>();
 
@@ -54,6 +55,8 @@ public final class ReplicaHost {
         new HostContext(
             nodeId, config, clock, random, storage, transport, stateMachineFactory, listener);
     deferredFrames = new DeferredFrames(clock);
+    damagedReplicas = new DamagedReplicas(this, context, groupsById);
+    storage.setDamageListener(damagedReplicas::replaceReplica);
     replicaBootId = bootId;
   }
 
@@ -238,6 +241,7 @@ public final class ReplicaHost {
     }
     if (scheduler.pollHeartbeat()) {
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
+      damagedReplicas.deleteReplacedData();
     }
     // No acknowledgement waits for a follower to apply, so the sync and the frames go first.
     processActiveGroups(0);

@@ -64,8 +64,6 @@ public interface GroupLog {
     boolean visit(LogEntry entry);
 
     /** Ends the visit because the next entry is retained, but damaged or unreadable. */
-    default void onDamage(String description) {
-      throw new IllegalStateException(description);
-    }
+    void onDamage(String description);
   }
 }

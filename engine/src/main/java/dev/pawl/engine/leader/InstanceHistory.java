@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.InputCursor;
+import org.jspecify.annotations.Nullable;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
@@ -31,6 +32,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
   private boolean isFromCreation;
   private long sizeBytes;
+  private @Nullable String damage;
 
   InstanceHistory(int moduleId, Slice key) {
     this.moduleId = moduleId;
@@ -73,6 +75,16 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     }
     found.reversed().forEach(checkpoints::addFirst);
     return !isFromCreation && sizeBytes < MAX_BYTES;
+  }
+
+  @Override
+  public void onDamage(String description) {
+    damage = description;
+  }
+
+  /** Returns why older history could not be read, or null. */
+  @Nullable String findDamage() {
+    return damage;
   }
 
   boolean isFromCreation() {

@@ -92,6 +92,12 @@ final class ReplayRequests {
     }
 
     Task.Progress runStep(ActiveStream stream) {
+      if (history.findDamage() != null) {
+        throw new PawlException(
+            ErrorCode.INTERNAL,
+            "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
+                .formatted(leader.partitionId(), history.findDamage()));
+      }
       if (!history.isFromCreation() && toUndo == null) {
         if (history.getCheckpoints().isEmpty()) {
           throw new PawlException(

@@ -8,16 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Moves the runs of damaged groups into the quarantine, and remembers where. Thread-safe. */
 final class DamagedGroups {
   private final RunFiles files;
   private final Quarantine quarantine;
   private final StorageContext context;
-  private final Map<Integer, Queue<Path>> directoriesByGroupId = new ConcurrentHashMap<>();
+  private final Map<Integer, Path> lastDirectoriesByGroupId = new ConcurrentHashMap<>();
 
   DamagedGroups(RunFiles files, Quarantine quarantine, StorageContext context) {
     this.files = files;
@@ -40,23 +38,18 @@ final class DamagedGroups {
       files.moveOut(file, directory);
     }
     context.files().syncDirectory(directory);
-    directoriesByGroupId
-        .computeIfAbsent(group.groupId(), _ -> new ConcurrentLinkedQueue<>())
-        .add(directory);
+    lastDirectoriesByGroupId.put(group.groupId(), directory);
     String response =
         "Moved damaged data to %s; group %d starts empty, to be rebuilt from peers"
             .formatted(directory, group.groupId());
     context.damageCounter().record(damage, response);
   }
 
-  boolean hasDirectories(int groupId) {
-    return directoriesByGroupId.containsKey(groupId);
-  }
-
-  void deleteDirectories(int groupId) {
-    Queue<Path> directories = directoriesByGroupId.remove(groupId);
-    if (directories != null) {
-      directories.forEach(quarantine::deleteDirectory);
+  /** Deletes the files that were kept when the group was last found damaged. */
+  void deleteLastDirectory(int groupId) {
+    Path directory = lastDirectoriesByGroupId.remove(groupId);
+    if (directory != null) {
+      quarantine.deleteDirectory(directory);
     }
   }
 }

@@ -177,13 +177,9 @@ public final class StateStore implements AutoCloseable {
     group.executor.submit(StoreThreads.Pool.READ, () -> group.runs.quarantineRuns(damage));
   }
 
-  /** Deletes the files that this process moved aside because the group was damaged. */
+  /** Deletes the files that this process last moved aside because the group was damaged. */
   public void deleteQuarantinedRuns(int groupId) {
-    if (damagedGroups.hasDirectories(groupId)) {
-      getOrCreateGroup(groupId)
-          .executor
-          .submit(StoreThreads.Pool.MERGE, () -> damagedGroups.deleteDirectories(groupId));
-    }
+    threads.submit(StoreThreads.Pool.MERGE, () -> damagedGroups.deleteLastDirectory(groupId));
   }
 
   public void deleteStore(int groupId, int newGeneration) {

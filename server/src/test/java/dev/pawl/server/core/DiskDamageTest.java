@@ -1,0 +1,74 @@
+package dev.pawl.server.core;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Running nodes whose stored rows are damaged, while nothing reads those rows. */
+class DiskDamageTest {
+  private static final long FLUSH_MILLIS = 40_000;
+  private static final long SCRUB_MILLIS = 70_000;
+  private static final int FIRST_ROW_OFFSET = 30;
+
+  @Test
+  void replicasAreRebuiltWithoutARestartAndTheirDamagedFilesDeleted() {
+    TestCluster cluster = createCluster(3);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      SimulatedDisk disk = cluster.getDisk(nodeId);
+      damageAllRuns(disk);
+      cluster.events.runFor(SCRUB_MILLIS + FLUSH_MILLIS);
+
+      assertThat(disk.getStorage().getMetrics().damagedFileCount()).isEqualTo(3);
+      assertThat(listFiles(disk, "damaged-")).isEmpty();
+      cluster.waitUntilHealthy();
+    }
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
+  @Test
+  void soleReplicaWaitsForTheOperatorAndKeepsItsDamagedFiles() {
+    TestCluster cluster = createCluster(1);
+    SimulatedDisk disk = cluster.getDisk(1);
+    List<Path> partitionRuns =
+        listFiles(disk, ".run").stream()
+            .filter(run -> !new String(disk.readFile(run), ISO_8859_1).contains("acme"))
+            .toList();
+    partitionRuns.forEach(run -> disk.flipBit(run, FIRST_ROW_OFFSET));
+
+    cluster.events.runFor(SCRUB_MILLIS);
+
+    ClusterStatus status = cluster.waitUntil(it -> !it.blockers().isEmpty());
+    assertThat(status.blockers().getFirst().command()).contains("--accept-data-loss");
+    cluster.callNode(1, new ProceedWithout(List.of(1), true));
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(10_000);
+    assertThat(listFiles(disk, "damaged-")).isNotEmpty();
+  }
+
+  private static TestCluster createCluster(int nodeCount) {
+    TestCluster cluster = TestCluster.createHealthy(nodeCount, 2);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.events.runFor(FLUSH_MILLIS);
+    return cluster;
+  }
+
+  private static void damageAllRuns(SimulatedDisk disk) {
+    listFiles(disk, ".run").forEach(run -> disk.flipBit(run, FIRST_ROW_OFFSET));
+  }
+
+  private static List<Path> listFiles(SimulatedDisk disk, String text) {
+    return disk.listFiles(SimulatedDisk.DIRECTORY).stream()
+        .filter(path -> path.toString().contains(text))
+        .toList();
+  }
+}
