@@ -1,7 +1,6 @@
 package dev.pawl.replication;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Replaces each replica whose stored data is damaged by an empty one, which peers then rebuild. */

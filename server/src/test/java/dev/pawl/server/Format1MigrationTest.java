@@ -3,26 +3,26 @@ package dev.pawl.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.BeforeEach;
+import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
-import java.nio.file.Files;
 import dev.pawl.storage.disk.ForeignDataException;
-import java.io.IOException;
 import dev.pawl.storage.local.LocalPlatform;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.pawl.client.PawlClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Binds the files of release 0.1.0 to their node. Both archives were written by that release. */
 @Timeout(300)

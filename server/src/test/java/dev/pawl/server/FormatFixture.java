@@ -2,9 +2,6 @@ package dev.pawl.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Message;
 import dev.pawl.client.OutputConsumer;
@@ -16,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Interrupts a workload, and recovery itself, at random I/O operations. Whatever the storage has
@@ -23,12 +24,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  * of the WAL and the state store is needed to pass.
  */
 class CrashConsistencyTest {
-  private static final int SEED_COUNT = 150;
+  private static final int SEED_COUNT = 100;
   private static final int BOOT_COUNT = 30;
+  private static final int TRIALS_PER_OPERATION = 6;
   private static final int GROUP_COUNT = 3;
   private static final int KEY_COUNT = 7;
   private static final StorageConfig CONFIG =
-      new StorageConfig(Duration.ofDays(1), 256 << 10, 128 << 10);
+      new StorageConfig(Duration.ofDays(1), 128 << 10, 64 << 10);
 
   /** What one group has written, and how much of it must survive. */
   private static final class Model {
@@ -41,7 +43,7 @@ class CrashConsistencyTest {
     int durableBatchCount;
   }
 
-  private final List<Model> models = Stream.generate(Model::new).limit(GROUP_COUNT).toList();
+  private List<Model> models;
   private SimulatedNode node;
   private RandomGenerator random;
 
@@ -52,11 +54,10 @@ class CrashConsistencyTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void keepsWhatWasConfirmedOrRecovered(long seed) {
-    random = new SplittableRandom(seed);
-    node = new SimulatedNode(random.nextLong());
-    node.getDisk().setConfig(CONFIG);
+    createNode(seed);
     for (int term = 1; term <= BOOT_COUNT; term++) {
-      runBoot(term);
+      long bootTerm = term;
+      runUntilStopped(() -> runBoot(bootTerm));
       if (random.nextBoolean()) {
         node.kill();
       } else {
@@ -67,29 +68,72 @@ class CrashConsistencyTest {
     assertThat(models).anyMatch(model -> model.durableBatchCount > 0);
   }
 
-  private void runBoot(long term) {
-    try {
-      if (random.nextInt(term == 1 ? 2 : 6) == 0) {
-        node.getDisk().failAfterChanges(random.nextInt(30));
+  /** The script creates the directory, and fills, commits and reuses each kind of file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesAnInterruptionAtEachOperation(boolean recoversBeforePowerLoss) {
+    boolean isInterrupted = true;
+    for (int trial = 0; isInterrupted; trial++) {
+      createNode(trial);
+      node.getDisk().failAfterChanges(trial / TRIALS_PER_OPERATION);
+      isInterrupted = runUntilStopped(this::runScript);
+      // A segment whose deletion is undone then counts as history again.
+      node.getDisk().setConfig(CONFIG.withHistory(CONFIG.historyAge(), 16 << 20));
+      if (recoversBeforePowerLoss) {
+        node.kill();
+        checkRecoveredGroups();
       }
+      node.restart();
       checkRecoveredGroups();
-      node.getStorage().setOwner(1, 1);
-      int stepCount = random.nextInt(3) == 0 ? random.nextInt(3) : random.nextInt(60);
-      for (int step = 0; step < stepCount; step++) {
-        runStep(term);
-      }
-      switch (random.nextInt(3)) {
-        case 0 -> node.getDisk().failAfterChanges(random.nextInt(30));
-        case 1 -> node.getDisk().failNextSync();
-        default -> {
-          return;
-        }
-      }
-      for (int step = 0; step < 20; step++) {
-        runStep(term);
-      }
+    }
+  }
+
+  private void createNode(long seed) {
+    random = new SplittableRandom(seed);
+    models = Stream.generate(Model::new).limit(GROUP_COUNT).toList();
+    node = new SimulatedNode(random.nextLong());
+    node.getDisk().setConfig(CONFIG);
+  }
+
+  private void runScript() {
+    for (int round = 0; round < 6; round++) {
+      appendEntries(0, 1, 3, 20_000);
+      node.syncLogs();
+      writeBatch(0, models.getFirst());
+      node.runFor(Duration.ofMillis(300));
+    }
+  }
+
+  /** Returns whether an injected error has stopped the node. */
+  private static boolean runUntilStopped(Runnable operations) {
+    try {
+      operations.run();
+      return false;
     } catch (SimulatedNode.StoppedException | UncheckedIOException stop) {
       assertThat(stop).rootCause().hasMessageContaining("Input/output error");
+      return true;
+    }
+  }
+
+  private void runBoot(long term) {
+    if (random.nextInt(term == 1 ? 2 : 6) == 0) {
+      node.getDisk().failAfterChanges(random.nextInt(30));
+    }
+    checkRecoveredGroups();
+    node.getStorage().setOwner(1, 1);
+    int stepCount = random.nextInt(3) == 0 ? random.nextInt(3) : random.nextInt(60);
+    for (int step = 0; step < stepCount; step++) {
+      runStep(term);
+    }
+    switch (random.nextInt(3)) {
+      case 0 -> node.getDisk().failAfterChanges(random.nextInt(30));
+      case 1 -> node.getDisk().failNextSync();
+      default -> {
+        return;
+      }
+    }
+    for (int step = 0; step < 20; step++) {
+      runStep(term);
     }
   }
 
@@ -99,9 +143,7 @@ class CrashConsistencyTest {
     int choice = random.nextInt(20);
     if (choice < 12) {
       int payloadBytes = random.nextInt(random.nextInt(10) == 0 ? 40_000 : 3_000);
-      model.entries.addAll(node.appendEntries(groupId, term, random.nextInt(1, 4), payloadBytes));
-      int entryCount = model.entries.size();
-      node.getStorage().sync(() -> model.durableEntryCount = entryCount);
+      appendEntries(groupId, term, random.nextInt(1, 4), payloadBytes);
     } else if (choice < 18) {
       writeBatch(groupId, model);
     } else {
@@ -110,6 +152,13 @@ class CrashConsistencyTest {
       node.getDisk().setFull(false);
     }
     node.runFor(Duration.ofNanos(random.nextLong(1L << random.nextInt(16, 25))));
+  }
+
+  private void appendEntries(int groupId, long term, int count, int payloadBytes) {
+    Model model = models.get(groupId);
+    model.entries.addAll(node.appendEntries(groupId, term, count, payloadBytes));
+    int entryCount = model.entries.size();
+    node.getStorage().sync(() -> model.durableEntryCount = entryCount);
   }
 
   private void writeBatch(int groupId, Model model) {

@@ -5,6 +5,7 @@ import static dev.pawl.storage.TestNode.createEntry;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.simulated.SimulatedDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,15 @@ class DamageTest {
 
   @BeforeEach
   void writeTwoGroups() {
-    writeTwoGroups(1);
+    node = new SimulatedNode(1);
+    node.getDisk().setConfig(new StorageConfig(Duration.ofDays(1), 4 << 20, 1 << 20));
+    node.getLog(1).saveHardState(new byte[] {1});
+    node.appendEntries(2, 2, 3, PAYLOAD_BYTES);
+    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    node.syncLogs();
+    node.writeDurably(1, createBatch("key", FIRST_ROWS.get("key")));
+    node.writeDurably(2, createBatch("key", SECOND_ROWS.get("key")));
+    node.runFor(Duration.ofSeconds(1));
   }
 
   @ParameterizedTest
@@ -149,18 +158,19 @@ class DamageTest {
     assertThat(node.listFiles("damaged-1", "")).isEmpty();
   }
 
-  /** Each seed cuts the power after another count of operations, of the start or of a read. */
+  /** Each trial cuts the power after another count of operations, of the start or of a read. */
   @ParameterizedTest
   @ValueSource(strings = {"block", "index", "manifest"})
   void powerLossDuringQuarantineKeepsTheDamagedFiles(String part) {
-    for (int seed = 0; seed < 200; seed++) {
-      writeTwoGroups(seed);
-      node.restart();
-      Path run = node.listFiles("data/state", ".run").getFirst();
-      Path damaged = part.equals("manifest") ? run.resolveSibling("MANIFEST") : run;
-      node.getDisk().flipBit(damaged, part.equals("index") ? 65 : 40);
-      byte[] damagedBytes = node.getDisk().readFile(damaged);
-      node.getDisk().failAfterChanges(seed % 40);
+    Path run = node.listFiles("data/state", ".run").getFirst();
+    Path damaged = part.equals("manifest") ? run.resolveSibling("MANIFEST") : run;
+    node.getDisk().flipBit(damaged, part.equals("index") ? 65 : 40);
+    byte[] damagedBytes = node.getDisk().readFile(damaged);
+    SimulatedDisk.Copy damagedDisk = node.getDisk().copy();
+    for (int trial = 0; trial < 1000; trial++) {
+      node.kill();
+      node.getDisk().restore(damagedDisk);
+      node.getDisk().failAfterChanges(trial % 25);
       try {
         node.getStore(1).read(view -> view.scan(TestNode.ALL_KEYS, 1), _ -> {});
         node.runFor(Duration.ofSeconds(1));
@@ -182,18 +192,6 @@ class DamageTest {
       assertThat(kept).map(node.getDisk()::readFile).contains(damagedBytes);
       assertThat(kept).anyMatch(path -> path.endsWith("MANIFEST"));
     }
-  }
-
-  private void writeTwoGroups(long seed) {
-    node = new SimulatedNode(seed);
-    node.getDisk().setConfig(new StorageConfig(Duration.ofDays(1), 4 << 20, 1 << 20));
-    node.getLog(1).saveHardState(new byte[] {1});
-    node.appendEntries(2, 2, 3, PAYLOAD_BYTES);
-    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
-    node.syncLogs();
-    node.writeDurably(1, createBatch("key", FIRST_ROWS.get("key")));
-    node.writeDurably(2, createBatch("key", SECOND_ROWS.get("key")));
-    node.runFor(Duration.ofSeconds(1));
   }
 
   private void checkNothingIsLostInARestart() {

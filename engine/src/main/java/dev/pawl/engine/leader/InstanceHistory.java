@@ -2,7 +2,6 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.InputCursor;
-import org.jspecify.annotations.Nullable;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects an instance's checkpoints from the partition's retained log, newest first, back to its

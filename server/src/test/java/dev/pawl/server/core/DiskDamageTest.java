@@ -18,6 +18,9 @@ class DiskDamageTest {
   private static final long SCRUB_MILLIS = 70_000;
   private static final int FIRST_ROW_OFFSET = 30;
 
+  /** The key of a partition's header row. */
+  private static final String PARTITION_KEY = "h" + "\0".repeat(8);
+
   @Test
   void replicasAreRebuiltWithoutARestartAndTheirDamagedFilesDeleted() {
     TestCluster cluster = createCluster(3);
@@ -41,7 +44,7 @@ class DiskDamageTest {
     SimulatedDisk disk = cluster.getDisk(1);
     List<Path> partitionRuns =
         listFiles(disk, ".run").stream()
-            .filter(run -> !new String(disk.readFile(run), ISO_8859_1).contains("acme"))
+            .filter(run -> new String(disk.readFile(run), ISO_8859_1).contains(PARTITION_KEY))
             .toList();
     partitionRuns.forEach(run -> disk.flipBit(run, FIRST_ROW_OFFSET));
 
