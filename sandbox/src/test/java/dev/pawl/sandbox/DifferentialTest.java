@@ -52,7 +52,10 @@ class DifferentialTest {
       throws Exception {
     String command =
         switch (language) {
-          case C -> "clang-19 --target=wasm32 -nostdlib -w -Wl,--no-entry -x c -O";
+          // Clang may call a library routine, such as __multi3. It then traps in both engines.
+          case C ->
+              "clang-19 --target=wasm32 -nostdlib -w -x c"
+                  + " -Wl,--no-entry,--unresolved-symbols=ignore-all -O";
           case RUST ->
               "rustc --target wasm32-unknown-unknown --crate-type cdylib --edition 2021"
                   + " -C overflow-checks=off -C strip=symbols -C opt-level=";
