@@ -1,9 +1,10 @@
 package dev.pawl.cli;
 
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,20 +31,9 @@ final class DeadLetterCommand {
       client
           .getAdmin()
           .forEachDeadLetter(
-              name.tenant(), name.stream(), letter -> printer.printRow(createRow(letter)));
-    }
-
-    private static Row createRow(DeadLetter letter) {
-      return new Row()
-          .add("id", letter.getId())
-          .addTime("time", letter.timeMillis())
-          .add("module", letter.module())
-          .add("module_version", letter.moduleVersion())
-          .add("key", letter.key())
-          .add("callback", letter.callback())
-          .add("argument", letter.argument())
-          .add("reason", letter.reason())
-          .add("input", letter.input());
+              name.tenant(),
+              name.stream(),
+              letter -> printer.printRow(Rows.describeDeadLetter(letter)));
     }
   }
 

@@ -3,11 +3,11 @@ package dev.pawl.cli;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
-import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,21 +31,6 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class InstanceCommand {
   private InstanceCommand() {}
-
-  static List<Row> createTimerRows(List<Timer> timers) {
-    return timers.stream()
-        .map(timer -> new Row().add("id", timer.id()).addTime("deadline", timer.deadlineMillis()))
-        .toList();
-  }
-
-  private static Row createRow(Instance instance) {
-    return new Row()
-        .add("key", instance.key())
-        .add("generation", instance.generation())
-        .add("module_version", instance.moduleVersion())
-        .add("timers", createTimerRows(instance.timers()))
-        .add("state", instance.state());
-  }
 
   abstract static class OneInstance extends ClientCommand {
     @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
@@ -115,7 +100,7 @@ final class InstanceCommand {
                 name.module(),
                 instance -> {
                   if (!listsOnlyOutdated || instance.moduleVersion() < currentVersion) {
-                    printer.printRow(createRow(instance));
+                    printer.printRow(Rows.describeInstance(instance));
                   }
                   listedCount.incrementAndGet();
                 });
@@ -128,7 +113,7 @@ final class InstanceCommand {
     @Override
     void run(PawlClient client, Printer printer) {
       printer.printRecord(
-          createRow(
+          Rows.describeInstance(
               client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
     }
   }

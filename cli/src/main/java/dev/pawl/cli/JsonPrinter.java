@@ -3,13 +3,12 @@ package dev.pawl.cli;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.pawl.server.rendering.Row;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Prints each result as one line of JSON. */
 final class JsonPrinter extends Printer {
@@ -42,7 +41,7 @@ final class JsonPrinter extends Printer {
   @Override
   void writeRow(Row row) {
     try {
-      writeValue(row);
+      row.writeJson(generator);
       generator.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -54,34 +53,4 @@ final class JsonPrinter extends Printer {
 
   @Override
   void drain() {}
-
-  private void writeValue(@Nullable Object value) throws IOException {
-    switch (value) {
-      case Row row -> {
-        generator.writeStartObject();
-        for (Row.Field field : row.getFields()) {
-          generator.writeFieldName(getFieldName(field));
-          writeValue(field.value());
-        }
-        generator.writeEndObject();
-      }
-      case List<?> items -> {
-        generator.writeStartArray();
-        for (Object item : items) {
-          writeValue(item);
-        }
-        generator.writeEndArray();
-      }
-      case Instant time -> generator.writeNumber(time.toEpochMilli());
-      case null, default -> generator.writeObject(value);
-    }
-  }
-
-  private static String getFieldName(Row.Field field) {
-    return switch (field.value()) {
-      case byte[] _ -> field.name() + "_base64";
-      case Instant _ -> field.name() + "_millis";
-      case null, default -> field.name();
-    };
-  }
 }

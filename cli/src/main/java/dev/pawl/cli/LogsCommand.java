@@ -2,6 +2,7 @@ package dev.pawl.cli;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.server.rendering.Rows;
 import picocli.CommandLine.Command;
 
 @Command(name = "logs", description = "Prints the recent log lines of a stream's modules.")
@@ -9,12 +10,7 @@ final class LogsCommand extends OneStreamCommand {
   @Override
   void run(PawlClient client, Printer printer) {
     for (LogLine line : client.getAdmin().readLogs(name.tenant(), name.stream())) {
-      printer.printRow(
-          new Row()
-              .addTime("time", line.timeMillis())
-              .add("module", line.module())
-              .add("key", line.key())
-              .add("text", line.text()));
+      printer.printRow(Rows.describeLogLine(line));
     }
   }
 }

@@ -5,6 +5,8 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,11 +39,7 @@ final class ModuleCommand {
   }
 
   private static Row createRow(ModuleName name, ModuleDefinition.Version version) {
-    return createRow(name)
-        .add("version", version.number())
-        .add("size_bytes", version.sizeBytes())
-        .addTime("deployed_at", version.deployedAtMillis())
-        .add("sha256", version.sha256());
+    return createRow(name).addAll(Rows.describeVersion(version));
   }
 
   abstract static class OneModule extends ClientCommand {

@@ -4,6 +4,8 @@ import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -64,7 +66,7 @@ final class ModuleRunReport {
             .add("type", "state")
             .add("key", key)
             .add("state", state)
-            .add("timers", InstanceCommand.createTimerRows(timers)));
+            .add("timers", Rows.describeTimers(timers)));
   }
 
   void printSummary() {

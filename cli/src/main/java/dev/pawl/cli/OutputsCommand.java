@@ -10,6 +10,7 @@ import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.server.rendering.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

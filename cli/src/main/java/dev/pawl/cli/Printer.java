@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import dev.pawl.server.rendering.Row;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

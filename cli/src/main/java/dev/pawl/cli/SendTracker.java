@@ -8,6 +8,7 @@ import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.server.rendering.Row;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;

@@ -4,6 +4,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.server.rendering.Row;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

@@ -1,6 +1,7 @@
 package dev.pawl.cli;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.server.rendering.Row;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -7,6 +7,8 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -97,12 +99,7 @@ final class TenantCommand {
       Admin admin = client.getAdmin();
       Tenant result =
           limits.isEmpty() ? admin.getTenant(tenant) : admin.changeQuotas(tenant, limits);
-      Row row = new Row();
-      result
-          .quotas()
-          .toLimits()
-          .forEach(limit -> row.add(limit.kind().getFieldName(), limit.value()));
-      printer.printRecord(row);
+      printer.printRecord(Rows.describeQuotas(result.quotas()));
     }
 
     private static String describeScope(Kind kind) {

@@ -2,9 +2,9 @@ package dev.pawl.cli;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
-import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.Principal;
-import java.util.Locale;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,14 +21,6 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class TokenCommand {
   private TokenCommand() {}
-
-  private static Row createRow(Token token) {
-    return new Row()
-        .add("id", token.id())
-        .add("tenant", token.tenant())
-        .add("role", token.role().name().toLowerCase(Locale.ROOT))
-        .addTime("created_at", token.createdAtMillis());
-  }
 
   @Command(name = "create", description = "Creates a token, and shows it this once.")
   static final class Create extends ClientCommand {
@@ -55,7 +47,7 @@ final class TokenCommand {
     @Override
     void run(PawlClient client, Printer printer) {
       IssuedToken issued = client.getAdmin().createToken(tenant, role);
-      printer.printRecord(createRow(issued.token()).add("token", issued.secret()));
+      printer.printRecord(Rows.describeToken(issued.token()).add("token", issued.secret()));
     }
   }
 
@@ -66,7 +58,10 @@ final class TokenCommand {
 
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().listTokens(tenant).forEach(token -> printer.printRow(createRow(token)));
+      client
+          .getAdmin()
+          .listTokens(tenant)
+          .forEach(token -> printer.printRow(Rows.describeToken(token)));
     }
   }
 

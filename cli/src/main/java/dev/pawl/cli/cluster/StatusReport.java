@@ -1,10 +1,10 @@
 package dev.pawl.cli.cluster;
 
 import dev.pawl.cli.Printer;
-import dev.pawl.cli.Row;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.server.rendering.Row;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -100,6 +100,9 @@ final class Api {
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)),
             Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant)),
+            Route.of("GET", TENANT + "/quotas", bindAdmin(QuotaEndpoints::getQuotas)),
+            Route.of("PATCH", TENANT + "/quotas", bindAdmin(QuotaEndpoints::changeQuotas))
+                .withInputs(BODY),
             Route.of("POST", TENANT + "/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken)),
             Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),

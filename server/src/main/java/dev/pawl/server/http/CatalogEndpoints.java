@@ -1,7 +1,5 @@
 package dev.pawl.server.http;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
@@ -9,27 +7,27 @@ import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
+import java.util.List;
 
 /** Reads and changes tenants, tokens and modules. */
 final class CatalogEndpoints {
   private CatalogEndpoints() {}
 
-  static FullHttpResponse listTenants(Exchange exchange, Admin admin) {
-    ObjectNode body = Responses.createObject();
-    admin.listTenants().stream()
-        .map(CatalogEndpoints::describeTenant)
-        .forEach(body.putArray("tenants")::add);
-    return Responses.createJson(body);
+  static FullHttpResponse listTenants(Exchange exchange, Admin admin) throws IOException {
+    List<Row> tenants = admin.listTenants().stream().map(CatalogEndpoints::describeTenant).toList();
+    return Responses.createJson(new Row().add("tenants", tenants));
   }
 
-  static FullHttpResponse getTenant(Exchange exchange, Admin admin) {
+  static FullHttpResponse getTenant(Exchange exchange, Admin admin) throws IOException {
     return Responses.createJson(
         describeTenant(admin.getTenant(exchange.getPathParameter("tenant"))));
   }
 
-  static FullHttpResponse createTenant(Exchange exchange, Admin admin) {
+  static FullHttpResponse createTenant(Exchange exchange, Admin admin) throws IOException {
     return Responses.createJson(
         describeTenant(admin.createTenant(exchange.getPathParameter("tenant"))));
   }
@@ -39,7 +37,7 @@ final class CatalogEndpoints {
     return Responses.createEmpty();
   }
 
-  static FullHttpResponse createToken(Exchange exchange, Admin admin) {
+  static FullHttpResponse createToken(Exchange exchange, Admin admin) throws IOException {
     Principal.Role role =
         switch (exchange.findQueryParameter("role")) {
           case "send" -> Principal.Role.SEND;
@@ -51,8 +49,7 @@ final class CatalogEndpoints {
                   "the query parameter role must be send, read, consume or admin");
         };
     IssuedToken issued = admin.createToken(exchange.getPathParameter("tenant"), role);
-    return Responses.createJson(
-        Responses.createObject().put("id", issued.token().id()).put("secret", issued.secret()));
+    return Responses.createJson(Rows.describeToken(issued.token()).add("secret", issued.secret()));
   }
 
   static FullHttpResponse revokeToken(Exchange exchange, Admin admin) {
@@ -60,17 +57,13 @@ final class CatalogEndpoints {
     return Responses.createEmpty();
   }
 
-  static FullHttpResponse listStreams(Exchange exchange, Admin admin) {
-    ObjectNode body = Responses.createObject();
-    ArrayNode streams = body.putArray("streams");
-    for (StreamDefinition stream : admin.listStreams(exchange.getPathParameter("tenant"))) {
-      ArrayNode modules = streams.addObject().put("name", stream.name()).putArray("modules");
-      stream.modules().stream().map(CatalogEndpoints::describeModule).forEach(modules::add);
-    }
-    return Responses.createJson(body);
+  static FullHttpResponse listStreams(Exchange exchange, Admin admin) throws IOException {
+    List<StreamDefinition> streams = admin.listStreams(exchange.getPathParameter("tenant"));
+    return Responses.createJson(
+        new Row().add("streams", streams.stream().map(CatalogEndpoints::describeStream).toList()));
   }
 
-  static FullHttpResponse getModule(Exchange exchange, Admin admin) {
+  static FullHttpResponse getModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     return Responses.createJson(
         describeModule(admin.getModule(path.tenant(), path.stream(), path.module())));
@@ -84,7 +77,7 @@ final class CatalogEndpoints {
             path.tenant(), path.stream(), path.module(), exchange.readBody(), resetsState));
   }
 
-  static FullHttpResponse rollBackModule(Exchange exchange, Admin admin) {
+  static FullHttpResponse rollBackModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     String version = exchange.findQueryParameter("version");
     if (version != null && !version.matches("[1-9][0-9]{0,8}")) {
@@ -100,9 +93,9 @@ final class CatalogEndpoints {
             exchange.getBooleanParameter("force", false)));
   }
 
-  private static FullHttpResponse describeDeployment(Deployment deployment) {
+  private static FullHttpResponse describeDeployment(Deployment deployment) throws IOException {
     return Responses.createJson(
-        describeModule(deployment.module()).put("changed", deployment.isChanged()));
+        describeModule(deployment.module()).add("changed", deployment.isChanged()));
   }
 
   static FullHttpResponse removeModule(Exchange exchange, Admin admin) {
@@ -111,17 +104,19 @@ final class CatalogEndpoints {
     return Responses.createEmpty();
   }
 
-  private static ObjectNode describeTenant(Tenant tenant) {
-    return Responses.createObject().put("id", tenant.id()).put("name", tenant.name());
+  private static Row describeTenant(Tenant tenant) {
+    return new Row().add("id", tenant.id()).add("name", tenant.name());
   }
 
-  private static ObjectNode describeModule(ModuleDefinition module) {
-    ModuleDefinition.Version version = module.getCurrentVersion();
-    return Responses.createObject()
-        .put("name", module.name())
-        .put("version", version.number())
-        .put("sha256", version.sha256())
-        .put("size_bytes", version.sizeBytes())
-        .put("deployed_at_millis", version.deployedAtMillis());
+  private static Row describeStream(StreamDefinition stream) {
+    return new Row()
+        .add("name", stream.name())
+        .add("modules", stream.modules().stream().map(CatalogEndpoints::describeModule).toList());
+  }
+
+  private static Row describeModule(ModuleDefinition module) {
+    return new Row()
+        .add("name", module.name())
+        .addAll(Rows.describeVersion(module.getCurrentVersion()));
   }
 }

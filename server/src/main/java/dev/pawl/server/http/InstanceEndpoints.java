@@ -1,35 +1,34 @@
 package dev.pawl.server.http;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.PartitionRequest.Change;
-import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the instances of a module. */
 final class InstanceEndpoints {
   private InstanceEndpoints() {}
 
-  static FullHttpResponse getInstance(Exchange exchange, Admin admin) {
+  static FullHttpResponse getInstance(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     return Responses.createJson(
-        describeInstance(
+        Rows.describeInstance(
             admin.getInstance(
                 path.tenant(), path.stream(), path.module(), exchange.getPathParameter("key"))));
   }
 
-  static FullHttpResponse listInstances(Exchange exchange, Admin admin) {
+  static FullHttpResponse listInstances(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     Admin.InstanceList page =
         admin.listInstances(
             path.tenant(), path.stream(), path.module(), exchange.findQueryParameter("page_token"));
-    ObjectNode body = Responses.createObject();
-    page.instances().stream()
-        .map(InstanceEndpoints::describeInstance)
-        .forEach(body.putArray("instances")::add);
-    return Responses.createJson(body.put("next_page_token", page.nextPageToken()));
+    return Responses.createJson(
+        new Row()
+            .add("instances", page.instances().stream().map(Rows::describeInstance).toList())
+            .add("next_page_token", page.nextPageToken()));
   }
 
   static FullHttpResponse resetInstance(Exchange exchange, Admin admin) {
@@ -59,23 +58,5 @@ final class InstanceEndpoints {
     } catch (NumberFormatException _) {
       throw Problems.createInvalidArgument("if_generation '" + text + "' is not an integer");
     }
-  }
-
-  private static ObjectNode describeInstance(Instance instance) {
-    ObjectNode body =
-        Responses.createObject()
-            .put("key", instance.key())
-            .put("generation", instance.generation())
-            .put("module_version", instance.moduleVersion());
-    ArrayNode timers = body.putArray("timers");
-    instance
-        .timers()
-        .forEach(
-            timer ->
-                timers
-                    .addObject()
-                    .put("id", timer.id())
-                    .put("deadline_millis", timer.deadlineMillis()));
-    return body.put("state_base64", instance.state());
   }
 }

@@ -2,18 +2,25 @@ package dev.pawl.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pawl.server.rendering.Row;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.StringWriter;
 
 /** Creates complete responses. */
 final class Responses {
+  private static final JsonFactory JSON = new JsonFactory();
+
   private Responses() {}
 
   static ObjectNode createObject() {
@@ -22,6 +29,14 @@ final class Responses {
 
   static FullHttpResponse createJson(JsonNode body) {
     return createText(HttpResponseStatus.OK, "application/json", body + "\n");
+  }
+
+  static FullHttpResponse createJson(Row body) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = JSON.createGenerator(text)) {
+      body.writeJson(generator);
+    }
+    return createText(HttpResponseStatus.OK, "application/json", text + "\n");
   }
 
   static FullHttpResponse createEmpty() {

@@ -173,6 +173,25 @@ paths:
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/quotas:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getQuotas
+      summary: Shows all of a tenant's quotas.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Quotas" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: changeQuotas
+      summary: Changes the quotas that the body names, and shows all. It needs a cluster-wide token with the role admin.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Quotas" } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Quotas" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/tokens:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -355,6 +374,18 @@ components:
       properties:
         id: { type: integer, format: int64 }
         name: { type: string }
+    Quotas:
+      type: object
+      additionalProperties: false
+      properties:
+        messages_per_second: { type: integer, format: int64, minimum: 0 }
+        fuel_per_second: { type: integer, format: int64, minimum: 0 }
+        instance_count: { type: integer, format: int64, minimum: 0 }
+        state_bytes: { type: integer, format: int64, minimum: 0 }
+        timer_count: { type: integer, format: int64, minimum: 0 }
+        backlog_bytes: { type: integer, format: int64, minimum: 0 }
+        source_count: { type: integer, format: int64, minimum: 0 }
+        module_bytes: { type: integer, format: int64, minimum: 0 }
     TenantList:
       type: object
       required: [tenants]
@@ -362,9 +393,12 @@ components:
         tenants: { type: array, items: { $ref: "#/components/schemas/Tenant" } }
     Token:
       type: object
-      required: [id, secret]
+      required: [id, tenant, role, created_at_millis, secret]
       properties:
         id: { type: string }
+        tenant: { type: string }
+        role: { type: string, enum: [send, read, consume, admin] }
+        created_at_millis: { type: integer, format: int64 }
         secret: { type: string }
     Module:
       type: object
@@ -398,7 +432,7 @@ components:
         streams: { type: array, items: { $ref: "#/components/schemas/Stream" } }
     DeadLetter:
       type: object
-      required: [id, time_millis, module, module_version, key, callback, reason, input_base64]
+      required: [id, time_millis, module, module_version, key, callback, argument, reason, input_base64]
       properties:
         id: { type: string }
         time_millis: { type: integer, format: int64 }
@@ -406,6 +440,7 @@ components:
         module_version: { type: integer, format: int64 }
         key: { type: string }
         callback: { type: string, enum: [message, timer, upgrade] }
+        argument: { type: integer, description: "The timer's id, or the previous version." }
         reason: { type: string }
         input_base64: { type: string, contentEncoding: base64 }
     DeadLetterPage:

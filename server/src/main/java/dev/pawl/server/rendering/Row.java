@@ -1,0 +1,71 @@
+package dev.pawl.server.rendering;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The named values of one result, to be shown as text or JSON. A value is a string, number,
+ * boolean, {@link Instant}, byte array, row, list of these, or null.
+ */
+public final class Row {
+  /** One value and its name. */
+  public record Field(String name, @Nullable Object value) {}
+
+  private final List<Field> fields = new ArrayList<>();
+
+  /** In JSON, the name of a byte array gains {@code _base64}, and of an instant {@code _millis}. */
+  public Row add(String name, @Nullable Object value) {
+    fields.add(new Field(name, value));
+    return this;
+  }
+
+  public Row addTime(String name, long epochMillis) {
+    return add(name, Instant.ofEpochMilli(epochMillis));
+  }
+
+  public Row addAll(Row other) {
+    fields.addAll(other.fields);
+    return this;
+  }
+
+  public List<Field> getFields() {
+    return fields;
+  }
+
+  public void writeJson(JsonGenerator generator) throws IOException {
+    generator.writeStartObject();
+    for (Field field : fields) {
+      generator.writeFieldName(getJsonName(field));
+      writeValue(generator, field.value());
+    }
+    generator.writeEndObject();
+  }
+
+  private static void writeValue(JsonGenerator generator, @Nullable Object value)
+      throws IOException {
+    switch (value) {
+      case Row row -> row.writeJson(generator);
+      case List<?> items -> {
+        generator.writeStartArray();
+        for (Object item : items) {
+          writeValue(generator, item);
+        }
+        generator.writeEndArray();
+      }
+      case Instant time -> generator.writeNumber(time.toEpochMilli());
+      case null, default -> generator.writeObject(value);
+    }
+  }
+
+  private static String getJsonName(Field field) {
+    return switch (field.value()) {
+      case byte[] _ -> field.name() + "_base64";
+      case Instant _ -> field.name() + "_millis";
+      case null, default -> field.name();
+    };
+  }
+}
