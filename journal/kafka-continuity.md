@@ -58,4 +58,25 @@ A plain `--accept-data-loss` flag would stay in a supervisor's configuration and
 
 ## The fault run
 
-RESULTS
+`bin/test-kafka-faults` has two pipelines. One has three replicas and a transactional producer, and may report only the retention of unread
+records. The other has two replicas and unclean elections. They are separate because an election that loses a transaction's marker blocks every
+`read_committed` reader, including the checker. The checker reads the input whenever all replicas are in sync, before retention drops any of it.
+
+These runs took 4 to 7 minutes each, on a shared 32-core machine, as the code was completed:
+
+| Connectors | Seed | Faults | Records applied | Records reported | Outputs reported | Violations |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 1 | 12 | 133,878 | 700 | 0 | 3,104 records and 1,324 outputs, neither delivered nor reported |
+| New | 1 | 12 | 142,839 | 1,536 | 1,269 | None |
+| New | 2 | 24 | 247,670 | 5,798 | 6,965 | None |
+| New | 3 | 24 | 257,884 | 5,525 | 6,165 | None |
+| New | 4 | 24 | 249,697 | 4,780 | 8,215 | None |
+| New | 5 | 24 | 252,483 | 5,599 | 6,528 | 9 records; see below |
+| New, with the corrected operator | 5 | 24 | 231,467 | 5,231 | 8,358 | None |
+| New, with the corrected operator | 6 | 24 | 241,978 | 6,702 | 6,923 | None |
+
+Seed 5 failed because of a wrong assumption of mine: that a stale replica's log is a prefix of what the source has read. The stale broker had
+been the leader, and had offsets 2511 to 2519 that it never replicated. The source stopped with "records before offset 2520 may be unread",
+which was right. The run's operator then reset the offset to 2520, which skips them, while the checker excused none. The operator now resets 200
+offsets lower, so such records must be applied or become dead letters. The seed does not fix the timing, so the second run of seed 5 need not
+have met the same case.

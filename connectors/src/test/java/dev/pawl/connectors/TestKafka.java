@@ -94,7 +94,7 @@ final class TestKafka implements AutoCloseable {
 
   /** Starts {@code nodeId}, with the data that it had before, unless it is running. */
   void startNode(int nodeId) throws IOException {
-    if (processesByNodeId.containsKey(nodeId)) {
+    if (isRunning(nodeId)) {
       return;
     }
     String name = "broker-" + nodeId;
@@ -107,6 +107,10 @@ final class TestKafka implements AutoCloseable {
         .isZero();
     processesByNodeId.put(
         nodeId, ChildJvm.startBroker(directory.resolve(name + ".log"), configFile, jvmOptions));
+  }
+
+  boolean isRunning(int nodeId) {
+    return processesByNodeId.containsKey(nodeId);
   }
 
   /** Shuts {@code nodeId} down cleanly. */

@@ -29,7 +29,7 @@ class UncleanElectionTest extends ConnectorTestBase {
     KafkaCluster.await(kafka.getAdmin().fenceProducers(List.of("any")).all());
     Files.createFile(getLogFile());
     for (int nodeId : List.of(2, 3)) {
-      if (!fetchBrokerIds().contains(nodeId)) {
+      if (!kafka.isRunning(nodeId)) {
         startReplica(nodeId);
       }
     }
