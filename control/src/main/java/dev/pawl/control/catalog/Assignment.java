@@ -81,9 +81,14 @@ public record Assignment(
         groupId, newVersion, List.copyOf(newTarget), settled, settledVersion, newAbandoned);
   }
 
-  /** Returns the same assignment with a version that overrules every earlier membership. */
-  Assignment reissue(long catalogVersion) {
-    return new Assignment(groupId, catalogVersion, target, settled, settledVersion, abandoned);
+  /**
+   * Returns the same assignment with a version that overrules every earlier membership.
+   *
+   * @param mayHaveStarted whether the catalog may have lost the record of the group's start
+   */
+  Assignment reissue(long catalogVersion, boolean mayHaveStarted) {
+    List<Integer> voterIds = isNew() && mayHaveStarted ? target : settled;
+    return new Assignment(groupId, catalogVersion, target, voterIds, settledVersion, abandoned);
   }
 
   public Assignment settle(long catalogVersion) {

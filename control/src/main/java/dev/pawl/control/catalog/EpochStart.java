@@ -57,11 +57,12 @@ public final class EpochStart {
     if (epoch <= previousEpoch) {
       return;
     }
+    boolean isLossAccepted = acceptedLossEpoch > previousEpoch;
     int fallbackFloor = computeIdFloor(epoch, catalog.getCounters().getHighestId()) - ID_GAP / 2;
     transaction.skipCounters(
-        epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor), acceptedLossEpoch > previousEpoch);
+        epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor), isLossAccepted);
     for (Assignment assignment : catalog.getAssignments()) {
-      transaction.put(assignment.reissue(transaction.getVersion()));
+      transaction.put(assignment.reissue(transaction.getVersion(), isLossAccepted));
     }
   }
 }

@@ -1,0 +1,35 @@
+package dev.pawl.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.replication.HardState.MembershipEntry;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HardStateTest {
+  private static final List<MembershipEntry> ENTRIES =
+      List.of(
+          new MembershipEntry(
+              new LogPosition(2, 9), new Membership(List.of(1, 2), List.of(), List.of(3), 4)));
+
+  @Test
+  void everyFieldSurvivesEncoding() {
+    HardState state =
+        new HardState(1L << 60, true, List.of(3, 1), 7, new LogPosition(5, 6), ENTRIES);
+
+    assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
+    assertThat(HardState.decode(state.withoutLostDataFlag().encode(), true).hasLostData()).isFalse();
+  }
+
+  @Test
+  void version1IsFlaggedOnlyIfItHasNeitherAnEntryNorInitialVoters() {
+    byte[] bootstrapped = HexFormat.of().parseHex("010502010200" + "0209" + "0702010200010304");
+    byte[] rejoining = HexFormat.of().parseHex("01050003");
+
+    assertThat(HardState.decode(bootstrapped, true))
+        .isEqualTo(new HardState(5, false, List.of(1, 2), 0, LogPosition.ZERO, ENTRIES));
+    assertThat(HardState.decode(rejoining, true).hasLostData()).isTrue();
+    assertThat(HardState.decode(rejoining, false).hasLostData()).isFalse();
+  }
+}
