@@ -52,3 +52,5 @@ voids the clock's protection. A command now waits for the next second.
 - **Lost moves.** A catalog that has lost a move would have deleted the only replicas, and would be ignored by the group's newer membership. The first transaction of an epoch issues every assignment again. Until that has settled, nodes keep their replicas, and open one when a peer asks for their vote. We found the last part only when a test stayed blocked with every node up.
 - **Partitions that the surviving catalog lists as new.** In 13 of the first 1,000 seeds of the whole-cluster simulation, all three replicas of such a partition were emptied, and started again in epoch 0. After an accepted loss, the catalog now treats every partition as started.
 - **Version numbers** skip only after an accepted loss. Skipping after every override would have shown users a version above 30,000 after a routine restart that lost nothing.
+- **Three more failures in 3,000 seeds.** A partition lost all its replicas before the catalog had recorded its start, so readiness now includes that record. An obsolete replica, kept for the sake of lost moves, could neither lead nor let the
+  others start again. And the status was silent when every voter of the catalog was emptied during a change of its voters.

@@ -19,7 +19,8 @@ class HardStateTest {
         new HardState(1L << 60, true, List.of(3, 1), 7, new LogPosition(5, 6), ENTRIES);
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
-    assertThat(HardState.decode(state.withoutLostDataFlag().encode(), true).hasLostData()).isFalse();
+    assertThat(HardState.decode(state.withoutLostDataFlag().encode(), true).hasLostData())
+        .isFalse();
   }
 
   @Test

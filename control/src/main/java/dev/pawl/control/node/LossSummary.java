@@ -52,6 +52,11 @@ final class LossSummary {
     if (waitingGroupIds.isEmpty()) {
       return List.of();
     }
+    if (isCatalogMissing()) {
+      return List.of(
+          "No running node has stored the catalog. Start a node that has, or replace a node's data"
+              + " directory with a copy.");
+    }
     return List.of(
         ("Too many replicas of %s have lost their data or are down, on %s %s. Bring back their data"
                 + " or, to continue without it, run '%s'.")
@@ -63,6 +68,9 @@ final class LossSummary {
   }
 
   List<Blocker> getBlockers() {
+    if (isCatalogMissing()) {
+      return List.of();
+    }
     String command = formatCommand(groupIdsByNode.keySet());
     return groupIdsByNode.entrySet().stream()
         .map(it -> new Blocker(it.getKey(), List.copyOf(it.getValue()), command, RISK, true))
@@ -88,16 +96,32 @@ final class LossSummary {
     }
   }
 
-  /** Covers the replicas that an empty node opens only once it has a cluster and a catalog. */
+  /**
+   * Covers the replicas that an empty node opens only once it has a cluster and a catalog. During a
+   * move, either set of nodes may be the voters. If any of those has data, it reports the wait.
+   */
   private void addExpectedWait(Assignment assignment) {
-    List<Integer> voterIds = assignment.settled();
     List<Integer> lostIds =
-        voterIds.stream().filter(id -> isDownOrEmpty(id, assignment.groupId())).toList();
-    if (!assignment.isMoving()
-        && 2 * lostIds.size() > voterIds.size()
+        assignment.getHostIds().stream()
+            .filter(id -> isDownOrEmpty(id, assignment.groupId()))
+            .toList();
+    List<List<Integer>> voterSets = List.of(assignment.settled(), assignment.target());
+    boolean isBlocked =
+        voterSets.stream().anyMatch(lostIds::containsAll)
+            || voterSets.stream()
+                .allMatch(ids -> 2 * ids.stream().filter(lostIds::contains).count() > ids.size());
+    if (!assignment.isNew()
+        && isBlocked
         && lostIds.stream().anyMatch(statusesByNode::containsKey)) {
       addWait(assignment.groupId(), lostIds);
     }
+  }
+
+  /** The catalog never starts again empty, so no override helps without a copy of it. */
+  private boolean isCatalogMissing() {
+    return isWaiting(Frames.CATALOG_GROUP)
+        && statusesByNode.values().stream()
+            .noneMatch(status -> status.nonEmptyGroupIds().contains(Frames.CATALOG_GROUP));
   }
 
   private boolean isDownOrEmpty(int nodeId, int groupId) {

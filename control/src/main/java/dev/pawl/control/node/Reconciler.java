@@ -107,6 +107,11 @@ public final class Reconciler {
   /** Returns this loop's part of the node's report, and gives leadership back where it is due. */
   ControlMessage.Report createReport(long elapsedMillis) {
     host.drainRequestedGroupIds().forEach(this::openIfReissued);
+    hostedByPartition.values().stream()
+        .map(hosted -> hosted.assignment)
+        .filter(assignment -> assignment.isReissued() && !isNeeded(assignment))
+        .toList()
+        .forEach(this::reconcile);
     List<ControlMessage.Arrival> arrivals = new ArrayList<>();
     List<ControlMessage.Load> loads = new ArrayList<>();
     List<Integer> reducedPartitions = new ArrayList<>();
@@ -176,9 +181,7 @@ public final class Reconciler {
 
   private void reconcile(Assignment assignment) {
     int partition = assignment.groupId();
-    // A replica that a lost move has put here may be needed to move the group back.
-    boolean isKept = assignment.isReissued() && host.hasGroup(partition);
-    if (!isKept && !assignment.getHostIds().contains(nodeId)) {
+    if (!isNeeded(assignment)) {
       hostedByPartition.remove(partition);
       if (host.hasGroup(partition)) {
         host.removeGroup(partition);
@@ -197,6 +200,20 @@ public final class Reconciler {
       hosted.returnDelayMillis = 0;
     }
     hosted.assignment = assignment;
+  }
+
+  /** A replica that a lost move has put here may be needed to move the group back. */
+  private boolean isNeeded(Assignment assignment) {
+    if (assignment.getHostIds().contains(nodeId)) {
+      return true;
+    }
+    if (!assignment.isReissued() || !host.hasGroup(assignment.groupId())) {
+      return false;
+    }
+    ReplicaStatus status = host.getStatus(assignment.groupId());
+    return status.hasLostData()
+        || status.membership().voters().isEmpty()
+        || status.membership().version() >= assignment.settledVersion();
   }
 
   /** A lost move may have made this node a voter, without whose answer the group cannot recover. */

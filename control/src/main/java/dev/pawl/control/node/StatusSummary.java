@@ -28,7 +28,10 @@ final class StatusSummary {
   private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
     this.catalog = catalog;
     this.statusesByNode = statusesByNode;
-    isEveryReplicaNormal = !catalog.isEmpty();
+    // Until the catalog has recorded that a partition has started, a loss of all its replicas is
+    // silent.
+    isEveryReplicaNormal =
+        !catalog.isEmpty() && catalog.getAssignments().stream().noneMatch(Assignment::isNew);
     if (catalog.isEmpty()) {
       problems.add("The answering node has no catalog yet, so partitions are not listed.");
       if (statusesByNode.size() == 1 && catalog.getNodes().size() == 1) {

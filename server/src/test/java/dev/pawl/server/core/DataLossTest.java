@@ -180,7 +180,6 @@ class DataLossTest {
 
   private void createCluster(int nodeCount, int partitionCount) {
     cluster = TestCluster.createHealthy(nodeCount, partitionCount);
-    cluster.waitUntil(status -> status.movingPartitionCount() == 0);
     cluster.callCatalog(new CreateTenant("acme"));
     cluster.events.runFor(3_000);
   }
