@@ -3,6 +3,7 @@ package dev.pawl.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class Batch {
 
   /** No pending message has an earlier deadline. */
   long earliestDeadlineMillis = Long.MAX_VALUE;
+
+  /** Whether a message starts its chain, and still needs an epoch before its first attempt. */
+  private boolean needsEpoch;
 
   private WireWriter body = new WireWriter();
   private int size;
@@ -53,6 +57,38 @@ final class Batch {
 
   boolean isFull() {
     return body.getSize() >= TARGET_BYTES;
+  }
+
+  boolean needsEpoch() {
+    return needsEpoch;
+  }
+
+  /** Learns the header of a message that is being added. */
+  void noteHeader(long epoch, long previousSequence) {
+    needsEpoch |= lacksEpoch(epoch, previousSequence);
+  }
+
+  /** Gives an epoch to the messages that need one. Each keeps it in all its attempts. */
+  void assignEpoch(long epoch) {
+    MessageCursor message = new MessageCursor().wrap(body.getArray(), 0, body.getSize());
+    while (message.advance()) {
+      if (lacksEpoch(message.getEpoch(), message.getPreviousSequence())) {
+        message.setEpoch(epoch);
+      }
+    }
+    needsEpoch = false;
+  }
+
+  /** Lets a message get a newer epoch, unless it could then apply twice. Returns which. */
+  boolean tryClearEpoch(int index) {
+    if (hasFlag(index, MAY_BE_APPLIED) || !requireNonNull(chains[index]).source.canChangeEpoch()) {
+      return false;
+    }
+    MessageCursor message =
+        new MessageCursor().wrap(body.getArray(), getStartOffset(index), endOffsets[index]);
+    message.advance();
+    message.setEpoch(Sources.NO_EPOCH);
+    return true;
   }
 
   /** Registers the message that was just written to the body, and returns its length. */
@@ -122,6 +158,7 @@ final class Batch {
     cursor.advance();
     return new DetachedMessage(
         remove(index),
+        cursor.getEpoch(),
         cursor.getPreviousSequence(),
         cursor.getSequence(),
         encoded,
@@ -168,7 +205,12 @@ final class Batch {
     Arrays.fill(callbacks, 0, size, null);
     body.truncate(0);
     size = 0;
+    needsEpoch = false;
     earliestDeadlineMillis = Long.MAX_VALUE;
+  }
+
+  private static boolean lacksEpoch(long epoch, long previousSequence) {
+    return previousSequence == Sources.NO_SEQUENCE && epoch == Sources.NO_EPOCH;
   }
 
   private int getStartOffset(int index) {

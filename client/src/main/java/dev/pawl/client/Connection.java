@@ -21,6 +21,7 @@ import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ final class Connection {
   private final String address;
   private final Hello hello;
   private final IoLoop loop;
-  private final Runnable onReady;
+  private final Consumer<Welcome> nodeCheck;
   private final Map<Long, Handler> handlersByRequestId = new ConcurrentHashMap<>();
 
   // Guarded by this object's monitor.
@@ -79,22 +80,23 @@ final class Connection {
   private int silentCheckCount;
   private int idleCheckCount;
 
-  private volatile long clockOffsetMillis;
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Failure closeCause;
 
-  private Connection(String address, String token, IoLoop loop, Runnable onReady) {
+  private Connection(String address, String token, IoLoop loop, Consumer<Welcome> nodeCheck) {
     this.address = address;
     this.loop = loop;
-    this.onReady = onReady;
+    this.nodeCheck = nodeCheck;
     hello = new Hello(Frames.PROTOCOL_VERSION, token);
     queueUntracked(hello);
   }
 
-  /** Starts to connect. {@code onReady} runs on the I/O thread after the handshake. */
+  /**
+   * Starts to connect. {@code nodeCheck} runs on the I/O thread, and throws to fail the handshake.
+   */
   static Connection open(
-      String address, String token, Dialer dialer, IoLoop loop, Runnable onReady) {
-    Connection connection = new Connection(address, token, loop, onReady);
+      String address, String token, Dialer dialer, IoLoop loop, Consumer<Welcome> nodeCheck) {
+    Connection connection = new Connection(address, token, loop, nodeCheck);
     loop.add(connection, () -> connection.runOrClose(() -> connection.resolveHost(dialer)));
     return connection;
   }
@@ -105,11 +107,6 @@ final class Connection {
 
   @Nullable Failure getCloseCause() {
     return closeCause;
-  }
-
-  /** Returns the node's wall-clock time minus {@link Threads#getMonotonicMillis}. */
-  long getClockOffsetMillis() {
-    return clockOffsetMillis;
   }
 
   /** Returns whether the node reads so slowly that a producer should keep its batches. */
@@ -267,9 +264,8 @@ final class Connection {
       throw Frames.decodeFailure(frame).toException();
     }
     Welcome reply = Frames.decodeReply(frame, hello);
-    clockOffsetMillis = reply.timeMillis() - Threads.getMonotonicMillis();
+    nodeCheck.accept(reply);
     welcome = reply;
-    onReady.run();
   }
 
   private void dispatchFrame(byte[] frame) {

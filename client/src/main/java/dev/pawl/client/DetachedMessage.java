@@ -10,6 +10,7 @@ import dev.pawl.protocol.MessageCursor;
  */
 record DetachedMessage(
     Chain chain,
+    long epoch,
     long previousSequence,
     long sequence,
     byte[] encoded,

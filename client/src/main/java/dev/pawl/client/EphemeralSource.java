@@ -54,6 +54,11 @@ public final class EphemeralSource extends Source {
   }
 
   @Override
+  boolean canChangeEpoch() {
+    return true;
+  }
+
+  @Override
   Chain createChain(int partition) {
     return new Chain(this, partition, createSourceId(), Sources.NO_SEQUENCE);
   }
@@ -89,14 +94,7 @@ public final class EphemeralSource extends Source {
     }
 
     sender.append(
-        chain,
-        sender.createEphemeralEpoch(),
-        chain.lastSequence,
-        sequence,
-        checksum,
-        message,
-        callback,
-        tag);
+        chain, Sources.NO_EPOCH, chain.lastSequence, sequence, checksum, message, callback, tag);
   }
 
   @Override

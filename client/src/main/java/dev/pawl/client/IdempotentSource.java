@@ -1,6 +1,7 @@
 package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
@@ -10,8 +11,11 @@ import dev.pawl.protocol.WireWriter;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * The source behind an idempotency key: one batch, which is numbered the same in every attempt.
@@ -21,24 +25,28 @@ import java.util.concurrent.CompletableFuture;
  * refuses every other. The source's id comes from that digest, so a batch that takes over an
  * expired key cannot meet a mark of its predecessor.
  *
- * <p>An outage can delay a repeat until the first attempt's marks have expired. So every attempt's
- * messages carry the time of the first claim, which makes partitions refuse them by then.
+ * <p>An outage can delay an attempt until another attempt's marks have expired. So its epochs must
+ * be older than those marks, which makes partitions refuse it by then. The first attempt's were
+ * issued before its claim. A repeat goes back from the current ones by the whole retention.
  */
 final class IdempotentSource extends Source {
-  /** A repeat that starts within the retention must find the claim before that expires. */
-  private static final Duration MAX_CLAIM_TIMEOUT =
-      Duration.ofMillis(Sources.EXPIRY_MARGIN_MILLIS * 3 / 4);
+  /** A repeat that starts within the retention must have its claim and epochs within the margin. */
+  private static final long MAX_CLAIM_TIMEOUT_MILLIS = Sources.EXPIRY_MARGIN_MILLIS * 3 / 4;
 
   private final String idempotencyKey;
   private final List<Message> messages;
   private final long digest;
-  private long epoch;
+  private final Map<Integer, Long> epochsByPartition = new HashMap<>();
+  private final long claimDeadlineMillis;
 
   IdempotentSource(Sender sender, int streamId, String idempotencyKey, List<Message> messages) {
     super(sender, streamId);
     this.idempotencyKey = idempotencyKey;
     this.messages = messages;
     digest = computeDigest(idempotencyKey, messages);
+    claimDeadlineMillis =
+        Threads.getMonotonicMillis()
+            + Math.min(sender.getDeliveryTimeout().toMillis(), MAX_CLAIM_TIMEOUT_MILLIS);
   }
 
   /** Waits until the key is claimed, and then submits the messages. */
@@ -46,10 +54,12 @@ final class IdempotentSource extends Source {
     int partition = sender.getPartitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
     var claim = new ClaimIdempotencyKey(streamId, Sources.getEphemeralId(idempotencyKey), digest);
     try {
-      Duration timeout = Collections.min(List.of(sender.getDeliveryTimeout(), MAX_CLAIM_TIMEOUT));
-      epoch =
-          Sources.createEpoch(
-              PawlClient.await(client.call(partition, claim, timeout)).timeMillis(), 0);
+      collectEpochs(sender.getEpochs()::findOrFetch, 0);
+      if (PawlClient.await(client.call(partition, claim, getRemainingTimeout())).isRepeat()) {
+        collectEpochs(
+            sender.getEpochs()::fetch,
+            Sources.EPHEMERAL_RETENTION_MILLIS + Sources.EXPIRY_MARGIN_MILLIS);
+      }
     } catch (PawlException e) {
       return CompletableFuture.completedFuture(
           Collections.nCopies(messages.size(), SendResult.ofUnsent(e)));
@@ -70,7 +80,33 @@ final class IdempotentSource extends Source {
       return;
     }
 
-    sender.append(chain, epoch, chain.lastSequence, sequence, checksum, message, callback, tag);
+    sender.append(
+        chain,
+        requireNonNull(epochsByPartition.get(chain.partition)),
+        chain.lastSequence,
+        sequence,
+        checksum,
+        message,
+        callback,
+        tag);
+  }
+
+  /** Sets the epoch of each partition that the batch reaches to an issued one, less an age. */
+  private void collectEpochs(
+      BiFunction<Integer, Duration, CompletableFuture<Long>> issuer, long ageMillis) {
+    Map<Integer, CompletableFuture<Long>> issued = new HashMap<>();
+    for (Message message : messages) {
+      issued.computeIfAbsent(
+          message.getPartition(sender.getPartitioner(), streamId),
+          partition -> issuer.apply(partition, getRemainingTimeout()));
+    }
+    issued.forEach(
+        (partition, epoch) ->
+            epochsByPartition.put(partition, Math.max(0, PawlClient.await(epoch) - ageMillis)));
+  }
+
+  private Duration getRemainingTimeout() {
+    return Duration.ofMillis(Math.max(1, claimDeadlineMillis - Threads.getMonotonicMillis()));
   }
 
   private static long computeDigest(String idempotencyKey, List<Message> messages) {

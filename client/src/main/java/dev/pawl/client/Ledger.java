@@ -86,6 +86,7 @@ final class Ledger {
     boolean isRetriable =
         switch (failure.code()) {
           case OUT_OF_ORDER -> !batch.hasFlag(index, Batch.FIRST_OF_CHAIN);
+          case SOURCE_EXPIRED -> batch.tryClearEpoch(index);
           case QUOTA_EXCEEDED -> options.retriesQuotaRefusals();
           default -> Retries.isRetriable(failure.code());
         };

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.SendResults;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -33,8 +35,16 @@ final class PartitionQueue {
   /** How long such a batch waits, or one whose connection is congested. */
   private static final int SLOW_NODE_INTERVAL_MILLIS = 5;
 
+  /**
+   * Short enough to learn of a failure before messages expire. It doubles with each, up to 16 s.
+   */
+  private static final int EPOCH_TIMEOUT_MILLIS = 500;
+
+  private static final int MAX_EPOCH_TIMEOUT_SHIFT = 5;
+
   private final int partition;
   private final Router router;
+  private final SourceEpochs epochs;
   private final Ledger ledger;
   private final BatchPool pool;
   private final Consumer<Runnable> senderExecutor;
@@ -48,6 +58,7 @@ final class PartitionQueue {
   /** Rises with each counted failure, so that batches sent together count as one failure. */
   private long round;
 
+  private boolean isFetchingEpoch;
   private int sentSinceAnswerCount;
   private long sentAtMillis;
   private int failureCount;
@@ -58,11 +69,13 @@ final class PartitionQueue {
   PartitionQueue(
       int partition,
       Router router,
+      SourceEpochs epochs,
       Ledger ledger,
       BatchPool pool,
       Consumer<Runnable> senderExecutor) {
     this.partition = partition;
     this.router = router;
+    this.epochs = epochs;
     this.ledger = ledger;
     this.pool = pool;
     this.senderExecutor = senderExecutor;
@@ -79,6 +92,7 @@ final class PartitionQueue {
   void append(DetachedMessage message) {
     Batch batch = getOpenBatch();
     batch.getBody().writeRaw(message.encoded(), 0, message.encoded().length);
+    batch.noteHeader(message.epoch(), message.previousSequence());
     int flags =
         (message.mayBeApplied() ? Batch.MAY_BE_APPLIED : 0)
             | (message.chain().batchedCount++ == 0 ? Batch.FIRST_OF_CHAIN : 0);
@@ -103,15 +117,15 @@ final class PartitionQueue {
     if (nowMillis < dueMillis) {
       return dueMillis;
     }
+    if (batch.needsEpoch() && !tryAssignEpoch(batch, nowMillis)) {
+      return Long.MAX_VALUE;
+    }
     Router.Route route = chooseRoute();
     Connection connection = route.connection();
     if (connection != null && connection.isReady() && connection.isCongested()) {
       return nowMillis + SLOW_NODE_INTERVAL_MILLIS;
     }
-    queued.remove();
-    if (batch == openBatch) {
-      openBatch = null;
-    }
+    dequeueOldest();
     if (connection == null) {
       requeueOrFail(batch, requireNonNull(route.failure()), round, nowMillis);
     } else if (startFlight(batch, route, connection, nowMillis)) {
@@ -121,6 +135,46 @@ final class PartitionQueue {
           batch, Failure.of(ErrorCode.UNAVAILABLE, "the connection closed"), round, nowMillis);
     }
     return queued.isEmpty() ? Long.MAX_VALUE : nowMillis;
+  }
+
+  private Batch dequeueOldest() {
+    Batch batch = queued.remove();
+    if (batch == openBatch) {
+      openBatch = null;
+    }
+    return batch;
+  }
+
+  /** Also asks for the next epoch early, so that only an idle producer has to wait for one. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private boolean tryAssignEpoch(Batch batch, long nowMillis) {
+    SourceEpochs.Epoch epoch = epochs.find(partition, nowMillis);
+    if (!isFetchingEpoch && (epoch == null || epoch.needsRefresh(nowMillis))) {
+      isFetchingEpoch = true;
+      epochs
+          .fetch(
+              partition,
+              Duration.ofMillis(
+                  EPOCH_TIMEOUT_MILLIS << Math.min(failureCount, MAX_EPOCH_TIMEOUT_SHIFT)))
+          .whenComplete((value, error) -> senderExecutor.accept(() -> onEpochFetched(error)));
+    }
+    if (epoch != null) {
+      batch.assignEpoch(epoch.value());
+    }
+    return epoch != null;
+  }
+
+  /** A failure counts as one of the batch that waits for the epoch, which has had no effect. */
+  private void onEpochFetched(@Nullable Throwable error) {
+    isFetchingEpoch = false;
+    Batch waiting = queued.peek();
+    if (error != null
+        && error.getCause() instanceof PawlException cause
+        && waiting != null
+        && waiting.needsEpoch()) {
+      requeueOrFail(
+          dequeueOldest(), Retries.describeUnsent(cause), round, Threads.getMonotonicMillis());
+    }
   }
 
   private boolean startFlight(
@@ -260,6 +314,8 @@ final class PartitionQueue {
       }
       if (rejection != null && rejection.code() == ErrorCode.NOT_LEADER) {
         router.onFailure(partition, route.nodeId(), rejection);
+      } else if (rejection != null && rejection.code() == ErrorCode.SOURCE_EXPIRED) {
+        epochs.discard(partition);
       }
     }
 

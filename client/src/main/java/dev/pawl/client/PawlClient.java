@@ -40,13 +40,19 @@ public final class PawlClient implements AutoCloseable {
 
   private final Duration timeout;
   private final Router router;
+  private final ClusterBinding binding = new ClusterBinding();
+  private final SourceEpochs sourceEpochs = new SourceEpochs(this);
   private final Scheduler scheduler = new Scheduler();
   private final Set<Call<?>> activeCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
-  private PawlClient(ClientOptions options) {
+  private PawlClient(ClientOptions options, boolean requiresCluster) {
     timeout = options.timeout();
-    router = new Router(options, new RoutingRefresher(this::fetchRouting));
+    router =
+        new Router(
+            options,
+            new RoutingRefresher(this::fetchRouting),
+            requiresCluster ? binding::checkNode : welcome -> {});
   }
 
   /** Connects, and waits until one of the addresses has answered with the routing table. */
@@ -56,7 +62,7 @@ public final class PawlClient implements AutoCloseable {
 
   /** Like {@link #connect(ClientOptions)}, with its own timeout for that first answer. */
   public static PawlClient connect(ClientOptions options, Duration connectTimeout) {
-    PawlClient client = new PawlClient(options);
+    PawlClient client = new PawlClient(options, /* requiresCluster= */ true);
     try {
       client.router.updateRouting(await(client.callAnyNode(new GetRouting(), connectTimeout)));
       return client;
@@ -71,7 +77,7 @@ public final class PawlClient implements AutoCloseable {
    * the reply. This reaches a node that has no cluster yet.
    */
   public static <R extends Record> R callOnce(ClientOptions options, NodeRequest<R> request) {
-    try (PawlClient client = new PawlClient(options)) {
+    try (PawlClient client = new PawlClient(options, /* requiresCluster= */ false)) {
       return await(client.callAnyNode(request));
     }
   }
@@ -98,11 +104,19 @@ public final class PawlClient implements AutoCloseable {
   }
 
   public Producer createProducer(ProducerOptions options) {
-    return new Producer(this, router, options);
+    return new Producer(this, router, sourceEpochs, options);
   }
 
   public OutputConsumer createConsumer(ConsumerOptions options) {
     return new OutputConsumer(this, scheduler, options);
+  }
+
+  /**
+   * Returns the id of the cluster that this client connected to. Requests to a node of any other
+   * fail with {@link ErrorCode#CLUSTER_MISMATCH}.
+   */
+  public long getClusterId() {
+    return binding.getClusterId();
   }
 
   /** Returns the routing table that this client last fetched. */

@@ -2,10 +2,12 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.Utf8;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,15 +18,18 @@ import java.util.concurrent.CompletableFuture;
 public final class Producer implements AutoCloseable {
   private static final int MAX_OPEN_ATTEMPTS = 5;
 
+  /**
+   * One partition issues the epochs of all named sources, so that a later open has a higher one.
+   */
+  private static final int EPOCH_PARTITION = 1;
+
   private final PawlClient client;
-  private final Router router;
   private final Sender sender;
   private final SourcePool batchSources;
 
-  Producer(PawlClient client, Router router, ProducerOptions options) {
+  Producer(PawlClient client, Router router, SourceEpochs epochs, ProducerOptions options) {
     this.client = client;
-    this.router = router;
-    sender = new Sender(router, options);
+    sender = new Sender(router, epochs, options);
     batchSources = new SourcePool(sender);
     sender.start();
   }
@@ -41,8 +46,10 @@ public final class Producer implements AutoCloseable {
 
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
-    long nowMillis = router.toClusterTimeMillis(Threads.getMonotonicMillis());
-    return openWithEpoch(streamId, name, nowMillis, 1);
+    Utf8.requireWellFormed(name, "the source name");
+    return client
+        .call(EPOCH_PARTITION, new GetSourceEpoch())
+        .thenCompose(issued -> openWithEpoch(streamId, name, issued.elapsedMillis(), 1));
   }
 
   /**
@@ -63,10 +70,10 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Sends a batch that applies once, however often any client repeats it under the same key within
-   * {@link Sources#EPHEMERAL_RETENTION_MILLIS} of the first attempt. A message that is delayed past
-   * that may fail with {@link ErrorCode#SOURCE_EXPIRED}. Any other batch under that key is rejected
-   * whole, with {@link ErrorCode#SOURCE_MISMATCH}. Waits for one commit, which claims the key, and
-   * while the buffer is full. Throws, with nothing sent, if a message is past {@link
+   * {@link Sources#EPHEMERAL_RETENTION_MILLIS} of the first attempt. A message that is delayed by
+   * over a minute may fail with {@link ErrorCode#SOURCE_EXPIRED}. Any other batch under that key is
+   * rejected whole, with {@link ErrorCode#SOURCE_MISMATCH}. Waits for one commit, which claims the
+   * key, and while the buffer is full. Throws, with nothing sent, if a message is past {@link
    * Message#checkLimits}.
    *
    * @return a result for each message, in order
@@ -109,7 +116,7 @@ public final class Producer implements AutoCloseable {
   private CompletableFuture<NamedSource> openWithEpoch(
       int streamId, String name, long issuedAtMillis, int attemptNumber) {
     long sourceId = Sources.getNamedId(name);
-    long epoch = Sources.createEpoch(issuedAtMillis, (int) RandomIds.createLong());
+    long epoch = Sources.createNamedEpoch(issuedAtMillis, (int) RandomIds.createLong());
     return client
         .callPartitions(new OpenSource(streamId, sourceId, epoch))
         .thenCompose(

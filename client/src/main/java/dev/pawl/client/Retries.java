@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,12 @@ final class Retries {
   /** Returns whether a request that failed with {@code code} may still have taken effect. */
   static boolean isIndefinite(ErrorCode code) {
     return code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL;
+  }
+
+  /** Returns the failure of a message that was never transmitted, whatever the cause's outcome. */
+  static Failure describeUnsent(PawlException cause) {
+    ErrorCode code = isIndefinite(cause.getCode()) ? ErrorCode.UNAVAILABLE : cause.getCode();
+    return Failure.of(code, cause.toFailure().message());
   }
 
   /** Returns a jittered exponential delay, which is 0 after the first failure. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Routing;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +33,20 @@ final class Router {
   private final Dialer dialer;
   private final IoLoop loop;
   private final RoutingRefresher refresher;
+  private final Consumer<Welcome> nodeCheck;
   private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
   private final AtomicInteger rotation = new AtomicInteger();
   private final DialOrder dialOrder = new DialOrder(RandomIds.createLong());
   private volatile @Nullable Table table;
-  private volatile long clockOffsetMillis;
   private volatile boolean isClosed;
 
-  Router(ClientOptions options, RoutingRefresher refresher) {
+  /** {@code nodeCheck} throws for a node that must not be used. */
+  Router(ClientOptions options, RoutingRefresher refresher, Consumer<Welcome> nodeCheck) {
     this.options = options;
     this.dialer = new Dialer(options.caCertificate());
     this.refresher = refresher;
+    this.nodeCheck = nodeCheck;
     loop = IoLoop.start();
   }
 
@@ -58,11 +62,6 @@ final class Router {
       routing.nodes().forEach(node -> addresses.put(node.nodeId(), node.address()));
       table = new Table(routing, addresses);
     }
-  }
-
-  /** Converts a time of {@link Threads#getMonotonicMillis} to the nodes' wall-clock time. */
-  long toClusterTimeMillis(long monotonicMillis) {
-    return monotonicMillis + clockOffsetMillis;
   }
 
   /** Routes to the presumed leader of a group or, if that is unreachable, to another replica. */
@@ -176,20 +175,6 @@ final class Router {
   private Endpoint getEndpoint(String address) {
     return endpointsByAddress.computeIfAbsent(
         address,
-        key ->
-            new Endpoint(
-                () -> Connection.open(key, options.token(), dialer, loop, this::updateClock)));
-  }
-
-  /** Follows the median of the nodes' clocks, so that one wrong clock is outvoted. */
-  private void updateClock() {
-    long[] offsets =
-        getReadyConnections().stream()
-            .mapToLong(Connection::getClockOffsetMillis)
-            .sorted()
-            .toArray();
-    if (offsets.length > 0) {
-      clockOffsetMillis = offsets[offsets.length / 2];
-    }
+        key -> new Endpoint(() -> Connection.open(key, options.token(), dialer, loop, nodeCheck)));
   }
 }

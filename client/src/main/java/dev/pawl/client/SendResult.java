@@ -12,11 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     ErrorCode#OUTCOME_UNKNOWN} if the status is {@link SendStatus#UNKNOWN}
  */
 public record SendResult(SendStatus status, @Nullable Failure failure) {
-  /** Returns the result of a message that was never transmitted, whatever the cause's outcome. */
   static SendResult ofUnsent(PawlException cause) {
-    ErrorCode code =
-        Retries.isIndefinite(cause.getCode()) ? ErrorCode.UNAVAILABLE : cause.getCode();
-    return new SendResult(SendStatus.REJECTED, Failure.of(code, cause.toFailure().message()));
+    return new SendResult(SendStatus.REJECTED, Retries.describeUnsent(cause));
   }
 
   public boolean isAcknowledged() {

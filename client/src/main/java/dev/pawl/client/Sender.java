@@ -6,7 +6,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.Sources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +33,7 @@ final class Sender {
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the producer is closed");
 
   private final Router router;
+  private final SourceEpochs epochs;
   private final ProducerOptions options;
   private final Partitioner partitioner;
   private final long deliveryTimeoutMillis;
@@ -67,8 +67,9 @@ final class Sender {
   // Used by the thread only.
   private Completions dueCompletions = new Completions();
 
-  Sender(Router router, ProducerOptions options) {
+  Sender(Router router, SourceEpochs epochs, ProducerOptions options) {
     this.router = router;
+    this.epochs = epochs;
     this.options = options;
     partitioner = router.getRouting().partitioner();
     deliveryTimeoutMillis = options.deliveryTimeout().toMillis();
@@ -79,13 +80,17 @@ final class Sender {
   void start() {
     BatchPool pool = new BatchPool();
     for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
-      queues.add(new PartitionQueue(partition, router, ledger, pool, this::postAnswer));
+      queues.add(new PartitionQueue(partition, router, epochs, ledger, pool, this::postAnswer));
     }
     thread.start();
   }
 
   Partitioner getPartitioner() {
     return partitioner;
+  }
+
+  SourceEpochs getEpochs() {
+    return epochs;
   }
 
   Duration getDeliveryTimeout() {
@@ -95,11 +100,6 @@ final class Sender {
   /** Returns when the current message was submitted. Needs the lock. */
   long getSubmitTimeMillis() {
     return submitTimeMillis;
-  }
-
-  /** Needs the lock. */
-  long createEphemeralEpoch() {
-    return Sources.createEpoch(router.toClusterTimeMillis(submitTimeMillis), 0);
   }
 
   /** Returns a sequence above all that this producer has created. Needs the lock. */
@@ -182,6 +182,7 @@ final class Sender {
             previousSequence,
             sequence,
             checksum));
+    batch.noteHeader(epoch, previousSequence);
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
         chain, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));

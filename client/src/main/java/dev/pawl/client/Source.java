@@ -43,6 +43,11 @@ abstract sealed class Source permits EphemeralSource, NamedSource, IdempotentSou
     return false;
   }
 
+  /** Returns whether a message that is certainly not applied may be retried with a newer epoch. */
+  boolean canChangeEpoch() {
+    return false;
+  }
+
   /** Throws, so that a caller who chooses sequences learns of it before sending a later one. */
   void refuseOversized(Failure failure, SendCallback callback, long tag) {
     throw failure.toException();

@@ -20,9 +20,11 @@ import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
@@ -55,8 +57,7 @@ import javax.net.ServerSocketFactory;
  * faults. Every applied message becomes an output.
  */
 final class FakeCluster implements AutoCloseable {
-  static final long CLAIM_TIME_MILLIS = 1_000;
-
+  static final long START_MILLIS = 1_000;
   static final String TOKEN = "secret";
   static final int PARTITION_COUNT = 6;
   static final Partitioner PARTITIONER = new Partitioner(1, 2, PARTITION_COUNT);
@@ -92,6 +93,10 @@ final class FakeCluster implements AutoCloseable {
 
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
+  volatile long clusterId = 1;
+
+  /** The elapsed time of every partition. */
+  volatile long elapsedMillis = START_MILLIS;
 
   private final Random random;
   private final List<FakeNode> nodes = new ArrayList<>();
@@ -149,11 +154,6 @@ final class FakeCluster implements AutoCloseable {
 
   synchronized List<Output> getOutputs() {
     return outputsByPartition.stream().flatMap(List::stream).toList();
-  }
-
-  /** Returns the epochs of the last messages of all sources. */
-  synchronized List<Long> getMessageEpochs() {
-    return marks.values().stream().map(SourceMark::epoch).filter(epoch -> epoch != 0).toList();
   }
 
   /** Returns the applied payloads, in order within each partition. */
@@ -265,6 +265,8 @@ final class FakeCluster implements AutoCloseable {
       return Outcome.DUPLICATE;
     } else if (message.getPreviousSequence() != mark.sequence()) {
       throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
+    } else if (!marks.containsKey(key) && !isAccepted(message.getEpoch())) {
+      throw new PawlException(ErrorCode.SOURCE_EXPIRED, "expired");
     }
     byte[] array = message.getArray();
     int payloadOffset = message.getPayloadOffset();
@@ -289,13 +291,18 @@ final class FakeCluster implements AutoCloseable {
     return Outcome.APPLIED;
   }
 
+  private boolean isAccepted(long epoch) {
+    return epoch >= Math.max(0, elapsedMillis - Sources.MARK_RETENTION_MILLIS)
+        && epoch <= elapsedMillis;
+  }
+
   private Record handleCall(int nodeId, int group, Request<?> request) {
     receivedRequests.add(request);
     if (request instanceof Hello hello) {
       if (!hello.token().equals(TOKEN)) {
         throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
       }
-      return new Welcome(nodeId, System.currentTimeMillis(), Principal.OPERATOR);
+      return new Welcome(nodeId, clusterId, Principal.OPERATOR);
     } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
       return new ChangeId(random.nextLong(), 0, 0, 0);
     } else if (request instanceof Ping) {
@@ -316,11 +323,13 @@ final class FakeCluster implements AutoCloseable {
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());
-      marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0, 0));
+      boolean isRepeat = marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0, 0)) != null;
       if (marks.get(key).sequence() != claim.digest()) {
         throw new PawlException(ErrorCode.SOURCE_MISMATCH, "another batch");
       }
-      return new Claim(CLAIM_TIME_MILLIS);
+      return new Claim(isRepeat);
+    } else if (request instanceof GetSourceEpoch) {
+      return new SourceEpoch(elapsedMillis);
     } else if (request instanceof ReadOutputs read) {
       return readOutputs(group, read);
     } else if (request instanceof CommitCursor commit) {

@@ -58,6 +58,10 @@ final class FakeNode {
   void kill() {
     closeSocket(listener);
     isPaused = false;
+    closeSessions();
+  }
+
+  void closeSessions() {
     sessions.forEach(Session::close);
   }
 

@@ -204,7 +204,7 @@ class ProducerTest extends FakeClusterTestBase {
 
   @Test
   void reopeningFencesTheEarlierSourceEvenIfItsEpochIsInTheFuture() {
-    long futureEpoch = Sources.createEpoch(System.currentTimeMillis() + 3_600_000, 0);
+    long futureEpoch = Sources.createNamedEpoch(cluster.elapsedMillis + 3_600_000, 0);
     client.call(2, new OpenSource(1, Sources.getNamedId("file"), futureEpoch)).join();
     Producer producer = client.createProducer();
     NamedSource earlier = producer.openSource(1, "file");
@@ -293,15 +293,6 @@ class ProducerTest extends FakeClusterTestBase {
                 result.status() == REJECTED
                     && result.failure().code() == ErrorCode.SOURCE_MISMATCH);
     assertThat(cluster.getPayloads()).hasSize(30);
-  }
-
-  @Test
-  void idempotentMessagesAreAsOldAsTheFirstClaimOfTheirKey() {
-    client.createProducer().sendIdempotent(1, "request", List.of(createMessage("key", 1))).join();
-
-    assertThat(cluster.getMessageEpochs())
-        .map(Sources::getIssueTimeMillis)
-        .containsExactly(FakeCluster.CLAIM_TIME_MILLIS);
   }
 
   @Test

@@ -36,6 +36,7 @@ final class StreamSender {
       EnumSet.of(
           ErrorCode.SOURCE_MISMATCH,
           ErrorCode.CURSOR_EXPIRED,
+          ErrorCode.CLUSTER_MISMATCH,
           ErrorCode.UNAUTHENTICATED,
           ErrorCode.PERMISSION_DENIED);
 

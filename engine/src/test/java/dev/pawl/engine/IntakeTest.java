@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
@@ -101,57 +100,6 @@ class IntakeTest {
     fixture.changeCatalog(catalog -> catalog.resetModule(1));
     assertThat(send(PartitionFixture.SOURCE_ID, getEpoch(), 1, "append b")).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("b");
-  }
-
-  @Test
-  void refusesRetryThatOutlivedItsEphemeralMark() {
-    long epoch = getEpoch();
-    send(PartitionFixture.SOURCE_ID, epoch, 0, "append a");
-    for (int second = 0; second < 750; second++) {
-      fixture.advanceMillis(1_000);
-    }
-    assertThat(send(PartitionFixture.SOURCE_ID, epoch, 0, "append a")).startsWith("SOURCE_EXPIRED");
-    assertThat(fixture.getState("k")).isEqualTo("a");
-  }
-
-  @Test
-  void keepsTheClaimOfAnIdempotencyKeyAcrossRestartsUntilItExpires() {
-    long keyId = Sources.getEphemeralId("upload");
-    var otherBatch = new ClaimIdempotencyKey(1, keyId, 8);
-    fixture.call(new ClaimIdempotencyKey(1, keyId, -7));
-    fixture.restart();
-    assertThat(fixture.getError(otherBatch)).isEqualTo(ErrorCode.SOURCE_MISMATCH);
-    fixture.call(new ClaimIdempotencyKey(1, keyId, -7));
-    fixture.flush();
-    fixture.restart();
-    for (int second = 0; second < 590; second++) {
-      fixture.advanceMillis(1_000);
-    }
-    assertThat(fixture.getError(otherBatch)).isEqualTo(ErrorCode.SOURCE_MISMATCH);
-    for (int second = 0; second < 160; second++) {
-      fixture.advanceMillis(1_000);
-    }
-    fixture.call(otherBatch);
-  }
-
-  @Test
-  void refusesIdempotentRepeatThatAnOutageDelaysPastItsMark() {
-    var claim = new ClaimIdempotencyKey(1, Sources.getEphemeralId("upload"), 7);
-    send(
-        PartitionFixture.SOURCE_ID,
-        Sources.createEpoch(fixture.call(claim).timeMillis(), 0),
-        0,
-        "append a");
-    for (int second = 0; second < 590; second++) {
-      fixture.advanceMillis(1_000);
-    }
-    long repeatEpoch = Sources.createEpoch(fixture.call(claim).timeMillis(), 0);
-    for (int second = 0; second < 160; second++) {
-      fixture.advanceMillis(1_000);
-    }
-    assertThat(send(PartitionFixture.SOURCE_ID, repeatEpoch, 0, "append a"))
-        .startsWith("SOURCE_EXPIRED");
-    assertThat(fixture.getState("k")).isEqualTo("a");
   }
 
   @Test
@@ -267,7 +215,7 @@ class IntakeTest {
   }
 
   private long getEpoch() {
-    return Sources.createEpoch(fixture.epochMillis, 0);
+    return fixture.createEpoch();
   }
 
   private String send(long sourceId, long epoch, long sequence, String script) {

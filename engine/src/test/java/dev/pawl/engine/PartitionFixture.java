@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
@@ -157,8 +158,9 @@ final class PartitionFixture implements Clock, ClientSession {
     lastSequencesByStreamId.replaceAll((_, _) -> sequence);
   }
 
+  /** Returns the elapsed time of the last entry, which needs no request. */
   long createEpoch() {
-    return Sources.createEpoch(epochMillis, 0);
+    return new RecordCursor().openEntry(replica.log.getLast()).getHeader().elapsedMillis();
   }
 
   long submit(int streamId, long sourceId, long epoch, long sequence, String key, String script) {

@@ -116,7 +116,7 @@ class TenantIsolationTest {
                     UNLIMITED)));
 
     assertThat(fixture.send(1, "k", "append a"))
-        .contains("QUOTA_EXCEEDED", "idempotency key of the last 10 minutes", "--source-count");
+        .contains("QUOTA_EXCEEDED", "idempotency key of the last 12 minutes", "--source-count");
   }
 
   @Test

@@ -38,5 +38,9 @@ public enum ErrorCode {
   /** The request would discard data, and must say that it may. It had no effect. */
   CONFIRMATION_REQUIRED,
   /** The change is too old for its group to apply safely. It had no effect; begin it again. */
-  CHANGE_EXPIRED
+  CHANGE_EXPIRED,
+  /** The node belongs to another cluster than the client does. The request had no effect. */
+  CLUSTER_MISMATCH,
+  /** A replay reached history that is damaged on the leader's disk. State is not affected. */
+  HISTORY_DAMAGED
 }

@@ -87,6 +87,10 @@ public final class MessageCursor {
     return Bytes.getLong(getArray(), start + EPOCH_OFFSET);
   }
 
+  public void setEpoch(long epoch) {
+    Bytes.putLong(getArray(), start + EPOCH_OFFSET, epoch);
+  }
+
   public long getPreviousSequence() {
     return Bytes.getLong(getArray(), start + PREVIOUS_SEQUENCE_OFFSET);
   }

@@ -16,8 +16,8 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       effect = NONE)
   record Hello(int protocolVersion, String token) implements NodeRequest<Welcome> {}
 
-  /** The reply to {@link Hello}. Clients take source epochs from {@code timeMillis}. */
-  record Welcome(int nodeId, long timeMillis, Principal principal) {}
+  /** The reply to {@link Hello}. {@code clusterId} may be {@link NodeStatus#NO_CLUSTER}. */
+  record Welcome(int nodeId, long clusterId, Principal principal) {}
 
   /** Shows that the node is alive. */
   @Operation(

@@ -50,8 +50,14 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record ClaimIdempotencyKey(int streamId, long keyId, long digest)
       implements PartitionRequest<Claim> {}
 
-  /** {@code timeMillis} is when the key was first claimed; a repeat does not renew it. */
-  record Claim(long timeMillis) {}
+  /** {@code isRepeat} is whether the key was claimed before. A repeat does not renew the claim. */
+  record Claim(boolean isRepeat) {}
+
+  /** Reads the partition's committed elapsed time, from which {@link Sources} take their epochs. */
+  @Operation(roles = SEND, effect = NONE)
+  record GetSourceEpoch() implements PartitionRequest<SourceEpoch> {}
+
+  record SourceEpoch(long elapsedMillis) {}
 
   @Operation(roles = READ, effect = NONE)
   record GetInstance(int streamId, String module, String key)

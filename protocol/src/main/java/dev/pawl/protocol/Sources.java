@@ -6,21 +6,31 @@ import java.security.NoSuchAlgorithmException;
 /**
  * The identifiers and epochs of sources.
  *
+ * <p>Epochs come from a partition's <em>elapsed time</em>, which its leaders measure with their
+ * monotonic clocks and log. It never decreases, and no wall clock or client affects it.
+ *
  * <p>A <em>named</em> source is opened on a partition before it sends there. The open fences older
  * epochs, and its mark is kept as long as the stream. An <em>ephemeral</em> source needs no open,
- * fences nothing, and its mark is dropped after {@link #EPHEMERAL_RETENTION_MILLIS} without a
- * message; each of its messages carries an epoch from the time of its first attempt.
+ * and fences nothing. Its first message to a partition carries an epoch that the partition issued
+ * before the first attempt, so its mark is never older than that epoch. Marks and epochs expire
+ * after the same {@link #MARK_RETENTION_MILLIS}, so a late retry finds its mark or is refused.
  */
 public final class Sources {
   /** The previous sequence of a source's first message to a partition. Sequences start at 0. */
   public static final long NO_SEQUENCE = -1;
 
+  /** The epoch of an ephemeral source's later messages, which apply only if there is a mark. */
+  public static final long NO_EPOCH = -1;
+
+  /** For how long after its first attempt a message or an idempotent batch may be repeated. */
   public static final long EPHEMERAL_RETENTION_MILLIS = 10 * 60_000;
 
-  /**
-   * How long a mark outlives the retention, for clock errors and requests that are on their way.
-   */
+  /** The time that the last repeat has to claim its key, and again to deliver its messages. */
   public static final long EXPIRY_MARGIN_MILLIS = 60_000;
+
+  /** The elapsed time for which a partition keeps an unused ephemeral mark, or a claim. */
+  public static final long MARK_RETENTION_MILLIS =
+      EPHEMERAL_RETENTION_MILLIS + 2 * EXPIRY_MARGIN_MILLIS;
 
   private static final int EPOCH_RANDOM_BITS = 20;
 
@@ -44,7 +54,7 @@ public final class Sources {
   }
 
   /** Returns an epoch that orders by issue time; the random bits separate simultaneous opens. */
-  public static long createEpoch(long issuedAtMillis, int randomBits) {
+  public static long createNamedEpoch(long issuedAtMillis, int randomBits) {
     return issuedAtMillis << EPOCH_RANDOM_BITS | (randomBits & ((1 << EPOCH_RANDOM_BITS) - 1));
   }
 

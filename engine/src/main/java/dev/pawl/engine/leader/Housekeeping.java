@@ -113,11 +113,10 @@ final class Housekeeping {
   }
 
   private void expireSources() {
-    long beforeMillis =
-        leader.log().readTimeMillis()
-            - Sources.EPHEMERAL_RETENTION_MILLIS
-            - Sources.EXPIRY_MARGIN_MILLIS;
+    long beforeMillis = leader.log().readElapsedMillis() - Sources.MARK_RETENTION_MILLIS;
     if (leader.state().getMarks().hasExpiredSource(beforeMillis)) {
+      // Epochs expire by the logged time, and an entry that is already open has an earlier one.
+      leader.log().propose();
       leader.log().append(RecordType.EXPIRE_SOURCES, 0, 0, 0, beforeMillis);
     }
   }

@@ -14,6 +14,7 @@ import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
@@ -93,6 +94,7 @@ final class RequestRouter {
   private void routeRequest(Call call, PartitionRequest<?> anyRequest) {
     switch (anyRequest) {
       case BeginPartitionChange _ -> call.replyAfterCommit(changes.issueChangeId());
+      case GetSourceEpoch _ -> sources.issueEpoch(call);
       case OpenSource request ->
           sources.openSource(call, authorize(call, request.streamId()), request);
       case GetHistoryEpoch _ ->

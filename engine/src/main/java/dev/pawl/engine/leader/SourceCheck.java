@@ -42,14 +42,10 @@ final class SourceCheck {
       if (isNamed) {
         return NOT_OPEN;
       }
-      long ageMillis =
-          leader.log().readTimeMillis() - Sources.getIssueTimeMillis(message.getEpoch());
-      if (ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS) {
-        return EXPIRED;
+      if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {
+        return OUT_OF_ORDER;
       }
-      return message.getPreviousSequence() == Sources.NO_SEQUENCE
-          ? quotas.checkNewSource(tenant)
-          : OUT_OF_ORDER;
+      return isEpochValid(message.getEpoch()) ? quotas.checkNewSource(tenant) : EXPIRED;
     }
     if (isNamed && message.getEpoch() != marks.getEpoch(mark)) {
       return message.getEpoch() < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
@@ -61,5 +57,15 @@ final class SourceCheck {
     return message.getSequence() <= lastSequence || message.getPreviousSequence() == lastSequence
         ? null
         : OUT_OF_ORDER;
+  }
+
+  /**
+   * Returns whether a mark that a message with this epoch had made would still exist. An epoch is
+   * ahead of the elapsed time only if the partition has lost the entry that issued it.
+   */
+  private boolean isEpochValid(long epoch) {
+    long elapsedMillis = leader.state().getElapsedMillis();
+    return epoch >= Math.max(0, elapsedMillis - Sources.MARK_RETENTION_MILLIS)
+        && epoch <= elapsedMillis;
   }
 }

@@ -7,11 +7,12 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 
-/** Opens named sources, and claims idempotency keys. */
+/** Issues epochs, opens named sources, and claims idempotency keys. */
 final class SourceRequests {
   private final LeaderContext leader;
   private final StorageQuotas quotas;
@@ -19,6 +20,13 @@ final class SourceRequests {
   SourceRequests(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
     this.quotas = quotas;
+  }
+
+  void issueEpoch(Call call) {
+    if (leader.log().readElapsedMillis() > leader.state().getElapsedMillis()) {
+      leader.log().append(RecordType.NOTE_REVISION, 0, 0, 0, 0);
+    }
+    call.replyAfterCommit(new SourceEpoch(leader.state().getElapsedMillis()));
   }
 
   /** Fences the source's older producers, and answers with the mark to resume from. */
@@ -71,9 +79,7 @@ final class SourceRequests {
             stream.id(),
             request.keyId(),
             request.digest());
-    SourceMarks marks = leader.state().getMarks();
-    call.replyAfterCommit(
-        new Claim(marks.getUseTimeMillis(marks.find(stream.id(), request.keyId()))));
+    call.replyAfterCommit(new Claim(/* isRepeat= */ mark != SourceMarks.NO_SLOT));
   }
 
   /** Returns a source's slot, or throws if it has none and the quota allows no new source. */

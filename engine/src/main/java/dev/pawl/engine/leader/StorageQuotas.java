@@ -69,7 +69,7 @@ final class StorageQuotas {
         Tenant.describeQuota("source-count", limit).message()
             + " in this partition. Each named source counts, and so does each producer or"
             + " idempotency key of the last "
-            + Duration.ofMillis(Sources.EPHEMERAL_RETENTION_MILLIS).toMinutes()
+            + Duration.ofMillis(Sources.MARK_RETENTION_MILLIS).toMinutes()
             + " minutes; send fewer and larger batches, reuse sources, or have an operator run"
             + " 'pawl tenant quota --source-count'");
   }

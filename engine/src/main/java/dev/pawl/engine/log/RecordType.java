@@ -45,7 +45,9 @@ public enum RecordType {
    * {@code tenant, stream, id, value}, like all that follow. Sets the epoch of source {@code id}.
    */
   OPEN_SOURCE,
-  /** Drops the marks of ephemeral sources that were last used before the time {@code value}. */
+  /**
+   * Drops the marks of ephemeral sources that were last used before the elapsed time {@code value}.
+   */
   EXPIRE_SOURCES,
   /** Sets the cursor of subscription {@code id} to {@code value}. */
   COMMIT_CURSOR,
@@ -61,7 +63,7 @@ public enum RecordType {
    * id} values. The resulting position is the lowest generation that the leader shows.
    */
   START_TERM,
-  /** Changes nothing; its entry carries a newer catalog revision. */
+  /** Changes nothing; its entry carries a newer catalog revision or elapsed time. */
   NOTE_REVISION,
   /**
    * Stores the digest {@code value} as the sequence of the ephemeral source {@code id}, if that is

@@ -122,7 +122,7 @@ public final class RecordApplier {
     int slot = findOrAddMark(record);
     marks.setMessage(slot, record.getValue(), checksum);
     if (!Sources.isNamed(record.getId())) {
-      marks.setStamp(slot, record.getTimeMillis());
+      marks.setStamp(slot, state.elapsedMillis);
     }
   }
 

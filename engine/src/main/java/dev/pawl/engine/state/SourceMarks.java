@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * lookup is one cache miss. Pages of slots are stored as rows.
  *
  * <pre>
- * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or time of last use |
+ * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or elapsed time of last use |
  * </pre>
  */
 public final class SourceMarks implements RowKind {
@@ -80,18 +80,15 @@ public final class SourceMarks implements RowKind {
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
-  /** Sets the epoch of a named source, or the time at which an ephemeral one was last used. */
+  /**
+   * Sets the epoch of a named source, or the elapsed time at which an ephemeral one was last used.
+   */
   void setStamp(int slot, long stamp) {
     Bytes.putLong(slots, slot + STAMP_OFFSET, stamp);
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
   public long getEpoch(int slot) {
-    return Bytes.getLong(slots, slot + STAMP_OFFSET);
-  }
-
-  /** Returns the time of an ephemeral source's last message, or of an idempotency key's claim. */
-  public long getUseTimeMillis(int slot) {
     return Bytes.getLong(slots, slot + STAMP_OFFSET);
   }
 
@@ -111,9 +108,10 @@ public final class SourceMarks implements RowKind {
     return Bytes.getLong(slots, slot + SOURCE_ID_OFFSET);
   }
 
-  /** Returns whether a slot holds an ephemeral source that was last used before a time. */
+  /** Returns whether a slot holds an ephemeral source that was last used before an elapsed time. */
   boolean isExpired(int slot, long beforeMillis) {
-    return !Sources.isNamed(getSourceId(slot)) && getUseTimeMillis(slot) < beforeMillis;
+    return !Sources.isNamed(getSourceId(slot))
+        && Bytes.getLong(slots, slot + STAMP_OFFSET) < beforeMillis;
   }
 
   public boolean hasExpiredSource(long beforeMillis) {

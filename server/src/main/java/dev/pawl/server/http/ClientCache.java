@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The clients of recently used tokens. A client has threads and connections, so their number is
@@ -33,11 +34,13 @@ final class ClientCache {
   }
 
   private final NodeConfig config;
+  private final LongSupplier clusterId;
   private final SharedLimit activeTokens = new SharedLimit("tokens in use at once", MAX_CLIENTS);
   private final Map<String, Entry> entriesByToken = new HashMap<>();
 
-  ClientCache(NodeConfig config) {
+  ClientCache(NodeConfig config, LongSupplier clusterId) {
     this.config = config;
+    this.clusterId = clusterId;
   }
 
   /** Returns the token's client, which stays open until the matching {@link #release}. */
@@ -56,7 +59,8 @@ final class ClientCache {
               new TokenClient(
                   ClientOptions.of(List.of(config.address().toString()), token)
                       .withCaCertificate(tls == null ? null : tls.caCertificate())
-                      .withTimeout(REQUEST_TIMEOUT)));
+                      .withTimeout(REQUEST_TIMEOUT),
+                  clusterId));
       entriesByToken.put(token, entry);
       scheduleExpiry(token, entry);
     }

@@ -41,7 +41,7 @@ public final class HttpServer {
     api =
         new Api(
             node,
-            new ClientCache(config),
+            new ClientCache(config, node::getClusterId),
             sampler,
             new Metrics(node, loops.size(), sampler, storage));
   }

@@ -43,7 +43,7 @@ final class Problems {
     return response;
   }
 
-  private static HttpResponseStatus getStatus(ErrorCode code) {
+  static HttpResponseStatus getStatus(ErrorCode code) {
     return switch (code) {
       case INVALID_ARGUMENT, INVALID_MODULE -> HttpResponseStatus.BAD_REQUEST;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
@@ -58,12 +58,13 @@ final class Problems {
           NO_MODULE,
           CONFIRMATION_REQUIRED ->
           HttpResponseStatus.CONFLICT;
-      case CURSOR_EXPIRED, HISTORY_EXPIRED -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, HISTORY_EXPIRED, HISTORY_DAMAGED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case SOURCE_MISMATCH, CALLBACK_TRAPPED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
-      case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED, CLUSTER_MISMATCH ->
+          HttpResponseStatus.SERVICE_UNAVAILABLE;
       // Not 503, which proxies and HTTP libraries take as permission to repeat the request.
       case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
     };

@@ -72,7 +72,7 @@ final class SendEndpoint {
     HttpResponseStatus status =
         mayHaveEffect && !isIdempotent
             ? HttpResponseStatus.FAILED_DEPENDENCY
-            : HttpResponseStatus.valueOf(Problems.describeFailure(cause).path("status").intValue());
+            : Problems.getStatus(cause.code());
     String detail = "message at index " + firstIndex + ": " + cause.message();
     ObjectNode problem =
         mayHaveEffect && unknownIndexes.isEmpty()

@@ -4,6 +4,9 @@ import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client and the producer of one token, each created on first use. Thread-safe. */
@@ -11,16 +14,27 @@ final class TokenClient implements AutoCloseable {
   private static final long PRODUCER_BUFFER_BYTES = 4L * Exchange.MAX_BODY_BYTES;
 
   private final ClientOptions options;
+  private final LongSupplier clusterId;
   private @Nullable PawlClient client;
   private @Nullable Producer producer;
 
-  TokenClient(ClientOptions options) {
+  /** {@code clusterId} supplies the cluster of the node that has authenticated the token. */
+  TokenClient(ClientOptions options, LongSupplier clusterId) {
     this.options = options;
+    this.clusterId = clusterId;
   }
 
   synchronized PawlClient getClient() {
     if (client == null) {
-      client = PawlClient.connect(options);
+      PawlClient connected = PawlClient.connect(options);
+      if (connected.getClusterId() != clusterId.getAsLong()) {
+        connected.close();
+        throw new PawlException(
+            ErrorCode.CLUSTER_MISMATCH,
+            "this node's address %s reaches a node of cluster %016x, which is not its own"
+                .formatted(options.addresses().getFirst(), connected.getClusterId()));
+      }
+      client = connected;
     }
     return client;
   }

@@ -98,7 +98,7 @@ final class InboundHandshake implements Connection.Listener {
       Welcome welcome =
           new Welcome(
               transport.getConfig().nodeId(),
-              System.currentTimeMillis(),
+              transport.getHandler().getClusterId(),
               authentication.principal());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
       transport.acceptClient(authentication, connection);

@@ -5,6 +5,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Partitioner;
@@ -73,11 +74,18 @@ final class DataLossProbe {
 
   /** Makes one attempt, as a source of its own. */
   void sendMessage() {
+    client.call(
+        partition,
+        new GetSourceEpoch(),
+        issued -> sendWithEpoch(issued.elapsedMillis()),
+        failure -> Client.requireExpected(this, failure));
+  }
+
+  private void sendWithEpoch(long epoch) {
     long messageId = history.allocateMessageId();
     long startNanos = environment.getNowNanos();
     GuestInput input = new GuestInput(messageId, GuestInput.Action.UPDATE, 64, 0, 1);
     long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
-    long epoch = Sources.createEpoch(environment.getEpochMillis(), 0);
     Message message =
         new Message(stream.id(), sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
     sentIds.add(messageId);

@@ -2,6 +2,7 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.SendResults;
@@ -23,30 +24,43 @@ final class ProducerLane {
   private final Workload workload;
   private final Client client;
   private final int partition;
-  private final OpenSource identity;
+  private final int streamId;
+  private final long sourceId;
+  private final long startedAtMillis;
   private final SourceLog log;
   private final BitSet acknowledged = new BitSet();
+  private long epoch;
   private int nextIndex;
   private int retryCount;
   private boolean canSend;
   private boolean isExpired;
 
   ProducerLane(
-      Workload workload, Client client, int partition, OpenSource identity, SourceLog log) {
+      Workload workload, Client client, int partition, int streamId, long sourceId, SourceLog log) {
     this.workload = workload;
     this.client = client;
     this.partition = partition;
-    this.identity = identity;
+    this.streamId = streamId;
+    this.sourceId = sourceId;
     this.log = log;
+    startedAtMillis = workload.environment.getEpochMillis();
   }
 
-  void open() {
-    if (Sources.isNamed(identity.sourceId())) {
-      long minSequence = log.getLastAcknowledgedSequence();
-      client.callUntilSuccess(partition, identity, mark -> onOpened(mark, minSequence));
-    } else {
-      resume();
-    }
+  void open(long namedEpoch) {
+    epoch = namedEpoch;
+    long minSequence = log.getLastAcknowledgedSequence();
+    client.callUntilSuccess(
+        partition, new OpenSource(streamId, sourceId, epoch), mark -> onOpened(mark, minSequence));
+  }
+
+  void startEphemeral() {
+    client.callUntilSuccess(
+        partition,
+        new GetSourceEpoch(),
+        issued -> {
+          epoch = issued.elapsedMillis();
+          resume();
+        });
   }
 
   Optional<Message> findPendingMessage() {
@@ -64,15 +78,13 @@ final class ProducerLane {
       nextIndex += batch.messages.size();
       batch.messages.forEach(message -> message.possibleAttemptCount++);
       client.send(
-          partition,
-          requestId -> Message.encodeSend(requestId, identity.epoch(), batch.messages),
-          batch);
+          partition, requestId -> Message.encodeSend(requestId, epoch, batch.messages), batch);
     }
   }
 
   private void onOpened(SourceMark mark, long minSequence) {
     Invariant.SOURCES_FENCE.require(
-        mark.epoch() >= identity.epoch(), "%s returned %s", identity, mark);
+        mark.epoch() >= epoch, "an open with epoch %d returned %s", epoch, mark);
     log.openedEpoch = Math.max(log.openedEpoch, mark.epoch());
     List<Message> applied =
         log.messages.stream().takeWhile(message -> message.sequence <= mark.sequence()).toList();
@@ -85,16 +97,15 @@ final class ProducerLane {
         minSequence);
     applied.forEach(workload.history::addAcknowledgement);
     acknowledged.set(0, applied.size());
-    if (mark.epoch() == identity.epoch()) {
+    if (mark.epoch() == epoch) {
       resume();
     }
   }
 
+  /** Real time counts, so a jump of the machines' clocks excuses no expiry. */
   private boolean mayHaveExpired() {
-    long ageMillis =
-        workload.environment.getEpochMillis() - Sources.getIssueTimeMillis(identity.epoch());
-    return !Sources.isNamed(identity.sourceId())
-        && ageMillis > Sources.EPHEMERAL_RETENTION_MILLIS - Scenario.MAX_CLOCK_ERROR_MILLIS;
+    return !Sources.isNamed(sourceId)
+        && workload.environment.getEpochMillis() - startedAtMillis >= Sources.MARK_RETENTION_MILLIS;
   }
 
   private void resume() {
@@ -107,12 +118,14 @@ final class ProducerLane {
   private final class Batch implements Client.Exchange {
     private final int firstIndex;
     private final List<Message> messages;
+    private final boolean followsAcknowledged;
     private final BitSet answered = new BitSet();
     private final int retryCountAtSend = retryCount;
-    private final boolean isFencedAtSend = log.openedEpoch > identity.epoch();
+    private final boolean isFencedAtSend = log.openedEpoch > epoch;
 
     Batch(int firstIndex, int size) {
       this.firstIndex = firstIndex;
+      this.followsAcknowledged = firstIndex > 0 && acknowledged.get(firstIndex - 1);
       this.messages = List.copyOf(log.messages.subList(firstIndex, firstIndex + size));
     }
 
@@ -163,7 +176,11 @@ final class ProducerLane {
     }
 
     private void retry(Failure failure) {
-      if (failure.code() == ErrorCode.SOURCE_EXPIRED && mayHaveExpired()) {
+      // Without its mark, a source's first message has expired, and later ones are out of order.
+      boolean isMarkMissing =
+          failure.code() == ErrorCode.SOURCE_EXPIRED
+              || (failure.code() == ErrorCode.OUT_OF_ORDER && followsAcknowledged);
+      if (isMarkMissing && mayHaveExpired()) {
         isExpired = true;
         return;
       }

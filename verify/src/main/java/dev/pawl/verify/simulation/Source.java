@@ -1,6 +1,6 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.Map;
@@ -57,14 +57,29 @@ final class Source {
       sourceId = isNamed ? Sources.getNamedId("source") : Sources.getEphemeralId(randomBits);
       workload.topology.getPartitions().forEach(id -> logsByPartition.put(id, new SourceLog()));
     }
-    long nowMillis = environment.getEpochMillis();
-    epoch = Math.max(epoch + 1, Sources.createEpoch(nowMillis, (int) randomBits));
     logsByPartition.forEach(
-        (partition, log) -> {
-          OpenSource identity = new OpenSource(streamId, sourceId, epoch);
-          ProducerLane lane = new ProducerLane(workload, client, partition, identity, log);
-          lanesByPartition.put(partition, lane);
-          lane.open();
+        (partition, log) ->
+            lanesByPartition.put(
+                partition, new ProducerLane(workload, client, partition, streamId, sourceId, log)));
+    if (isNamed) {
+      openLanes((int) randomBits);
+    } else {
+      lanesByPartition.values().forEach(ProducerLane::startEphemeral);
+    }
+  }
+
+  /** A producer that was replaced while it asked for its epoch opens nothing. */
+  private void openLanes(int randomBits) {
+    Client opener = client;
+    opener.callUntilSuccess(
+        1,
+        new GetSourceEpoch(),
+        issued -> {
+          if (opener.equals(client)) {
+            epoch =
+                Math.max(epoch + 1, Sources.createNamedEpoch(issued.elapsedMillis(), randomBits));
+            lanesByPartition.values().forEach(lane -> lane.open(epoch));
+          }
         });
   }
 

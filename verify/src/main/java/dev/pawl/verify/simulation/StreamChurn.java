@@ -8,6 +8,7 @@ import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
@@ -191,12 +192,18 @@ final class StreamChurn {
     String key = workload.topology.drawKey(environment);
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(random.nextLong());
-    long epoch = Sources.createEpoch(environment.getEpochMillis(), 0);
     GuestInput input = GuestInput.draw(environment, 0, workload.scenario.maxStateBytes());
     Message message =
         new Message(streamId, sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
-    client.send(
+    client.callUntilSuccess(
         partition,
+        new GetSourceEpoch(),
+        issued -> sendOnce(client, message, issued.elapsedMillis()));
+  }
+
+  private void sendOnce(Client client, Message message, long epoch) {
+    client.send(
+        message.partition,
         requestId -> Message.encodeSend(requestId, epoch, List.of(message)),
         new Client.Exchange() {
           @Override
