@@ -39,3 +39,17 @@ scheduler now gets one task per module instead of one per due timer, which also 
 
 After a flush a queue keeps its first 16 entries. A load reads 256 bytes, and 16 times as much each further time, up to 64 KiB. Unflushed changes
 of a partition request a flush at 64 MiB, and at 128 MiB loads wait for it, which stops a large trim from filling the heap with deletions.
+
+## What it costs
+
+One replica applied a log of 200,000 messages from memory. These are the ranges of five alternating runs, in CPU time per message, each the best of
+25 passes, on a 32-core VM with a load average of about 30. The new figures include entry format 2.
+
+| Each message | 0.1.0 | With the stored queue |
+|---|---|---|
+| Emits one output, and a commit follows every 5,000 | 381 to 679 ns | 486 to 798 ns |
+| Moves its instance's wake-up | 583 to 688 ns | 477 to 838 ns |
+
+The noise is large, but an output probably costs about 0.1 µs more: it enters and leaves two red-black trees, where it used two array lists. A wake-up
+uses one tree instead of two. Messages that do neither run none of this code. Encoding an output's body straight from the log saved too little to
+measure. If outputs come to matter in a profile, give the window a sorted list of blocks, which appends and removes at its ends in constant time.

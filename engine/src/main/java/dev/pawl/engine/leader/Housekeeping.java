@@ -99,7 +99,6 @@ final class Housekeeping {
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */
   void dropUndefined(StreamState held) {
-    leader.log().proposeIfFull();
     StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
     if (definition == null) {
       leader.log().append(RecordType.DROP_STREAM, held, 0, 0);

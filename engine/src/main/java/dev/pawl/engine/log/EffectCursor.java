@@ -69,6 +69,10 @@ public final class EffectCursor {
   }
 
   /** Returns the payload of an output, or the input of a trap. */
+  public Slice getPayload() {
+    return payload;
+  }
+
   public byte[] copyPayload() {
     return payload.toByteArray();
   }

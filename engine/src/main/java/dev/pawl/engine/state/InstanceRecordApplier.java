@@ -7,7 +7,6 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
-import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.Replica;
@@ -143,18 +142,19 @@ final class InstanceRecordApplier {
   private void applyEffect(RecordCursor record, long generation) {
     StreamState stream = editStream(record);
     String module = effect.getModuleName();
-    String key = record.getKey().decodeText();
     long timeMillis = record.getCallbackTimeMillis();
     switch (effect.getType()) {
       case OUTPUT -> {
-        OutputBody body = new OutputBody(module, key, generation, timeMillis, effect.copyPayload());
+        byte[] body =
+            RetainedBodies.encodeOutput(
+                module, record.getKey(), generation, timeMillis, effect.getPayload());
         state.getRetained().appendOutput(stream, body);
       }
       case TRAP -> {
         DeadLetterBody body =
             new DeadLetterBody(
                 module,
-                key,
+                record.getKey().decodeText(),
                 record.getModuleVersion(),
                 record.getCallback(),
                 record.getArgument(),

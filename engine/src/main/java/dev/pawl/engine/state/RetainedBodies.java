@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.Callback;
@@ -41,14 +42,16 @@ public final class RetainedBodies {
 
   private RetainedBodies() {}
 
-  static byte[] encode(OutputBody output) {
-    WireWriter writer = new WireWriter(TYPICAL_FIELD_BYTES + output.payload().length);
-    writer.writeString(output.module()).writeString(output.key());
-    writer.writeVarint(output.generation()).writeVarint(output.timeMillis());
-    return writer.writeSized(output.payload()).toByteArray();
+  /** Takes the key and payload as they are in the log, since every replica runs this per output. */
+  static byte[] encodeOutput(
+      String module, Slice key, long generation, long timeMillis, Slice payload) {
+    WireWriter writer = new WireWriter(TYPICAL_FIELD_BYTES + key.getLength() + payload.getLength());
+    key.writeTo(writer.writeString(module));
+    payload.writeTo(writer.writeVarint(generation).writeVarint(timeMillis));
+    return writer.toByteArray();
   }
 
-  static byte[] encode(DeadLetterBody letter) {
+  static byte[] encodeDeadLetter(DeadLetterBody letter) {
     WireWriter writer = new WireWriter().writeString(letter.module()).writeString(letter.key());
     writer.writeVarint(letter.moduleVersion()).writeByte(letter.callback().ordinal());
     writer.writeVarint(letter.argument()).writeVarint(letter.timeMillis());

@@ -69,12 +69,12 @@ public final class RetainedLog implements RowKind {
     return lastSequence;
   }
 
-  void appendOutput(StreamState stream, OutputBody body) {
-    append(stream, false, Retained.UNKNOWN_MODULE_ID, RetainedBodies.encode(body));
+  void appendOutput(StreamState stream, byte[] body) {
+    append(stream, false, Retained.UNKNOWN_MODULE_ID, body);
   }
 
   void appendDeadLetter(StreamState stream, int moduleId, DeadLetterBody body) {
-    append(stream, true, moduleId, RetainedBodies.encode(body));
+    append(stream, true, moduleId, RetainedBodies.encodeDeadLetter(body));
   }
 
   private void append(StreamState stream, boolean isDeadLetter, int moduleId, byte[] body) {
