@@ -106,4 +106,36 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       List<Long> bootIds,
       List<Integer> survivingGroupIds)
       implements NodeRequest<Done> {}
+
+  /**
+   * Waits briefly for this node's copy of the catalog to reach {@code version}, and describes the
+   * copy whether or not it has.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record AwaitCatalog(long version) implements NodeRequest<CopyStatus> {}
+
+  /**
+   * A node's copy of the catalog.
+   *
+   * @param isTrusted whether it has caught up since the node started
+   * @param leaderId the catalog's leader if the node hears from it, or else 0
+   */
+  record CopyStatus(long version, boolean isTrusted, int leaderId) {}
+
+  /**
+   * Reads a page of this node's copy of the catalog, without its binaries.
+   *
+   * @param version for the first page, the lowest that is of use; for a later one, that of the
+   *     first
+   * @param offset 0, or the previous page's {@code nextOffset}
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ReadCatalog(long version, int offset) implements NodeRequest<CatalogPage> {}
+
+  /** {@code nextOffset} is 0 in the last page. */
+  record CatalogPage(long version, byte[] rows, int nextOffset) {}
+
+  /** Reads one binary of the catalog whose pages had {@code version}, as a page of its own. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ReadCatalogBinary(long version, String sha256) implements NodeRequest<CatalogPage> {}
 }

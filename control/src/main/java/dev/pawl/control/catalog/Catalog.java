@@ -207,6 +207,11 @@ public final class Catalog implements Definitions {
     return binaries.get(sha256);
   }
 
+  /** Returns the hash of every binary that a version of a module names. */
+  public Set<String> getReferencedBinaries() {
+    return binaryReferenceCounts.keySet();
+  }
+
   public boolean isBinaryReferenced(String sha256) {
     return binaryReferenceCounts.containsKey(sha256);
   }

@@ -3,47 +3,67 @@ package dev.pawl.control.node;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.Mutation;
+import dev.pawl.control.catalog.Row.NodeRow;
+import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.replication.Replica;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the committed catalog, which never goes back within a boot. Only {@link
- * #getCatalog} is called off the control loop.
+ * This node's copy of the committed catalog, which never goes back within a boot. Versions come
+ * from the node's replica of the catalog, or else from {@link CatalogFetcher}. Only {@link
+ * #getCatalog}, {@link #isTrusted} and {@link #isCurrent} are called off the control loop.
+ *
+ * <p>A boot starts with the stored version, of any age, and replays later ones. So the copy decides
+ * nothing for a client until it is trusted, and moves no replica until it is current.
  */
 public final class CatalogCopy {
   private static final long SYNC_TIMEOUT_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 50;
 
-  /** Callers that share one request to the leader. */
+  /** Callers that share one answer of the leader. */
   private static final class Sync {
     final List<Consumer<Boolean>> callbacks = new ArrayList<>();
-    long requiredVersion = Long.MAX_VALUE;
+    final Set<Route> unansweredRoutes = new HashSet<>();
+    boolean hasVersion;
     boolean isFinished;
   }
 
+  private record Waiter(long version, Consumer<Boolean> callback) {}
+
+  private final int nodeId;
   private final PeerMessenger peers;
   private final Timers timers;
   private final Consumer<List<Mutation>> onChanged;
+  private final LeaderLink leaderLink;
+  private final List<Waiter> waiters = new ArrayList<>();
   private volatile Catalog catalog = Catalog.EMPTY;
-  private int leaderId = Replica.NO_NODE;
+  private volatile boolean isTrusted;
+  private volatile boolean isCurrent;
+  private long trustedFromVersion = Long.MAX_VALUE;
+  private long currentFromVersion = Long.MAX_VALUE;
+  private long replicaVersion;
   private boolean isLoaded;
-  private boolean isCurrent;
   private Sync next = new Sync();
   private @Nullable Sync running;
 
-  public CatalogCopy(PeerMessenger peers, Timers timers, Consumer<List<Mutation>> onChanged) {
+  public CatalogCopy(
+      int nodeId, PeerMessenger peers, Timers timers, Consumer<List<Mutation>> onChanged) {
+    this.nodeId = nodeId;
     this.peers = peers;
     this.timers = timers;
     this.onChanged = onChanged;
+    leaderLink = new LeaderLink(nodeId, timers);
   }
 
   public Catalog getCatalog() {
@@ -60,6 +80,16 @@ public final class CatalogCopy {
     return catalog;
   }
 
+  /** Like {@link #getInitializedCatalog}, and throws unless the copy is trusted. */
+  public Catalog getTrustedCatalog() {
+    Catalog initialized = getInitializedCatalog();
+    if (!isTrusted()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "node " + nodeId + " has not caught up with the catalog");
+    }
+    return initialized;
+  }
+
   /** Returns whether the copy has what this node's store holds. */
   boolean isLoaded() {
     return isLoaded;
@@ -70,27 +100,64 @@ public final class CatalogCopy {
     return isCurrent;
   }
 
+  /**
+   * Returns whether the copy is current, or has caught up with a peer's trusted copy, which needs
+   * no leader. A removed node hears of no more changes, so its copy is not trusted.
+   */
+  public boolean isTrusted() {
+    return isTrusted && !isRemoved();
+  }
+
+  /** Returns the last version from this node's replica, which is below a fetched one. */
+  long getReplicaVersion() {
+    return replicaVersion;
+  }
+
+  boolean isRemoved() {
+    NodeRow self = catalog.findNode(nodeId);
+    return self != null && self.state() == NodeState.REMOVED;
+  }
+
   public int getLeaderId() {
-    return leaderId;
+    return leaderLink.getLeaderId();
+  }
+
+  LeaderLink getLeaderLink() {
+    return leaderLink;
   }
 
   public void onLeaderChanged(int newLeaderId) {
-    leaderId = newLeaderId;
-    syncUntilCurrent();
+    leaderLink.onLeaderChanged(newLeaderId);
+    syncIfNeeded();
   }
 
   /** See {@link CatalogMachine.Listener#onCommitted}. */
   public void onCommitted(Catalog committed, List<Mutation> mutations) {
     isLoaded = true;
-    Catalog previous = catalog;
-    if (committed.getVersion() > previous.getVersion()) {
-      catalog = committed;
-      // After a new history epoch, the previous version may belong to a history that is lost.
-      boolean isSuccessor =
-          !mutations.isEmpty() && committed.getVersion() == previous.getVersion() + 1;
-      onChanged.accept(isSuccessor ? mutations : previous.computeMutationsTo(committed));
-      finishIfCaughtUp();
+    // After a new history epoch, the previous version may belong to a history that is lost.
+    boolean isSuccessor =
+        !mutations.isEmpty() && committed.getVersion() == catalog.getVersion() + 1;
+    replicaVersion = committed.getVersion();
+    if (committed.getVersion() > catalog.getVersion()) {
+      adopt(committed, isSuccessor ? mutations : catalog.computeMutationsTo(committed));
     }
+  }
+
+  void onFetched(Catalog fetched) {
+    if (fetched.getVersion() > catalog.getVersion()) {
+      adopt(fetched, catalog.computeMutationsTo(fetched));
+    }
+  }
+
+  /** Notes the version that a peer's trusted copy had at some time after this boot. */
+  void onTrustedVersion(long version) {
+    trustedFromVersion = Math.min(trustedFromVersion, version);
+    updateTrust();
+  }
+
+  void onDetour(Route route) {
+    leaderLink.setDetour(route);
+    syncIfNeeded();
   }
 
   /** Tells {@code callback} whether the copy then has every change committed before this call. */
@@ -99,9 +166,46 @@ public final class CatalogCopy {
     startSync();
   }
 
-  private void syncUntilCurrent() {
-    if (!isCurrent && leaderId != Replica.NO_NODE && next.callbacks.isEmpty()) {
-      sync(_ -> syncUntilCurrent());
+  /** Tells {@code callback} whether the copy has reached {@code version} within the timeout. */
+  void awaitVersion(long version, long timeoutMillis, Consumer<Boolean> callback) {
+    if (catalog.getVersion() >= version) {
+      callback.accept(true);
+      return;
+    }
+    Waiter waiter = new Waiter(version, callback);
+    waiters.add(waiter);
+    timers.schedule(
+        timeoutMillis,
+        () -> {
+          if (waiters.remove(waiter)) {
+            callback.accept(false);
+          }
+        });
+  }
+
+  private void adopt(Catalog newer, List<Mutation> mutations) {
+    catalog = newer;
+
+    onChanged.accept(mutations);
+    updateTrust();
+    List<Waiter> satisfied =
+        waiters.stream().filter(waiter -> waiter.version() <= newer.getVersion()).toList();
+    waiters.removeIf(waiter -> waiter.version() <= newer.getVersion());
+    satisfied.forEach(waiter -> waiter.callback().accept(true));
+  }
+
+  private void updateTrust() {
+    isCurrent = catalog.getVersion() >= currentFromVersion;
+    isTrusted = isCurrent || catalog.getVersion() >= trustedFromVersion;
+    peers.setCatalogVersion(isTrusted() ? catalog.getVersion() : 0);
+  }
+
+  /** One answer of the leader is enough, however long the copy then takes to reach its version. */
+  private void syncIfNeeded() {
+    if (currentFromVersion == Long.MAX_VALUE
+        && running == null
+        && !leaderLink.getRoutes().isEmpty()) {
+      sync(_ -> {});
     }
   }
 
@@ -113,35 +217,30 @@ public final class CatalogCopy {
     running = sync;
     next = new Sync();
     timers.schedule(SYNC_TIMEOUT_MILLIS, () -> finish(sync, false));
+    timers.repeatWhile(
+        RETRY_DELAY_MILLIS, () -> !sync.isFinished && !sync.hasVersion, () -> askLeader(sync));
     askLeader(sync);
   }
 
   private void askLeader(Sync sync) {
-    Runnable retry = () -> timers.schedule(RETRY_DELAY_MILLIS, () -> askLeader(sync));
-    if (sync.isFinished) {
-      return;
+    for (Route route : leaderLink.getRoutes()) {
+      if (sync.unansweredRoutes.add(route)) {
+        peers.call(
+            route,
+            Frames.CATALOG_GROUP,
+            new GetCatalogVersion(),
+            SYNC_TIMEOUT_MILLIS,
+            reply -> onLeaderVersion(sync, reply.version()),
+            _ -> sync.unansweredRoutes.remove(route));
+      }
     }
-    if (leaderId == Replica.NO_NODE) {
-      retry.run();
-      return;
-    }
-    peers.call(
-        leaderId,
-        Frames.CATALOG_GROUP,
-        new GetCatalogVersion(),
-        SYNC_TIMEOUT_MILLIS,
-        reply -> {
-          sync.requiredVersion = reply.version();
-          finishIfCaughtUp();
-        },
-        _ -> retry.run());
   }
 
-  private void finishIfCaughtUp() {
-    if (running != null && catalog.getVersion() >= running.requiredVersion) {
-      isCurrent = true;
-      finish(running, true);
-    }
+  private void onLeaderVersion(Sync sync, long version) {
+    sync.hasVersion = true;
+    currentFromVersion = Math.min(currentFromVersion, version);
+    updateTrust();
+    awaitVersion(version, SYNC_TIMEOUT_MILLIS, isReached -> finish(sync, isReached));
   }
 
   private void finish(Sync sync, boolean isCaughtUp) {
@@ -150,6 +249,7 @@ public final class CatalogCopy {
       running = null;
       sync.callbacks.forEach(callback -> callback.accept(isCaughtUp));
       startSync();
+      syncIfNeeded();
     }
   }
 }

@@ -11,6 +11,9 @@ public sealed interface ControlMessage {
 
   record Reply(byte[] frame) implements ControlMessage {}
 
+  /** Carries an encoded call or reply through a third node, between two that have no link. */
+  record Relay(int originId, int targetId, byte[] message) implements ControlMessage {}
+
   /** Makes a listed node that has no cluster join this one, and gives any other its addresses. */
   record Invitation(ClusterIdentity identity) implements ControlMessage {}
 

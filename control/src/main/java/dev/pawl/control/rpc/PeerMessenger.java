@@ -1,5 +1,6 @@
 package dev.pawl.control.rpc;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -13,6 +14,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.PeerTransport;
+import dev.pawl.replication.Replica;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,18 +30,23 @@ import java.util.function.Consumer;
  * calls this object.
  *
  * <pre>
- * | 0 | a frame of the replica host |
- * | 1 | one turn's {@link ControlMessage}s for that peer |
+ * | 0 | the sender's catalog version u64 | a frame of the replica host |
+ * | 1 | the sender's catalog version u64 | one turn's {@link ControlMessage}s for that peer |
  * </pre>
  */
 public final class PeerMessenger {
   private static final byte REPLICATION_FRAME = 0;
   private static final byte CONTROL_FRAME = 1;
+  private static final int VERSION_OFFSET = 1;
+  private static final int HEADER_BYTES = VERSION_OFFSET + Long.BYTES;
   private static final int SENDS_PER_CALL = 3;
   private static final long MAX_RESEND_INTERVAL_MILLIS = 500;
 
   /** Receives what is not the answer to a call. */
   public interface Handler {
+    /** Precedes each frame from a node of this cluster, with the version of that node's catalog. */
+    void onContact(int fromNodeId, long catalogVersion);
+
     void onReplicationFrame(int fromNodeId, byte[] frame);
 
     void onCall(int fromNodeId, String fromAddress, ClientSession session, byte[] frame);
@@ -65,6 +72,7 @@ public final class PeerMessenger {
   private final Map<Integer, WireWriter> outboxes = new TreeMap<>();
   private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
   private long nextRequestId;
+  private long catalogVersion;
 
   /** Request ids start at {@code bootId}, so that no answer to an earlier boot matches one. */
   public PeerMessenger(
@@ -82,20 +90,26 @@ public final class PeerMessenger {
     this.handler = handler;
   }
 
+  /** Sets the version that this node's frames announce, or 0 while its copy is not trusted. */
+  public void setCatalogVersion(long version) {
+    catalogVersion = version;
+  }
+
   public void sendReplicationFrame(int nodeId, byte[] frame) {
-    byte[] tagged = new byte[frame.length + 1];
+    byte[] tagged = new byte[HEADER_BYTES + frame.length];
     tagged[0] = REPLICATION_FRAME;
-    System.arraycopy(frame, 0, tagged, 1, frame.length);
-    transport.send(nodeId, tagged);
+    System.arraycopy(frame, 0, tagged, HEADER_BYTES, frame.length);
+    transmit(nodeId, tagged);
   }
 
   /** Queues a message for a node, which may be this one. */
   public void send(int nodeId, ControlMessage message) {
     if (nodeId == self.id()) {
-      loopExecutor.execute(() -> dispatch(nodeId, message));
+      loopExecutor.execute(() -> dispatch(nodeId, Replica.NO_NODE, message));
     } else {
       WireWriter outbox =
-          outboxes.computeIfAbsent(nodeId, id -> new WireWriter().writeByte(CONTROL_FRAME));
+          outboxes.computeIfAbsent(
+              nodeId, id -> new WireWriter().writeByte(CONTROL_FRAME).writeLong(0));
       RecordCodec.write(outbox, ControlMessage.class, message);
     }
   }
@@ -111,6 +125,18 @@ public final class PeerMessenger {
       long timeoutMillis,
       Consumer<R> onReply,
       Consumer<Failure> onFailure) {
+    call(Route.direct(nodeId), groupId, request, timeoutMillis, onReply, onFailure);
+  }
+
+  /** Like the other {@code call}, but the request and its answer may pass through a third node. */
+  public <R extends Record> void call(
+      Route route,
+      int groupId,
+      Request<R> request,
+      long timeoutMillis,
+      Consumer<R> onReply,
+      Consumer<Failure> onFailure) {
+    int nodeId = route.nodeId();
     long requestId = nextRequestId++;
     Consumer<byte[]> onAnswer =
         frame -> {
@@ -123,11 +149,11 @@ public final class PeerMessenger {
     pendingCalls.put(requestId, new PendingCall(nodeId, onAnswer));
     ControlMessage message =
         new ControlMessage.Call(self.address(), Frames.encodeCall(requestId, groupId, request));
-    send(nodeId, message);
+    send(route, message);
     timers.repeatWhile(
         Math.min(timeoutMillis / SENDS_PER_CALL + 1, MAX_RESEND_INTERVAL_MILLIS),
         () -> pendingCalls.containsKey(requestId),
-        () -> send(nodeId, message));
+        () -> send(route, message));
     timers.schedule(
         timeoutMillis,
         () -> {
@@ -164,7 +190,7 @@ public final class PeerMessenger {
 
   /** Sends each peer one frame with the messages queued for it. */
   public void flush() {
-    outboxes.forEach((nodeId, outbox) -> transport.send(nodeId, outbox.toByteArray()));
+    outboxes.forEach((nodeId, outbox) -> transmit(nodeId, outbox.toByteArray()));
     outboxes.clear();
   }
 
@@ -176,21 +202,57 @@ public final class PeerMessenger {
   public void onFrame(int fromNodeId, boolean isSameCluster, byte[] frame) {
     WireReader reader = new WireReader(frame);
     int tag = reader.readByte();
+    if (tag != CONTROL_FRAME && tag != REPLICATION_FRAME) {
+      throw new MalformedDataException("unknown frame tag " + tag);
+    }
+    long peerVersion = reader.readLong();
+    if (isSameCluster) {
+      handler.onContact(fromNodeId, peerVersion);
+    }
     if (tag == CONTROL_FRAME) {
       while (reader.hasRemaining()) {
-        dispatch(fromNodeId, RecordCodec.read(reader, ControlMessage.class));
+        ControlMessage message = RecordCodec.read(reader, ControlMessage.class);
+        if (isSameCluster || !(message instanceof ControlMessage.Relay)) {
+          dispatch(fromNodeId, Replica.NO_NODE, message);
+        }
       }
-    } else if (tag != REPLICATION_FRAME) {
-      throw new MalformedDataException("unknown frame tag " + tag);
     } else if (isSameCluster) {
-      handler.onReplicationFrame(fromNodeId, Arrays.copyOfRange(frame, 1, frame.length));
+      handler.onReplicationFrame(fromNodeId, Arrays.copyOfRange(frame, HEADER_BYTES, frame.length));
     }
   }
 
-  private void dispatch(int fromNodeId, ControlMessage message) {
+  private void transmit(int nodeId, byte[] frame) {
+    Bytes.putLong(frame, VERSION_OFFSET, catalogVersion);
+    transport.send(nodeId, frame);
+  }
+
+  private void send(Route route, ControlMessage message) {
+    if (route.relayId() == Replica.NO_NODE || route.relayId() == self.id()) {
+      send(route.nodeId(), message);
+    } else {
+      byte[] encoded = RecordCodec.encode(ControlMessage.class, message);
+      send(route.relayId(), new ControlMessage.Relay(self.id(), route.nodeId(), encoded));
+    }
+  }
+
+  private void onRelay(int fromNodeId, ControlMessage.Relay relay) {
+    if (relay.targetId() == self.id()) {
+      dispatch(
+          relay.originId(), fromNodeId, RecordCodec.decode(ControlMessage.class, relay.message()));
+    } else {
+      send(relay.targetId(), relay);
+    }
+  }
+
+  private void dispatch(int fromNodeId, int relayId, ControlMessage message) {
     switch (message) {
       case ControlMessage.Call(String address, byte[] frame) ->
-          handler.onCall(fromNodeId, address, new PeerSession(fromNodeId), requireHeader(frame));
+          handler.onCall(
+              fromNodeId,
+              address,
+              new PeerSession(new Route(fromNodeId, relayId)),
+              requireHeader(frame));
+      case ControlMessage.Relay relay -> onRelay(fromNodeId, relay);
       case ControlMessage.Reply(byte[] frame) -> onReply(fromNodeId, requireHeader(frame));
       case ControlMessage.Invitation(ClusterIdentity identity) -> handler.onInvitation(identity);
       case ControlMessage.Report report -> handler.onReport(fromNodeId, report);
@@ -220,10 +282,10 @@ public final class PeerMessenger {
 
   /** The session of a peer's call. Any loop may answer it. */
   final class PeerSession implements ClientSession {
-    private final int nodeId;
+    private final Route route;
 
-    private PeerSession(int nodeId) {
-      this.nodeId = nodeId;
+    private PeerSession(Route route) {
+      this.route = route;
     }
 
     @Override
@@ -233,7 +295,7 @@ public final class PeerMessenger {
 
     @Override
     public void send(byte[] frame) {
-      loopExecutor.execute(() -> PeerMessenger.this.send(nodeId, new ControlMessage.Reply(frame)));
+      loopExecutor.execute(() -> PeerMessenger.this.send(route, new ControlMessage.Reply(frame)));
     }
 
     @Override

@@ -84,7 +84,7 @@ public final class CatalogService {
     this.nodeProbe = nodeProbe;
     RevisionBarrier barrier = new RevisionBarrier(writer, timers, peers);
     rounds = new RevisionRounds(writer, barrier);
-    enforcer = new Enforcer(writer, timers, barrier);
+    enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
     limiter = new ChangeLimiter(clock);
   }

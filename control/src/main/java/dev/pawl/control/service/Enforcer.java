@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * Brings committed changes into force on every partition, during one term of the catalog's leader.
- * One round runs at a time, and covers every change before it. Rounds continue, with or without a
- * waiting request, until the catalog's {@link EnforcementRow} has nothing pending.
+ * Brings committed changes into force on every partition and node, during one term of the catalog's
+ * leader. One round runs at a time, and covers every change before it. Rounds continue, with or
+ * without a waiting request, until the catalog's {@link EnforcementRow} has nothing pending.
  */
 final class Enforcer {
   private static final long RETRY_INTERVAL_MILLIS = 5_000;
@@ -23,11 +24,13 @@ final class Enforcer {
 
   private final CatalogWriter writer;
   private final RevisionBarrier partitions;
+  private final NodeBarrier nodes;
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean isRoundRunning;
 
-  Enforcer(CatalogWriter writer, Timers timers, RevisionBarrier partitions) {
+  Enforcer(CatalogWriter writer, Timers timers, RevisionBarrier partitions, NodeBarrier nodes) {
     this.writer = writer;
+    this.nodes = nodes;
     this.partitions = partitions;
     timers.repeatWhile(RETRY_INTERVAL_MILLIS, writer::isOpen, this::startRound);
   }
@@ -56,20 +59,24 @@ final class Enforcer {
       return;
     }
     isRoundRunning = true;
+    Round round = new Round(catalog.getVersion());
     writer.afterCommit(
-        () ->
-            partitions.await(
-                catalog.getRevision(), lagging -> finishRound(catalog.getVersion(), lagging)));
+        () -> {
+          partitions.await(
+              catalog.getRevision(), ids -> round.onBarrierDone(ids, RevisionBarrier::describeLag));
+          nodes.await(
+              catalog.getVersion(), ids -> round.onBarrierDone(ids, NodeBarrier::describeLag));
+        });
   }
 
-  private void finishRound(long version, Set<Integer> laggingPartitions) {
+  private void finishRound(long version, List<String> lags) {
     isRoundRunning = false;
-    if (laggingPartitions.isEmpty()) {
+    if (lags.isEmpty()) {
       long requiredVersion = writer.getCatalog().getEnforcement().requiredVersion();
       writer.update(transaction -> transaction.put(new EnforcementRow(requiredVersion, version)));
       removeWaiters(version, waiter -> waiter.onEnforced().run());
     } else {
-      String reason = RevisionBarrier.describeLag(laggingPartitions);
+      String reason = String.join("; ", lags);
       removeWaiters(version, waiter -> fail(waiter, reason));
     }
     if (!waiters.isEmpty()) {
@@ -92,5 +99,24 @@ final class Enforcer {
             "this change, or an earlier one, is committed but not yet in force everywhere, and the"
                 + " cluster finishes it by itself: "
                 + reason);
+  }
+
+  private final class Round {
+    private final long version;
+    private final List<String> lags = new ArrayList<>();
+    private int remainingBarrierCount = 2;
+
+    Round(long version) {
+      this.version = version;
+    }
+
+    void onBarrierDone(Set<Integer> laggingIds, Function<Set<Integer>, String> describeLag) {
+      if (!laggingIds.isEmpty()) {
+        lags.add(describeLag.apply(laggingIds));
+      }
+      if (--remainingBarrierCount == 0) {
+        finishRound(version, lags);
+      }
+    }
   }
 }

@@ -2,8 +2,11 @@ package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.replication.Replica;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +15,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** Asks the leader of every partition to log that it has seen a revision of the catalog. */
+/**
+ * Asks the leader of every partition to log that it has seen a revision of the catalog. A leader
+ * that a follower names is also asked through that follower, since this node may have no link to
+ * it.
+ */
 final class RevisionBarrier {
   static final long TIMEOUT_MILLIS = 2_000;
 
@@ -21,7 +28,7 @@ final class RevisionBarrier {
 
   private static final int MAX_NAMED_PARTITIONS = 8;
 
-  private record Call(int partition, int nodeId) {}
+  private record Call(int partition, Route route) {}
 
   private final CatalogWriter writer;
   private final Timers timers;
@@ -45,7 +52,8 @@ final class RevisionBarrier {
       attempt.remaining.add(partition);
       attempt.ask(
           partition,
-          leaderIdsByPartition.computeIfAbsent(partition, id -> getHostIds(id).getFirst()));
+          Route.direct(
+              leaderIdsByPartition.computeIfAbsent(partition, id -> getHostIds(id).getFirst())));
     }
     timers.repeatWhile(HEDGE_INTERVAL_MILLIS, attempt::isRunning, attempt::askEveryHost);
     timers.schedule(TIMEOUT_MILLIS, attempt::finish);
@@ -81,19 +89,20 @@ final class RevisionBarrier {
 
     void askEveryHost() {
       remaining.forEach(
-          partition -> getHostIds(partition).forEach(nodeId -> ask(partition, nodeId)));
+          partition ->
+              getHostIds(partition).forEach(nodeId -> ask(partition, Route.direct(nodeId))));
     }
 
-    void ask(int partition, int nodeId) {
-      Call call = new Call(partition, nodeId);
+    void ask(int partition, Route route) {
+      Call call = new Call(partition, route);
       if (unansweredCalls.add(call)) {
         peers.call(
-            nodeId,
+            route,
             partition,
             request,
             TIMEOUT_MILLIS,
             _ -> onConfirmed(call),
-            _ -> unansweredCalls.remove(call));
+            failure -> onRefused(call, failure));
       }
     }
 
@@ -104,8 +113,20 @@ final class RevisionBarrier {
       }
     }
 
+    private void onRefused(Call call, Failure failure) {
+      unansweredCalls.remove(call);
+      Route route = call.route();
+      if (isRunning()
+          && remaining.contains(call.partition())
+          && route.relayId() == Replica.NO_NODE
+          && failure.leaderId() != Replica.NO_NODE
+          && failure.leaderId() != route.nodeId()) {
+        ask(call.partition(), new Route(failure.leaderId(), route.nodeId()));
+      }
+    }
+
     private void onConfirmed(Call call) {
-      leaderIdsByPartition.put(call.partition(), call.nodeId());
+      leaderIdsByPartition.put(call.partition(), call.route().nodeId());
       if (remaining.remove(call.partition()) && remaining.isEmpty()) {
         finish();
       }

@@ -35,7 +35,9 @@ final class Authenticator {
       complete(result, sha256, true);
     } else {
       controlExecutor.execute(
-          () -> catalogCopy.sync(isCaughtUp -> complete(result, sha256, isCaughtUp)));
+          () ->
+              catalogCopy.sync(
+                  isCaughtUp -> complete(result, sha256, isCaughtUp && catalogCopy.isTrusted())));
     }
     return result;
   }
@@ -56,7 +58,7 @@ final class Authenticator {
       result.completeExceptionally(
           new PawlException(
               ErrorCode.UNAVAILABLE,
-              "this node does not know the token, and cannot reach the catalog"));
+              "this node cannot check the token, because it has not caught up with the catalog"));
     }
   }
 
@@ -64,6 +66,10 @@ final class Authenticator {
   private @Nullable Authentication findAuthentication(String sha256) {
     if (sha256.equals(operatorSha256)) {
       return OPERATOR;
+    }
+    if (!catalogCopy.isTrusted()) {
+      // The copy may be from before the token's revocation.
+      return null;
     }
     TokenRow row = catalogCopy.getCatalog().findToken(Secrets.getTokenId(sha256));
     return row == null || !row.secretSha256().equals(sha256)

@@ -12,6 +12,8 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.controller.Controller;
 import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.control.node.CatalogFetcher;
+import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;
@@ -67,6 +69,7 @@ final class ControlLoop implements NodeLoop {
   private final IdentityStore identities;
   private final OverrideStore overrides;
   private final CatalogCopy catalogCopy;
+  private final CatalogFetcher fetcher;
   private final Formation formation;
   private final MembershipCheck membershipCheck;
   private final NodeRequestRouter nodeRequests;
@@ -111,7 +114,8 @@ final class ControlLoop implements NodeLoop {
         new IdentityStore(
             self.id(), bootId, partitionLoops.getLoopCount(), resources.storage(), environment);
     overrides = new OverrideStore(resources.storage());
-    catalogCopy = new CatalogCopy(peers, timers, this::onCatalogChanged);
+    catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
+    fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
     formation = new Formation(self.id(), identities, host, peers, timers, random);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, host, peers, resources.storage());
@@ -130,6 +134,7 @@ final class ControlLoop implements NodeLoop {
     nodeRequests =
         new NodeRequestRouter(
             catalogCopy,
+            new CatalogSource(catalogCopy, timers),
             formation,
             statusService,
             new OverrideService(
@@ -152,6 +157,7 @@ final class ControlLoop implements NodeLoop {
 
   void start() {
     formation.start();
+    fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reporter.scheduleReport();
     new RecoveryWatcher(
@@ -365,6 +371,11 @@ final class ControlLoop implements NodeLoop {
   }
 
   private final class PeerHandler implements PeerMessenger.Handler {
+    @Override
+    public void onContact(int fromNodeId, long catalogVersion) {
+      fetcher.onContact(fromNodeId, catalogVersion);
+    }
+
     @Override
     public void onReplicationFrame(int fromNodeId, byte[] frame) {
       host.onFrame(fromNodeId, frame);

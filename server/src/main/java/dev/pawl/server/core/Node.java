@@ -78,11 +78,16 @@ public final class Node {
     return catalog.isEmpty() ? null : catalog;
   }
 
+  /** Returns whether this node has every change to the catalog from before its start. */
+  public boolean isCatalogCurrent() {
+    return controlLoop.getCatalogCopy().isCurrent();
+  }
+
   /**
-   * Checks the token of a {@code Hello}, which the caller answers. A known token completes at once.
-   * An unknown one may be newer than this node's catalog, so it completes later, on loop 0, and may
-   * fail with a {@link PawlException}: {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} if the
-   * catalog cannot be asked.
+   * Checks the token of a {@code Hello}, which the caller answers. A known token completes at once,
+   * if the node has caught up with the catalog since it started. Any other completes later, on loop
+   * 0, and may fail with a {@link PawlException}: {@code UNAUTHENTICATED}, or {@code UNAVAILABLE}
+   * if the catalog cannot be asked.
    */
   public CompletableFuture<Authentication> authenticate(String token) {
     return authenticator.authenticate(token);

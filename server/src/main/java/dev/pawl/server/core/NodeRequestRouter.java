@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.StatusService;
@@ -9,6 +10,7 @@ import dev.pawl.control.service.Checks;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
+import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
@@ -18,12 +20,15 @@ import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeRequest.ReadCatalog;
+import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 
 /** Passes each authorized {@link NodeRequest} to the part that serves it. Control loop only. */
 final class NodeRequestRouter {
   private final CatalogCopy catalogCopy;
+  private final CatalogSource catalogSource;
   private final Formation formation;
   private final StatusService statusService;
   private final OverrideService overrideService;
@@ -31,11 +36,13 @@ final class NodeRequestRouter {
 
   NodeRequestRouter(
       CatalogCopy catalogCopy,
+      CatalogSource catalogSource,
       Formation formation,
       StatusService statusService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
     this.catalogCopy = catalogCopy;
+    this.catalogSource = catalogSource;
     this.formation = formation;
     this.statusService = statusService;
     this.overrideService = overrideService;
@@ -50,10 +57,13 @@ final class NodeRequestRouter {
       case GetRouting _ -> responder.reply(catalogCopy.getInitializedCatalog().createRouting());
       case FindStream(String tenant, String stream) ->
           responder.reply(
-              Checks.getStream(catalogCopy.getInitializedCatalog(), principal, tenant, stream)
+              Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
                   .definition());
       case GetTraffic _ ->
           responder.reply(trafficReader.readTraffic(catalogCopy.getCatalog(), principal));
+      case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);
+      case ReadCatalog read -> responder.reply(catalogSource.readCatalog(read));
+      case ReadCatalogBinary read -> responder.reply(catalogSource.readBinary(read));
       case InitCluster init -> formation.onInit(responder, init);
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);
       case GetClusterStatus _ -> statusService.getClusterStatus(responder);

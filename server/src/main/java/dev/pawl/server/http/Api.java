@@ -252,6 +252,9 @@ final class Api {
     if (node.findDefinitions() == null) {
       throw new PawlException(ErrorCode.NOT_INITIALIZED, "the node has no catalog yet");
     }
+    if (!node.isCatalogCurrent()) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "the node has not caught up with the catalog");
+    }
     long unreadyCount =
         sampler.getStatuses().stream()
             .filter(status -> status.isRecovering() || status.leaderId() == 0)

@@ -3,6 +3,8 @@ package dev.pawl.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Ping;
@@ -11,6 +13,8 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +30,19 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private static final int PING_BYTES = encodePing(PING_REQUEST_ID).length;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 200;
 
+  private static final Failure REVOKED =
+      Failure.of(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+
   private final Transport transport;
   private final Connection connection;
   private final Channel channel;
   private final Authentication authentication;
   private final FrameQueue replies;
   private final ReadWindow readWindow;
+
+  /** A token may revoke itself, so these requests are answered before the connection closes. */
+  private final Set<Long> unansweredChangeIds = new HashSet<>();
+
   private volatile boolean isOpen = true;
   private boolean isHeartbeatScheduled;
 
@@ -56,7 +67,9 @@ final class ClientConnection implements ClientSession, Connection.Listener {
 
   @Override
   public void send(byte[] frame) {
-    if (isOpen) {
+    if (Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
+      channel.eventLoop().execute(() -> sendCatalogAnswer(frame));
+    } else if (isOpen) {
       replies.addClientFrame(frame);
     }
   }
@@ -70,7 +83,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   void closeIfRevoked() {
     if (!transport.getHandler().isValid(authentication)) {
       isOpen = false;
-      channel.eventLoop().execute(() -> connection.abort("its token was revoked"));
+      channel.eventLoop().execute(this::closeIfAnswered);
     }
   }
 
@@ -84,7 +97,13 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if (frame.length == PING_BYTES && Arrays.equals(frame, encodePing(requestId))) {
       // Answered here, so that a client does not take a busy loop for a dead node.
       sendPingReply(requestId);
-    } else if (isOpen) {
+    } else if (!isOpen) {
+      replies.addClientFrame(Frames.encodeFailure(requestId, Frames.getGroupId(frame), REVOKED));
+    } else {
+      if (Frames.getType(frame) == Frames.CHANGE
+          && Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
+        unansweredChangeIds.add(requestId);
+      }
       transport.getHandler().onClientFrame(this, frame);
       readWindow.onFrameSubmitted(frame.length);
     }
@@ -107,6 +126,20 @@ final class ClientConnection implements ClientSession, Connection.Listener {
 
   private static byte[] encodePing(long requestId) {
     return Frames.encodeCall(requestId, Frames.NO_GROUP, new Ping());
+  }
+
+  private void sendCatalogAnswer(byte[] frame) {
+    if ((unansweredChangeIds.remove(Frames.getRequestId(frame)) || isOpen) && channel.isOpen()) {
+      replies.addClientFrame(frame);
+      closeIfAnswered();
+    }
+  }
+
+  private void closeIfAnswered() {
+    if (!isOpen && unansweredChangeIds.isEmpty()) {
+      replies.writeTo(channel);
+      connection.abort(REVOKED.message());
+    }
   }
 
   private void writeReplies() {
@@ -135,11 +168,13 @@ final class ClientConnection implements ClientSession, Connection.Listener {
    */
   private void sendHeartbeat() {
     isHeartbeatScheduled = false;
-    sendPingReply(PING_REQUEST_ID);
+    if (isOpen) {
+      sendPingReply(PING_REQUEST_ID);
+    }
     updateReading();
   }
 
   private void sendPingReply(long requestId) {
-    send(Frames.encodeReply(requestId, Frames.NO_GROUP, new Done()));
+    replies.addClientFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, new Done()));
   }
 }

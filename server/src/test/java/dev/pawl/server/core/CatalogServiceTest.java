@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import static dev.pawl.server.core.TestCluster.assertFails;
+import static dev.pawl.server.core.TestCluster.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.CatalogRequest.AddNodes;
@@ -41,8 +42,6 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.sandbox.InvalidModuleException;
-import dev.pawl.sandbox.WatCompiler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,7 +50,6 @@ import org.junit.jupiter.api.Test;
 
 class CatalogServiceTest {
   private final TestCluster cluster = TestCluster.createHealthy(3, 12);
-  private long lastBinaryIndex;
 
   @BeforeEach
   void createTenant() {
@@ -324,18 +322,6 @@ class CatalogServiceTest {
   }
 
   private DeployModule createDeploy(String stream) {
-    lastBinaryIndex++;
-    String wat =
-        "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))"
-            .formatted(lastBinaryIndex);
-    return new DeployModule("acme", stream, "m", compile(wat), false);
-  }
-
-  private static byte[] compile(String wat) {
-    try {
-      return WatCompiler.compile(wat);
-    } catch (InvalidModuleException e) {
-      throw new AssertionError(e);
-    }
+    return cluster.createDeploy(stream, false);
   }
 }

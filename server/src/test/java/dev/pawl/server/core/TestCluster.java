@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ClusterStatus;
@@ -13,10 +14,13 @@ import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.TokenSecrets;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,7 +46,9 @@ final class TestCluster {
   final SplittableRandom random = new SplittableRandom(1);
   private final Map<Integer, SimulatedDisk> disksByNode = new HashMap<>();
   private final Set<Integer> isolatedIds = new HashSet<>();
+  private final Set<List<Integer>> cutLinks = new HashSet<>();
   private final TreeMap<Integer, TestProcess> processesByNode = new TreeMap<>();
+  private int lastBinaryIndex;
 
   /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */
   TestCluster(int nodeCount) {
@@ -93,8 +99,24 @@ final class TestCluster {
     isolatedIds.addAll(nodeIds);
   }
 
+  /** Drops what {@code senderId} sends to {@code receiverId}, until {@link #heal}. */
+  void cutDirection(int senderId, int receiverId) {
+    cutLinks.add(List.of(senderId, receiverId));
+  }
+
+  void cutLink(int firstId, int secondId) {
+    cutDirection(firstId, secondId);
+    cutDirection(secondId, firstId);
+  }
+
+  void heal() {
+    cutLinks.clear();
+    isolatedIds.clear();
+  }
+
   boolean isConnected(int senderId, int receiverId) {
-    return isolatedIds.contains(senderId) == isolatedIds.contains(receiverId);
+    return !cutLinks.contains(List.of(senderId, receiverId))
+        && isolatedIds.contains(senderId) == isolatedIds.contains(receiverId);
   }
 
   void wipe(int nodeId) {
@@ -163,6 +185,28 @@ final class TestCluster {
 
   <R extends Record> R callCatalog(CatalogRequest<R> request) {
     return callNode(getCatalogLeaderId(), request);
+  }
+
+  /** Makes one attempt of a request that is not a change. */
+  <R extends Record> R callPartition(int nodeId, int partition, PartitionRequest<R> request) {
+    byte[] frame = Frames.encodeCall(1, partition, request);
+    return await(decodeAnswer(submitFrame(nodeId, Principal.OPERATOR, frame), request));
+  }
+
+  /** Returns a deployment of module {@code m} of tenant {@code acme}, with a new binary. */
+  DeployModule createDeploy(String stream, boolean resetsState) {
+    String wat =
+        "(module (memory (export \"memory\") 1) (func (export \"on_message\") (drop (i64.const %d))))"
+            .formatted(++lastBinaryIndex);
+    return new DeployModule("acme", stream, "m", compile(wat), resetsState);
+  }
+
+  static byte[] compile(String wat) {
+    try {
+      return WatCompiler.compile(wat);
+    } catch (InvalidModuleException e) {
+      throw new AssertionError(e);
+    }
   }
 
   int getCatalogLeaderId() {

@@ -6,6 +6,8 @@ import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest.RevokeToken;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -13,6 +15,7 @@ import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.local.Polling;
@@ -135,6 +138,27 @@ class ClientConnectionTest {
 
     assertThat(session.isOpen()).isFalse();
     assertClosed();
+  }
+
+  @Test
+  void answersTheChangeThatRevokedItsTokenAndNothingElse() throws Exception {
+    ClientSession session = openSession();
+    writeFrame(
+        Frames.encodeChange(
+            5, Frames.CATALOG_GROUP, new RevokeToken("id"), new ChangeId(1, 0, 0, 0)));
+    takeNext(node.clientFrames);
+
+    node.isTokenRevoked = true;
+    node.transport.closeRevokedSessions();
+    writeFrame(REQUEST);
+    assertThat(Frames.decodeFailure(readFrame()).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    session.send(Frames.encodeReply(3, 1, new Done()));
+    session.send(Frames.encodeReply(4, Frames.CATALOG_GROUP, new Done()));
+    session.send(Frames.encodeReply(5, Frames.CATALOG_GROUP, new Done()));
+
+    assertThat(Frames.getRequestId(readFrame())).isEqualTo(5);
+    assertClosed();
+    assertThat(node.clientFrames).isEmpty();
   }
 
   @Test

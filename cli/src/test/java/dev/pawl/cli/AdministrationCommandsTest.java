@@ -1,0 +1,60 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.protocol.Quotas;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdministrationCommandsTest extends ClientCommandsTestBase {
+  @Test
+  void concurrentCommandsForDifferentQuotasAllTakeEffect() throws IOException {
+    List<String> names = Stream.of(Quotas.Kind.values()).map(Quotas.Kind::getFieldName).toList();
+
+    names.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                names.size(),
+                name -> run("tenant", "quota", tenant, "--" + name.replace('_', '-'), "123456")))
+        .toList()
+        .forEach(CommandResult::assertSuccess);
+
+    JsonNode quotas = run("tenant", "quota", tenant, "--json").parseRecord();
+    assertThat(names).allMatch(name -> quotas.get(name).asLong() == 123_456);
+  }
+
+  @Test
+  void tokenRevokesItself() throws IOException {
+    JsonNode issued = run("token", "create", tenant, "--role", "admin", "--json").parseRecord();
+    String token = issued.get("token").asText();
+
+    run("token", "revoke", issued.get("id").asText(), "--token", token).assertSuccess();
+
+    run("tenant", "list", "--token", token).assertFailure("UNAUTHENTICATED", "revoked");
+  }
+
+  @Test
+  void consumeTokenCommitsAndReadTokenDoesNot() throws IOException {
+    sendPayloads("truck", "a");
+    String reader = createToken("read");
+    String consumer = createToken("consume");
+
+    assertThat(run("outputs", stream, "--json", "--token", reader).parseColumn("key")).hasSize(1);
+    run("outputs", stream, "--subscription", "default", "--token", reader)
+        .assertFailure("PERMISSION_DENIED", "CONSUME");
+
+    String[] consume = {
+      "outputs", stream, "--subscription", "default", "--json", "--token", consumer
+    };
+    assertThat(run(consume).parseColumn("key")).hasSize(1);
+    assertThat(run(consume).parseColumn("key")).isEmpty();
+  }
+
+  private String createToken(String role) throws IOException {
+    return run("token", "create", tenant, "--role", role, "--json").parseColumn("token").getFirst();
+  }
+}

@@ -1,0 +1,186 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogPages;
+import dev.pawl.control.catalog.Mutation;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Route;
+import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.AwaitCatalog;
+import dev.pawl.protocol.NodeRequest.CatalogPage;
+import dev.pawl.protocol.NodeRequest.CopyStatus;
+import dev.pawl.protocol.NodeRequest.ReadCatalog;
+import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.replication.Replica;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the node's {@link CatalogCopy} up to date while replication does not, on the control loop.
+ *
+ * <p>That is the case while the catalog's leader is silent, or a peer has announced a newer version
+ * and the copy has stopped advancing. The node then asks its peers in turn for their versions, and
+ * reads a newer one from whichever has it. Every copy holds only committed versions, so any trusted
+ * one will do, also while the catalog has no leader.
+ */
+public final class CatalogFetcher {
+  private static final long POLL_INTERVAL_MILLIS = 250;
+  private static final long STALL_TIMEOUT_MILLIS = 1_000;
+  private static final long CALL_TIMEOUT_MILLIS = 1_500;
+
+  private final int nodeId;
+  private final IdentityStore identities;
+  private final CatalogCopy catalogCopy;
+  private final PeerMessenger peers;
+  private final Timers timers;
+  private final Set<Integer> polledIds = new HashSet<>();
+  private long announcedVersion;
+  private long replicatedVersion;
+  private long stalledMillis;
+  private int pollCount;
+  private boolean isFetching;
+
+  public CatalogFetcher(
+      int nodeId,
+      IdentityStore identities,
+      CatalogCopy catalogCopy,
+      PeerMessenger peers,
+      Timers timers) {
+    this.nodeId = nodeId;
+    this.identities = identities;
+    this.catalogCopy = catalogCopy;
+    this.peers = peers;
+    this.timers = timers;
+  }
+
+  public void start() {
+    timers.repeatWhile(POLL_INTERVAL_MILLIS, () -> !catalogCopy.isRemoved(), this::onTick);
+  }
+
+  /** See {@link PeerMessenger.Handler#onContact}. */
+  public void onContact(int peerId, long catalogVersion) {
+    catalogCopy.getLeaderLink().onContact(peerId);
+    announcedVersion = Math.max(announcedVersion, catalogVersion);
+    if (catalogVersion > getVersion() && !isFetching && isReplicationFailing()) {
+      pollPeer(peerId);
+    }
+  }
+
+  private void onTick() {
+    long version = catalogCopy.getReplicaVersion();
+    boolean isStalled = version < announcedVersion && version == replicatedVersion;
+    stalledMillis = isStalled ? stalledMillis + POLL_INTERVAL_MILLIS : 0;
+    replicatedVersion = version;
+    ClusterIdentity identity = identities.findIdentity();
+    if (identity != null && isReplicationFailing()) {
+      List<Integer> peerIds = getPeerIds(identity);
+      if (!peerIds.isEmpty()) {
+        pollPeer(peerIds.get(Math.floorMod(nodeId + pollCount++, peerIds.size())));
+      }
+    }
+  }
+
+  /**
+   * Replication cannot fail before the replica is open and loaded. An empty one that hears the
+   * leader is installing a snapshot, which may take long.
+   */
+  private boolean isReplicationFailing() {
+    return catalogCopy.isLoaded()
+        && (catalogCopy.getLeaderLink().isSilent()
+            || (stalledMillis >= STALL_TIMEOUT_MILLIS && getVersion() > 0));
+  }
+
+  /** Prefers the nodes that share a partition with this one, since it has connections to them. */
+  private List<Integer> getPeerIds(ClusterIdentity identity) {
+    List<Integer> peerIds =
+        catalogCopy.getCatalog().getAssignments().stream()
+            .map(Assignment::getHostIds)
+            .filter(hostIds -> hostIds.contains(nodeId))
+            .flatMap(List::stream)
+            .filter(id -> id != nodeId)
+            .distinct()
+            .toList();
+    return peerIds.isEmpty()
+        ? identity.nodes().stream().map(NodeSpec::id).filter(id -> id != nodeId).toList()
+        : peerIds;
+  }
+
+  private void pollPeer(int peerId) {
+    if (polledIds.add(peerId)) {
+      peers.call(
+          peerId,
+          Frames.NO_GROUP,
+          new AwaitCatalog(0),
+          CALL_TIMEOUT_MILLIS,
+          status -> onStatus(peerId, status),
+          _ -> polledIds.remove(peerId));
+    }
+  }
+
+  private void onStatus(int peerId, CopyStatus status) {
+    polledIds.remove(peerId);
+
+    if (status.leaderId() != Replica.NO_NODE && status.leaderId() != peerId) {
+      catalogCopy.onDetour(new Route(status.leaderId(), peerId));
+    }
+    if (!status.isTrusted()) {
+      return;
+    }
+    catalogCopy.onTrustedVersion(Math.max(status.version(), announcedVersion));
+    if (status.version() > getVersion() && !isFetching) {
+      isFetching = true;
+      readPages(peerId, new ReadCatalog(status.version(), 0), Catalog.EMPTY);
+    }
+  }
+
+  private void readPages(int peerId, ReadCatalog request, Catalog partial) {
+    read(
+        peerId,
+        request,
+        page -> {
+          Catalog extended = CatalogPages.applyPage(partial, page);
+          if (page.nextOffset() > 0) {
+            readPages(peerId, new ReadCatalog(page.version(), page.nextOffset()), extended);
+          } else {
+            readBinaries(peerId, extended.getReferencedBinaries().iterator(), extended);
+          }
+        });
+  }
+
+  private void readBinaries(int peerId, Iterator<String> hashes, Catalog partial) {
+    Catalog catalog = partial;
+    while (hashes.hasNext() && catalog.getVersion() > getVersion()) {
+      String sha256 = hashes.next();
+      BinaryRow known = catalogCopy.getCatalog().findBinary(sha256);
+      if (known == null) {
+        Catalog before = catalog;
+        read(
+            peerId,
+            new ReadCatalogBinary(before.getVersion(), sha256),
+            page -> readBinaries(peerId, hashes, CatalogPages.applyPage(before, page)));
+        return;
+      }
+      catalog = catalog.apply(List.of(new Mutation(known, false)));
+    }
+    isFetching = false;
+    catalogCopy.onFetched(catalog);
+  }
+
+  private void read(int peerId, NodeRequest<CatalogPage> request, Consumer<CatalogPage> onPage) {
+    peers.call(
+        peerId, Frames.NO_GROUP, request, CALL_TIMEOUT_MILLIS, onPage, _ -> isFetching = false);
+  }
+
+  private long getVersion() {
+    return catalogCopy.getCatalog().getVersion();
+  }
+}

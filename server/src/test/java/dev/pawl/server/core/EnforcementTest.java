@@ -1,0 +1,276 @@
+package dev.pawl.server.core;
+
+import static dev.pawl.server.core.TestCluster.assertFails;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
+import dev.pawl.protocol.CatalogRequest.NodePlacement;
+import dev.pawl.protocol.CatalogRequest.RemoveModule;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RevokeToken;
+import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.FindStream;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetUsage;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a successful change means on nodes that are cut off, dead or restarting. */
+class EnforcementTest {
+  private static final int PARTITION_COUNT = 14;
+
+  private TestCluster cluster;
+  private int leaderId;
+  private int streamId;
+  private CreateToken tokenRequest;
+  private Token token;
+
+  /** With 3 nodes the node that is cut off is a voter of the catalog, and with 7 a learner. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void changesReachANodeThatHasNoLinkToTheLeader(int nodeCount) {
+    createCluster(nodeCount);
+    int nodeId = findOtherNode(nodeCount == 3);
+    cluster.cutLink(leaderId, nodeId);
+
+    assertChangesAreInForceOn(nodeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesReachANodeWhoseLinkWorksInOneDirection(boolean hearsLeader) {
+    createCluster(7);
+    int nodeId = findOtherNode(false);
+    cluster.cutDirection(hearsLeader ? nodeId : leaderId, hearsLeader ? leaderId : nodeId);
+
+    assertChangesAreInForceOn(nodeId);
+  }
+
+  @Test
+  void newTokenAndStreamWorkOnANodeThatHasNoLinkToTheLeader() {
+    createCluster(7);
+    int nodeId = findOtherNode(false);
+    int partition = findLedPartition(nodeId);
+    cluster.cutLink(leaderId, nodeId);
+    cluster.events.runFor(2_000);
+
+    CreateToken request = cluster.createTokenRequest("acme", Principal.Role.READ);
+    String tokenId = cluster.callNode(leaderId, request).id();
+    cluster.callNode(leaderId, cluster.createDeploy("new", false));
+
+    assertThat(authenticate(nodeId, request.secret()).tokenId()).isEqualTo(tokenId);
+    int newId = cluster.callNode(nodeId, new FindStream("acme", "new")).id();
+    assertFails(
+        ErrorCode.NOT_FOUND,
+        "has no instance",
+        () -> cluster.callPartition(nodeId, partition, createRead(newId, partition)));
+  }
+
+  @Test
+  void changesSucceedBesideADeadNodeWhichNeverAcceptsTheRevokedToken() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    cluster.events.runFor(60_000);
+    cluster.kill(nodeId);
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    cluster.callNode(leaderId, new RemoveStream("acme", "s"));
+
+    cluster.isolate(List.of(nodeId));
+    cluster.start(nodeId);
+    cluster.events.runFor(5_000);
+
+    assertThat(getDefinitions(nodeId).findStream(streamId)).as("the stored stream").isNotNull();
+    assertThat(cluster.findProcess(nodeId).node.isCatalogCurrent()).isFalse();
+    assertFails(
+        ErrorCode.UNAVAILABLE, "caught up", () -> authenticate(nodeId, tokenRequest.secret()));
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "caught up",
+        () -> cluster.callNode(nodeId, new FindStream("acme", "s")));
+    cluster.heal();
+    cluster.waitUntilHealthy();
+    assertTokenIsRevokedOn(nodeId);
+  }
+
+  @Test
+  void wipedNodeRebuildsWhileTenantsCallItAndNeverAcceptsTheRevokedToken() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    cluster.wipe(nodeId);
+    cluster.isolate(List.of(nodeId));
+    cluster.start(nodeId);
+    List<CompletableFuture<Authentication>> attempts = new ArrayList<>();
+
+    for (int millis = 0; millis < 5_000; millis++) {
+      if (millis == 1_500) {
+        cluster.heal();
+      }
+      attempts.add(cluster.findProcess(nodeId).node.authenticate(tokenRequest.secret()));
+      cluster.events.runFor(1);
+    }
+
+    assertThat(cluster.waitUntilHealthy().members())
+        .allMatch(member -> member.replicaCount() == PARTITION_COUNT);
+    cluster.events.runFor(3_000);
+    assertThat(attempts).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void changeBesideUnavailablePartitionsIsUnknownUntilTheClusterHasFinishedIt() {
+    createCluster(7);
+    List<Integer> replicaIds =
+        cluster.callNode(1, new GetRouting()).replicaIdsByGroup().stream()
+            .skip(1)
+            .filter(ids -> !ids.contains(leaderId))
+            .findFirst()
+            .orElseThrow();
+    cluster.isolate(replicaIds.subList(0, 2));
+    ChangeId changeId =
+        cluster.await(cluster.submit(leaderId, Principal.OPERATOR, new BeginCatalogChange()));
+    RevokeToken revocation = new RevokeToken(token.id());
+    Runnable attempt =
+        () ->
+            cluster.await(cluster.submitChange(leaderId, Principal.OPERATOR, revocation, changeId));
+
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, "partitions, among them [", attempt);
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, "partitions", attempt);
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN, "partitions", () -> cluster.callNode(leaderId, revocation));
+    cluster.callNode(leaderId, new CreateTenant("unaffected"));
+
+    cluster.heal();
+    cluster.waitUntilHealthy();
+    cluster.kill(leaderId);
+    int survivorId = replicaIds.getFirst();
+    cluster.events.runUntil(
+        () -> !((Catalog) getDefinitions(survivorId)).getEnforcement().isPending(), 20_000);
+    cluster.attemptChange(revocation, changeId);
+    replicaIds.forEach(this::assertTokenIsRevokedOn);
+  }
+
+  @Test
+  void restartedNodeCatchesUpFromAPeerWhileTheCatalogIsDown() {
+    createCluster(7);
+    int nodeId = findOtherNode(false);
+    cluster.events.runFor(60_000);
+    cluster.kill(nodeId);
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    CreateToken request = cluster.createTokenRequest("acme", Principal.Role.SEND);
+    String tokenId = cluster.callNode(leaderId, request).id();
+    cluster.events.runFor(100);
+    cluster.callNode(leaderId, new ListNodes()).nodes().stream()
+        .filter(NodePlacement::isCatalogVoter)
+        .limit(3)
+        .forEach(voter -> cluster.kill(voter.id()));
+
+    cluster.start(nodeId);
+    cluster.events.runFor(5_000);
+
+    assertThat(authenticate(nodeId, request.secret()).tokenId()).isEqualTo(tokenId);
+    assertFails(ErrorCode.UNAVAILABLE, "token", () -> authenticate(nodeId, tokenRequest.secret()));
+  }
+
+  @Test
+  void onlyTheLeaderSaysWhetherANodeIsStillAMember() {
+    createCluster(3);
+    int staleId = findOtherNode(true);
+    cluster.isolate(List.of(staleId));
+    cluster.start(4);
+    cluster.callNode(leaderId, new AddNodes(List.of(TestCluster.getSpec(4))));
+
+    assertThat(cluster.callNode(staleId, new GetClusterStatus()).members()).hasSize(3);
+    assertFails(ErrorCode.NOT_LEADER, "lead", () -> cluster.callNode(staleId, new ListNodes()));
+    assertThat(cluster.callNode(leaderId, new ListNodes()).nodes()).hasSize(4);
+    cluster.isolate(List.of(leaderId));
+    assertFails(ErrorCode.NOT_LEADER, "lead", () -> cluster.callNode(leaderId, new ListNodes()));
+  }
+
+  private void assertChangesAreInForceOn(int nodeId) {
+    Authentication session = authenticate(nodeId, tokenRequest.secret());
+
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    assertThat(cluster.findProcess(nodeId).node.isValid(session)).isFalse();
+    assertThat(cluster.findProcess(nodeId).revocationCount).isPositive();
+
+    cluster.callNode(leaderId, new RemoveModule("acme", "s", "m"));
+    assertThat(getDefinitions(nodeId).findStream(streamId).modules()).isEmpty();
+
+    cluster.callNode(leaderId, cluster.createDeploy("s", false));
+    cluster.callNode(leaderId, new RemoveStream("acme", "s"));
+    assertThat(getDefinitions(nodeId).findStream(streamId)).isNull();
+    int partition = findLedPartition(nodeId);
+    assertFails(
+        ErrorCode.NOT_FOUND,
+        "no stream",
+        () -> cluster.callPartition(nodeId, partition, new GetUsage(streamId)));
+  }
+
+  private void createCluster(int nodeCount) {
+    cluster = TestCluster.createHealthy(nodeCount, PARTITION_COUNT);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.callCatalog(cluster.createDeploy("s", false));
+    streamId = cluster.callCatalog(new DescribeStream("acme", "s")).id();
+    tokenRequest = cluster.createTokenRequest("acme", Principal.Role.SEND);
+    token = cluster.callCatalog(tokenRequest);
+    cluster.events.runFor(15_000);
+    leaderId = cluster.getCatalogLeaderId();
+  }
+
+  private int findOtherNode(boolean isVoter) {
+    return cluster.callNode(leaderId, new ListNodes()).nodes().stream()
+        .filter(node -> node.id() != leaderId && node.isCatalogVoter() == isVoter)
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+
+  private int findLedPartition(int nodeId) {
+    return cluster.callNode(nodeId, new GetNodeStatus()).ledGroupIds().getFirst();
+  }
+
+  private GetInstance createRead(int targetStreamId, int partition) {
+    Partitioner partitioner = getDefinitions(leaderId).getPartitioner();
+    String key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(Integer::toString)
+            .filter(
+                text -> partitioner.getPartition(targetStreamId, text.getBytes(UTF_8)) == partition)
+            .findFirst()
+            .orElseThrow();
+    return new GetInstance(targetStreamId, "m", key);
+  }
+
+  private void assertTokenIsRevokedOn(int nodeId) {
+    assertFails(
+        ErrorCode.UNAUTHENTICATED, "revoked", () -> authenticate(nodeId, tokenRequest.secret()));
+  }
+
+  private Authentication authenticate(int nodeId, String secret) {
+    return cluster.await(cluster.findProcess(nodeId).node.authenticate(secret));
+  }
+
+  private Definitions getDefinitions(int nodeId) {
+    return cluster.findProcess(nodeId).node.findDefinitions();
+  }
+}
