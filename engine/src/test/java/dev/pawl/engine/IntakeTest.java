@@ -185,6 +185,8 @@ class IntakeTest {
     overBudget.replica.hasCapacity = false;
 
     resumeAfterEviction(overBudget);
+    // The timers wait as long as the partition had no capacity.
+    overBudget.advanceMillis(520);
 
     assertThat(overBudget.readOutputs()).hasSize(EVICTED_INSTANCE_COUNT);
   }
