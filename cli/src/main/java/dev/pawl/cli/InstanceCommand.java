@@ -99,7 +99,7 @@ final class InstanceCommand {
                 name.stream(),
                 name.module(),
                 instance -> {
-                  if (!listsOnlyOutdated || instance.moduleVersion() < currentVersion) {
+                  if (!listsOnlyOutdated || instance.moduleVersion() != currentVersion) {
                     printer.printRow(Rows.describeInstance(instance));
                   }
                   listedCount.incrementAndGet();

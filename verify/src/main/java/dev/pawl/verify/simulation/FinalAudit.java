@@ -27,6 +27,7 @@ final class FinalAudit {
   private final InstanceReader reader;
   private final Set<Object> pending = new LinkedHashSet<>();
   private final Map<Shard, List<Instance>> instancesByShard = new HashMap<>();
+  private final Map<Shard, Long> outdatedCountsByShard = new HashMap<>();
 
   FinalAudit(Workload workload) {
     this.workload = workload;
@@ -63,10 +64,18 @@ final class FinalAudit {
           } else {
             Shard shard = new Shard(id.streamId(), workload.topology.getPartition(id));
             instance.ifPresent(getInstances(shard)::add);
+            if (instance.isPresent() && instance.get().moduleVersion() != getCurrentVersion(id)) {
+              outdatedCountsByShard.merge(shard, 1L, Long::sum);
+            }
             pending.remove(id);
           }
         },
         readAgain);
+  }
+
+  private int getCurrentVersion(InstanceId id) {
+    String stream = workload.topology.getStream(id.streamId()).name();
+    return workload.history.getDeployments(stream, id.module()).getLast().number();
   }
 
   private void readDeadLetters(Shard shard, List<DeadLetter> letters) {
@@ -90,18 +99,29 @@ final class FinalAudit {
   private void checkUsage(Shard shard, long deadLetterCount, Usage usage) {
     List<Instance> instances = getInstances(shard);
     long stateBytes = instances.stream().mapToLong(instance -> instance.state().length).sum();
-    List<Long> expected = List.of((long) instances.size(), stateBytes, 0L, deadLetterCount);
+    List<Long> expected =
+        List.of(
+            (long) instances.size(),
+            stateBytes,
+            0L,
+            deadLetterCount,
+            outdatedCountsByShard.getOrDefault(shard, 0L));
     List<Long> actual =
         usage.streams().stream()
             .filter(stream -> stream.streamId() == shard.streamId())
             .map(
                 s ->
-                    List.of(s.instanceCount(), s.stateBytes(), s.timerCount(), s.deadLetterCount()))
+                    List.of(
+                        s.instanceCount(),
+                        s.stateBytes(),
+                        s.timerCount(),
+                        s.deadLetterCount(),
+                        s.failedUpgradeCount()))
             .findFirst()
-            .orElse(List.of(0L, 0L, 0L, 0L));
+            .orElse(List.of(0L, 0L, 0L, 0L, 0L));
     Invariant.USAGE_MATCHES.require(
         actual.equals(expected),
-        "%s holds %s instances, state bytes, timers and dead letters, but reports %s",
+        "%s holds %s instances, state bytes, timers, dead letters and outdated instances, but reports %s",
         shard,
         expected,
         actual);

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** One deployment of {@code guest.wat}. Thread-safe. */
+/** A binary of {@code guest.wat}, and the version that first deploys it. Thread-safe. */
 record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
   private static final Map<String, byte[]> BINARIES_BY_TEXT = new ConcurrentHashMap<>();
   private static final String TEMPLATE = readTemplate();

@@ -60,7 +60,33 @@ final class History {
    */
   record Clear(Interval interval, @Nullable Read condition) {}
 
-  record Deployment(String stream, String module, GuestVersion version, Interval interval) {}
+  /**
+   * A deploy or rollback that added version {@code number}.
+   *
+   * @param version the binary, which may be that of an earlier deployment
+   */
+  record Deployment(
+      String stream,
+      String module,
+      int number,
+      Kind kind,
+      GuestVersion version,
+      int layout,
+      Interval interval) {
+    enum Kind {
+      DEPLOY,
+      ROLLBACK,
+      FORCED_ROLLBACK
+    }
+
+    boolean isForced() {
+      return kind == Kind.FORCED_ROLLBACK;
+    }
+
+    boolean resetsState() {
+      return version.resetsState() && version.number() == number;
+    }
+  }
 
   final List<Message> messages = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, Delivery>> deliveriesByPartition = new TreeMap<>();

@@ -10,6 +10,7 @@ import dev.pawl.verify.simulation.History.Deployment;
 import dev.pawl.verify.simulation.History.Page;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -54,14 +55,16 @@ final class HistoryChecker {
       repeatCallbacks(List.copyOf(deliveries.values()), knownAtNanos);
     }
     checkExactlyOnce();
-    VersionChecker versions = new VersionChecker();
+    Map<List<Deployment>, VersionChecker> checkersByModule = new LinkedHashMap<>();
     for (InstanceId instance : topology.getInstances()) {
       List<Step> steps = getSteps(instance);
       new InstanceChecker(instance, steps, history.getReads(instance), getClears(instance))
           .checkInstance();
-      versions.addInstance(instance, getDeployments(instance), steps, history.getReads(instance));
+      checkersByModule
+          .computeIfAbsent(getDeployments(instance), VersionChecker::new)
+          .addInstance(instance, steps, history.getReads(instance));
     }
-    versions.checkReplacements();
+    checkersByModule.values().forEach(VersionChecker::checkReplacements);
   }
 
   /** Returns, by output sequence, the first time at which a client knew it to be committed. */
@@ -235,7 +238,7 @@ final class HistoryChecker {
   private List<Clear> getClears(InstanceId instance) {
     List<Clear> clears = new ArrayList<>(history.getClears(instance));
     for (Deployment deployment : getDeployments(instance)) {
-      if (deployment.version().resetsState()) {
+      if (deployment.resetsState()) {
         clears.add(new Clear(deployment.interval(), null));
       }
     }
