@@ -27,6 +27,7 @@ class CrashConsistencyTest {
   private static final int SEED_COUNT = 100;
   private static final int BOOT_COUNT = 30;
   private static final int TRIALS_PER_OPERATION = 6;
+  private static final Duration FIRST_SCRUB_DURATION = Duration.ofSeconds(7);
   private static final int GROUP_COUNT = 3;
   private static final int KEY_COUNT = 7;
   private static final StorageConfig CONFIG =
@@ -85,6 +86,8 @@ class CrashConsistencyTest {
       }
       node.restart();
       checkRecoveredGroups();
+      node.runFor(FIRST_SCRUB_DURATION);
+      assertThat(node.getDamagedFileCount()).as("the count of damaged files").isZero();
     }
   }
 

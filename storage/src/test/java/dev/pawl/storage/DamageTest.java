@@ -170,7 +170,7 @@ class DamageTest {
     for (int trial = 0; trial < 1000; trial++) {
       node.kill();
       node.getDisk().restore(damagedDisk);
-      node.getDisk().failAfterChanges(trial % 25);
+      node.getDisk().failAfterChanges(trial % 35);
       try {
         node.getStore(1).read(view -> view.scan(TestNode.ALL_KEYS, 1), _ -> {});
         node.runFor(Duration.ofSeconds(1));

@@ -40,6 +40,11 @@ enum Fault {
   SLOW_DISK,
   HUNG_DISK,
   FULL_DISK,
+  /** Not even the reserve is free, so writes wait. */
+  OUT_OF_SPACE,
+  /** The node exits, and restarts without a power loss. */
+  FAILED_FSYNC,
+  FLIPPED_BIT,
   CLOCK_JUMP,
   /** All nodes are down for so long that ephemeral sources expire. */
   LONG_OUTAGE,
@@ -61,6 +66,7 @@ enum Fault {
   boolean losesData() {
     return this == EMPTY_DISK
         || this == OLD_DISK
+        || this == FLIPPED_BIT
         || this == ISOLATE_THEN_LOSE_DATA
         || this == STALE_LEADER_AND_OLD_DISK;
   }

@@ -147,6 +147,12 @@ final class FaultInjector {
       }
       case HUNG_DISK -> degradeDisks(fault, left, SimulatedDisk::setHung);
       case FULL_DISK -> degradeDisks(fault, left, SimulatedDisk::setFull);
+      case OUT_OF_SPACE -> {
+        long freeBytes = environment.getRandom().nextLong(100_000);
+        degradeDisks(fault, left, (disk, isOn) -> disk.setFreeBytes(isOn ? freeBytes : 1L << 40));
+      }
+      case FAILED_FSYNC -> failFsync(target);
+      case FLIPPED_BIT -> flipBit(target);
       case CLOCK_JUMP -> jumpClock(faultyClockMachine);
       case LONG_OUTAGE -> {
         machines.forEach(this::crash);
@@ -191,6 +197,23 @@ final class FaultInjector {
     }
   }
 
+  private void failFsync(Machine machine) {
+    machine.failNextFsync();
+    addFault(
+        "fail an fsync of " + machine,
+        () -> {
+          machine.crash();
+          machine.start();
+        });
+  }
+
+  private void flipBit(Machine machine) {
+    if (tryReserveDataLoss(machine)) {
+      faultCount++;
+      machine.flipBit();
+    }
+  }
+
   private void loseData(Machine machine, boolean isEmpty) {
     if (!tryReserveDataLoss(machine)) {
       return;
@@ -226,8 +249,10 @@ final class FaultInjector {
     machine.start();
   }
 
+  /** A flipped bit may empty a replica at any later time. */
   private boolean tryReserveDataLoss(Machine machine) {
-    if (!machine.equals(lastDataLossMachine) && !operator.hasRecoveredSince(lastDataLossNanos)) {
+    if (!machine.equals(lastDataLossMachine)
+        && (cluster.getMachines().stream().anyMatch(Machine::hasFlippedBit) || !operator.hasRecoveredSince(lastDataLossNanos))) {
       return false;
     }
     lastDataLossMachine = machine;

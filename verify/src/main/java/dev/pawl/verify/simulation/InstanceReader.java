@@ -88,9 +88,12 @@ final class InstanceReader {
           long stateHash = GuestModel.hashState(replay.storedState());
           workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
         },
-        failure ->
-            Client.requireExpected(
-                request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED));
+        failure -> {
+          if (failure.code() != ErrorCode.INTERNAL
+              || workload.cluster.getMachines().stream().noneMatch(Machine::hasFlippedBit)) {
+            Client.requireExpected(request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED);
+          }
+        });
   }
 
   /** Lists the module and partition of {@code id}, which reads each of their keys once. */

@@ -1,5 +1,8 @@
 package dev.pawl.verify.simulation;
 
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -9,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class Machine implements Scheduler {
   static final int MAX_CLOCK_OFFSET_MILLIS = 100;
 
+  private static final long MIN_START_FREE_BYTES = 256 << 10;
+
   private final Environment environment;
   private final Cluster cluster;
   private final NodeSpec spec;
   private final SimulatedDisk disk;
   private final int clockOffsetMillis;
   private long clockJumpMillis;
+  private boolean hasFlippedBit;
   private @Nullable NodeProcess process;
 
   Machine(Environment environment, Cluster cluster, int id) {
@@ -64,22 +70,77 @@ final class Machine implements Scheduler {
   void start() {
     if (process == null) {
       environment.addTrace("start " + this);
+      if (disk.getFreeBytes() < MIN_START_FREE_BYTES) {
+        disk.setFreeBytes(MIN_START_FREE_BYTES);
+      }
+      disk.setFatalErrorHandler(Machine::throwUnexpected);
       process = new NodeProcess(environment, cluster, this);
     }
   }
 
-  /** Loses unsynced writes. Peers see their connections close, or else only silence. */
+  /** Kills the process, and most often also cuts the power. */
   void crash() {
+    stopProcess(environment.drawBoolean(0.75));
+  }
+
+  /** Makes the running process's next fsync fail, at which it exits. */
+  void failNextFsync() {
     if (process != null) {
-      process.stop();
-      process = null;
-      disk.crash();
-      boolean closesConnections = environment.drawBoolean(0.5);
-      environment.addTrace("crash " + this + (closesConnections ? "" : " silently"));
-      if (closesConnections) {
-        cluster.getMachines().forEach(peer -> cluster.reportDisconnect(this, peer));
-      }
+      disk.failNextSync();
+      disk.setFatalErrorHandler(
+          error -> {
+            if (!String.valueOf(error.getMessage()).contains("simulated fsync")) {
+              throwUnexpected(error);
+            }
+            stopProcess(false);
+          });
     }
+  }
+
+  /** Flips a bit of a random file, in a byte that is not padding. */
+  void flipBit() {
+    List<Path> files = disk.listFiles(SimulatedDisk.DIRECTORY.resolve("data"));
+    if (files.isEmpty()) {
+      return;
+    }
+    Path file = environment.drawElement(files);
+    byte[] bytes = disk.readFile(file);
+    int[] offsets = IntStream.range(0, bytes.length).filter(offset -> bytes[offset] != 0).toArray();
+    if (offsets.length > 0) {
+      int offset = offsets[environment.getRandom().nextInt(offsets.length)];
+      environment.addTrace("flip a bit at offset " + offset + " of " + file + " on " + this);
+      disk.flipBit(file, offset);
+      hasFlippedBit = true;
+    }
+  }
+
+  /** Returns whether this disk, or a copy of it, may have damage that has not been found yet. */
+  boolean hasFlippedBit() {
+    return hasFlippedBit;
+  }
+
+  /** Peers see their connections close, or else only silence. */
+  private void stopProcess(boolean losesPower) {
+    if (process == null) {
+      return;
+    }
+    process.stop();
+    process = null;
+    if (losesPower) {
+      disk.crash();
+    } else {
+      disk.kill();
+    }
+    boolean closesConnections = environment.drawBoolean(0.5);
+    environment.addTrace(
+        (losesPower ? "crash " : "kill ") + this + (closesConnections ? "" : " silently"));
+    if (closesConnections) {
+      cluster.getMachines().forEach(peer -> cluster.reportDisconnect(this, peer));
+    }
+  }
+
+  private static void throwUnexpected(Throwable error) {
+    throw new IllegalStateException(error);
   }
 
   @Override

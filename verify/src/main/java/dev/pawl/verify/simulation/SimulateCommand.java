@@ -67,6 +67,7 @@ public final class SimulateCommand implements Callable<Integer> {
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     // The simulated nodes' own progress lines would bury the report.
     System.setProperty("org.slf4j.simpleLogger.log.dev.pawl.control", "warn");
+    System.setProperty("org.slf4j.simpleLogger.log.dev.pawl.storage", "off");
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, seedCount)
         .parallel()
