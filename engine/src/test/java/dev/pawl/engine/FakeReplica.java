@@ -28,6 +28,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
   HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
   long historyStartIndex = 1;
+  long damagedIndex = -1;
   long writtenBytes;
   boolean hasCapacity = true;
   boolean isHandingOver;
@@ -135,8 +136,12 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   public void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone) {
     long index = fromIndex;
     while (index >= historyStartIndex
+        && index != damagedIndex
         && visitor.visit(new LogEntry(index, 1, LogEntry.COMMAND, log.get((int) index - 1)))) {
       index--;
+    }
+    if (index == damagedIndex) {
+      visitor.onDamage("entry " + index + " is damaged");
     }
     storeCallbacks.add(onDone);
   }

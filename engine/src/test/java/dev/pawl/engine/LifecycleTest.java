@@ -193,6 +193,16 @@ class LifecycleTest {
   }
 
   @Test
+  void replayOfDamagedHistoryFailsInsteadOfCoveringLess() {
+    fixture.send(1, "k", "append a");
+    fixture.replica.damagedIndex = fixture.replica.log.size();
+    fixture.send(1, "k", "append b");
+
+    assertThat(fixture.getError(new ReplayInstance(1, "m", "k")))
+        .isEqualTo(ErrorCode.HISTORY_DAMAGED);
+  }
+
+  @Test
   void replayFailsWithoutRetainedCallbackUnlessTheResetIsRetained() {
     fixture.send(1, "k", "append a");
     fixture.replica.historyStartIndex = fixture.replica.log.size() + 1L;

@@ -94,7 +94,7 @@ final class ReplayRequests {
     Task.Progress runStep(ActiveStream stream) {
       if (history.findDamage() != null) {
         throw new PawlException(
-            ErrorCode.INTERNAL,
+            ErrorCode.HISTORY_DAMAGED,
             "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
                 .formatted(leader.partitionId(), history.findDamage()));
       }

@@ -252,7 +252,8 @@ final class FaultInjector {
   /** A flipped bit may empty a replica at any later time. */
   private boolean tryReserveDataLoss(Machine machine) {
     if (!machine.equals(lastDataLossMachine)
-        && (cluster.getMachines().stream().anyMatch(Machine::hasFlippedBit) || !operator.hasRecoveredSince(lastDataLossNanos))) {
+        && (cluster.getMachines().stream().anyMatch(Machine::hasFlippedBit)
+            || !operator.hasRecoveredSince(lastDataLossNanos))) {
       return false;
     }
     lastDataLossMachine = machine;

@@ -89,9 +89,10 @@ final class InstanceReader {
           workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
         },
         failure -> {
-          if (failure.code() != ErrorCode.INTERNAL
+          if (failure.code() != ErrorCode.HISTORY_DAMAGED
               || workload.cluster.getMachines().stream().noneMatch(Machine::hasFlippedBit)) {
-            Client.requireExpected(request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED);
+            Client.requireExpected(
+                request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED);
           }
         });
   }

@@ -1,11 +1,11 @@
 package dev.pawl.verify.simulation;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.storage.simulated.Scheduler;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What outlasts a node's process: its identity, disk and wall clock. */
