@@ -54,3 +54,9 @@ voids the clock's protection. A command now waits for the next second.
 - **Version numbers** skip only after an accepted loss. Skipping after every override would have shown users a version above 30,000 after a routine restart that lost nothing.
 - **Three more failures in 3,000 seeds.** A partition lost all its replicas before the catalog had recorded its start, so readiness now includes that record. An obsolete replica, kept for the sake of lost moves, could neither lead nor let the
   others start again. And the status was silent when every voter of the catalog was emptied during a change of its voters.
+- **A survivor that does not know the other.** Node 3 was down while node 4 replaced it, and nodes 1 and 2 were then emptied. Sent to node 3, the command never reached node 4, and had no effect. While the catalog has no leader, an emptied node now passes on the
+  nodes that its inviters list.
+
+## Checks
+
+We removed 24 rules one at a time, from the flag itself to the keeping of replicas after a lost move. Each removal failed a scripted test.

@@ -72,7 +72,8 @@ final class StatusReport {
           blocker.needsAcceptedLoss()
               ? "If the data cannot be brought back, run:"
               : "Restart node " + blocker.nodeId() + " or, if it is lost for good, run:");
-      lines.add("  " + blocker.command() + options);
+      lines.add(
+          "  " + ShellWords.getLauncher() + blocker.command().substring("pawl".length()) + options);
       lines.add(blocker.risk());
     }
     return lines;

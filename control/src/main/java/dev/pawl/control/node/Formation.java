@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,12 @@ public final class Formation {
   private final Timers timers;
   private final RandomGenerator random;
   private @Nullable PendingInit pendingInit;
+
+  /** The nodes that invitations have listed since the catalog last had a leader. */
+  private final Map<Integer, NodeSpec> invitedNodesById = new TreeMap<>();
+
+  /** Whether an invitation has listed other nodes than this node knew. */
+  private boolean isIntroductionDue;
 
   public Formation(
       int nodeId,
@@ -149,13 +156,18 @@ public final class Formation {
 
   public void invite(int peerId) {
     if (peerId != nodeId) {
-      peers.send(peerId, new ControlMessage.Invitation(identities.getIdentity()));
+      ClusterIdentity identity = identities.getIdentity().withNodes(getKnownNodes());
+      peers.send(peerId, new ControlMessage.Invitation(identity));
     }
   }
 
   public void onInvitation(ClusterIdentity invited) {
     if (invited.clusterId() == identities.getClusterId()) {
       invited.nodes().forEach(node -> identities.suggestAddress(node.id(), node.address()));
+      int knownCount = getKnownNodes().size();
+      invited.nodes().forEach(node -> invitedNodesById.put(node.id(), node));
+      int mergedCount = getKnownNodes().size();
+      isIntroductionDue |= mergedCount > Math.min(knownCount, invited.nodes().size());
     } else if (identities.findIdentity() == null && invited.hasNode(nodeId)) {
       if (invited.loopCount() != identities.getLoopCount()) {
         LOG.error(
@@ -171,6 +183,13 @@ public final class Formation {
       }
       identities.save(invited, this::openCatalog);
     }
+  }
+
+  /** Returns the cluster's nodes, and those that an outdated copy of the catalog may lack. */
+  List<NodeSpec> getKnownNodes() {
+    Map<Integer, NodeSpec> nodesById = new TreeMap<>(invitedNodesById);
+    identities.getIdentity().nodes().forEach(node -> nodesById.put(node.id(), node));
+    return List.copyOf(nodesById.values());
   }
 
   private void createCluster(InitCluster request, List<Long> bootIds) {
@@ -214,6 +233,15 @@ public final class Formation {
    */
   private void inviteVoters() {
     ReplicaStatus status = host.getStatus(Frames.CATALOG_GROUP);
+    if (status.leaderId() != Replica.NO_NODE) {
+      invitedNodesById.clear();
+      isIntroductionDue = false;
+    } else if (status.hasLostData() && isIntroductionDue) {
+      // Survivors whose catalogs differ in age may each invite this emptied node, and not know of
+      // one another. An operator's override must reach them all, whichever node receives it.
+      isIntroductionDue = false;
+      getKnownNodes().forEach(node -> invite(node.id()));
+    }
     ClusterIdentity.Genesis genesis = identities.getIdentity().genesis();
     List<Integer> voterIds =
         genesis != null ? genesis.voterIds() : status.membership().getAllVoters();

@@ -74,7 +74,7 @@ public final class OverrideService {
   }
 
   public void proceedWithout(Responder responder, ProceedWithout request) {
-    List<Integer> memberIds = identities.getIdentity().nodes().stream().map(NodeSpec::id).toList();
+    List<Integer> memberIds = formation.getKnownNodes().stream().map(NodeSpec::id).toList();
     if (request.nodeIds().isEmpty()) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "nodeIds is empty");
     }

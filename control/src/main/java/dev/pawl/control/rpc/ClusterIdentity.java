@@ -21,6 +21,10 @@ public record ClusterIdentity(
   /** The part of a new cluster's catalog that its nodes do not determine. */
   public record Genesis(Partitioner partitioner, List<Integer> voterIds) {}
 
+  public ClusterIdentity withNodes(List<NodeSpec> newNodes) {
+    return new ClusterIdentity(clusterId, loopCount, newNodes, initialBootIds, genesis);
+  }
+
   public boolean hasNode(int nodeId) {
     return nodes.stream().anyMatch(node -> node.id() == nodeId);
   }

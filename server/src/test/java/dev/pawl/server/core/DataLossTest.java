@@ -4,11 +4,13 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ErrorCode;
@@ -26,6 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters in which most replicas of a group have lost their disks. */
 class DataLossTest {
@@ -163,6 +167,30 @@ class DataLossTest {
     runPrintedCommand(survivorId);
     cluster.waitUntil(status -> status.isHealthy() && status.movingPartitionCount() == 0);
     deploy("s");
+  }
+
+  /** Node 3 has the oldest catalog, and does not know node 4, which has the newest. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void catalogContinuesFromANodeThatTheStaleSurvivorDoesNotList(int commandNodeId) {
+    createCluster(3, 2);
+    cluster.kill(3);
+    cluster.start(4);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.events.runFor(60_000);
+    cluster.callCatalog(new CreateTenant("kept"));
+
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.isolate(List.of(4));
+    IntStream.of(1, 2, 3).forEach(cluster::start);
+    cluster.events.runFor(3_000);
+    cluster.isolate(List.of());
+    cluster.events.runFor(5_000);
+    runPrintedCommand(commandNodeId);
+
+    assertThat(cluster.waitUntilHealthy().members()).hasSize(4);
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(2);
   }
 
   @Test
