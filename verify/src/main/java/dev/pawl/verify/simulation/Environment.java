@@ -32,6 +32,8 @@ final class Environment {
       new TreeMap<>(Map.of(0L, START_EPOCH_MILLIS));
   private final RandomGenerator random;
   private long nowNanos;
+  private long commonClockErrorMillis;
+  private long maxCommonClockErrorMillis;
   private long scheduledCount;
   private long fingerprint;
 
@@ -65,6 +67,20 @@ final class Environment {
   void skipWallTime(long millis) {
     originMillisByTime.put(
         nowNanos, toEpochMillis(nowNanos) - TimeUnit.NANOSECONDS.toMillis(nowNanos) + millis);
+  }
+
+  /** Returns how far the wall clocks of all machines are ahead. */
+  long getCommonClockErrorMillis() {
+    return commonClockErrorMillis;
+  }
+
+  long getMaxCommonClockErrorMillis() {
+    return maxCommonClockErrorMillis;
+  }
+
+  void setCommonClockErrorMillis(long errorMillis) {
+    commonClockErrorMillis = errorMillis;
+    maxCommonClockErrorMillis = Math.max(maxCommonClockErrorMillis, errorMillis);
   }
 
   RandomGenerator getRandom() {

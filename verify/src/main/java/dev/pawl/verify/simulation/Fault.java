@@ -46,8 +46,12 @@ enum Fault {
   FAILED_FSYNC,
   FLIPPED_BIT,
   CLOCK_JUMP,
-  /** All nodes are down for so long that ephemeral sources expire. */
+  /** All wall clocks jump together, and are later corrected. */
+  ALL_CLOCKS_JUMP,
+  /** All nodes are down for longer than a mark is kept. */
   LONG_OUTAGE,
+  /** All nodes stand still for so long that ephemeral sources expire. */
+  LONG_PAUSE,
   MEMBERSHIP_CHANGE,
   /**
    * A step in the replacement of the first three nodes, which then return with their first disks.

@@ -1,7 +1,6 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.Sources;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.verify.simulation.Network.Route;
@@ -154,13 +153,14 @@ final class FaultInjector {
       case FAILED_FSYNC -> failFsync(target);
       case FLIPPED_BIT -> flipBit(target);
       case CLOCK_JUMP -> jumpClock(faultyClockMachine);
+      case ALL_CLOCKS_JUMP -> addFault(fault.name(), ClockFaults.jumpAllClocks(environment));
       case LONG_OUTAGE -> {
         machines.forEach(this::crash);
-        long millis =
-            (long)
-                (Sources.EPHEMERAL_RETENTION_MILLIS * environment.getRandom().nextDouble(0.9, 1.5));
-        environment.addTrace("skip " + millis + " ms of wall-clock time");
-        environment.skipWallTime(millis);
+        ClockFaults.skipMarkRetention(environment, cluster);
+      }
+      case LONG_PAUSE -> {
+        faultCount++;
+        ClockFaults.skipMarkRetention(environment, cluster);
       }
       case MEMBERSHIP_CHANGE -> {
         faultCount++;

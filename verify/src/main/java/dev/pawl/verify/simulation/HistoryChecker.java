@@ -134,7 +134,9 @@ final class HistoryChecker {
               durability.getFirstAppendNanos(content.random()),
               Objects.requireNonNull(knownAtNanos.get(delivery.output().sequence())));
       long maxTimeMillis =
-          environment.toEpochMillis(interval.startNanos()) + Scenario.MAX_CLOCK_ERROR_MILLIS;
+          environment.toEpochMillis(interval.startNanos())
+              + Scenario.MAX_CLOCK_ERROR_MILLIS
+              + environment.getMaxCommonClockErrorMillis();
       Invariant.RECORDED_TIME.require(
           previousTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",

@@ -60,7 +60,10 @@ final class Machine implements Scheduler {
 
   @Override
   public long getEpochMillis() {
-    return environment.getEpochMillis() + clockOffsetMillis + clockJumpMillis;
+    return environment.getEpochMillis()
+        + environment.getCommonClockErrorMillis()
+        + clockOffsetMillis
+        + clockJumpMillis;
   }
 
   void setClockJumpMillis(long clockJumpMillis) {

@@ -98,6 +98,10 @@ final class NodeProcess implements NodeEnvironment, Clock {
     loops.forEach(loop -> loop.setPaused(!isRunning));
   }
 
+  void skipMonotonicTime(long millis) {
+    monotonicOriginNanos += Environment.toNanos(millis);
+  }
+
   void stop() {
     isRunning = false;
     pause(false);
