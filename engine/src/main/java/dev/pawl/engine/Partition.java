@@ -63,7 +63,9 @@ final class Partition implements StateMachine {
   @Override
   public boolean apply(long index, byte[] payload) {
     boolean wasWaiting = isWaitingToApply;
+    long previousMillis = state.getTimeMillis();
     isWaitingToApply = !applier.applyEntry(payload);
+    timerHold.onEntryApplied(previousMillis, loop.clock());
     if (wasWaiting) {
       // A replica that catches up may wait at the end of every turn, so this is its only chance.
       evict();

@@ -18,13 +18,19 @@ class TimeTest {
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "pause", "jump"})
+  @ValueSource(strings = {"restart", "handover", "pause", "jump"})
   void retriedMessagesGoBeforeTimersThatCameDueInAnOutage(String outage) {
     fixture.send(1, "reporting", REPORT);
     fixture.send(1, "silent", "timer 2 6000");
     switch (outage) {
       case "pause" -> fixture.pauseMillis(8_000);
       case "jump" -> fixture.epochMillis += 8_000;
+      case "handover" -> {
+        // The second replica restarts too, and applies the first leader's entry before it leads.
+        fixture.epochMillis += 8_000;
+        fixture.restart();
+        fixture.restart();
+      }
       default -> {
         fixture.epochMillis += 8_000;
         fixture.restart();

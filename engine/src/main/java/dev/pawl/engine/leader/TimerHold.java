@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -46,6 +47,19 @@ public final class TimerHold {
     if (Math.abs(epochMillis - state.getTimeMillis()) < DETECTION_MILLIS
         || (hasLeader && getGapMillis(nowNanos, epochMillis) < MIN_OUTAGE_MILLIS)) {
       onAvailable(nowNanos, epochMillis);
+    }
+  }
+
+  /**
+   * A replica that was down during an outage learns of it from the gap between two entries, once it
+   * has applied the second. The first had the time {@code previousMillis}.
+   */
+  public void onEntryApplied(long previousMillis, Clock clock) {
+    if (availableEpochMillis == 0) {
+      long ageMillis = Math.max(0, clock.getEpochMillis() - state.getTimeMillis());
+      extend(
+          clock.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis),
+          state.getTimeMillis() - previousMillis);
     }
   }
 
