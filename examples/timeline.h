@@ -51,6 +51,12 @@ static inline bool continues_spare_track(const Timeline *timeline, uint32_t time
                                        : elapsed < time - timeline->live_seconds;
 }
 
+/* A spare track that was ahead is stale once the live track reaches it: its time may have been wrong. */
+static inline bool catches_up_with_spare_track(const Timeline *timeline, uint32_t time) {
+  return timeline->spare_seconds > timeline->live_seconds && time >= timeline->spare_seconds &&
+         timeline->spare_seconds - timeline->live_seconds <= MAX_REPORT_INTERVAL_SECONDS;
+}
+
 /* Makes the rest of the latest gap's backlog count as repetitions. */
 static inline void close_gap(Timeline *timeline) {
   timeline->spare_seconds = timeline->gap_start_seconds = timeline->live_seconds;
@@ -80,6 +86,7 @@ static inline Step place_old_report(Timeline *timeline, Track *live, Track *spar
 
 /* Advances the track to which the report of `time` belongs. A new track starts as a copy of `live`. */
 static inline Step place_report(Timeline *timeline, Track *live, Track *spare, uint32_t time) {
+  if (catches_up_with_spare_track(timeline, time)) save_live_track(timeline, live, spare);
   if (time == timeline->live_seconds || time == timeline->spare_seconds) return (Step){0};
   uint32_t previous_time = timeline->live_seconds;
   if (continues_spare_track(timeline, time)) {

@@ -29,6 +29,11 @@ final class TimelineModel<T> {
 
   /** Returns false if the report of {@code time} belongs to no track. */
   boolean placeReport(long time) {
+    if (spareSeconds > liveSeconds
+        && time >= spareSeconds
+        && spareSeconds - liveSeconds <= MAX_REPORT_INTERVAL_SECONDS) {
+      saveLiveTrack();
+    }
     if (time == liveSeconds || time == spareSeconds) {
       return false;
     }

@@ -128,6 +128,19 @@ class DetectorExamplesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3_600, 3_603})
+  void reachingTheTimeOfAnEarlierGlitchRaisesNoAlert(int secondsAhead) throws Exception {
+    Trip trip = new Trip(REPORTS_PER_HOUR + 50);
+    for (int ordinal = 0; ordinal < trip.reports.size(); ordinal++) {
+      int odometerMeters = 125 * ordinal;
+      // 90 km/h at 32 liters per 100 km.
+      trip.mapInt(ordinal, 1, ODOMETER_OFFSET, _ -> odometerMeters)
+          .setFuel(ordinal, 1, 4_000 - ordinal * 2 / 5);
+    }
+    assertThat(getAlerts(FUEL_THEFT, trip.shiftTime(20, 1, secondsAhead))).isEmpty();
+  }
+
+  @ParameterizedTest
   @EnumSource
   void incidentAfterGlitchAlerts(Glitch glitch) throws Exception {
     for (Detector detector : Detector.values()) {
