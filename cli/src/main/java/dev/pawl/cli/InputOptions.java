@@ -92,6 +92,11 @@ final class InputOptions {
    * @param mayGrow see {@link CsvOptions#mayGrow}
    */
   RowReader open(Path file, boolean mayGrow) throws IOException {
+    return open(file, mayGrow, /* isVerbatim= */ false);
+  }
+
+  /** See {@link CsvOptions#isVerbatim}. */
+  RowReader open(Path file, boolean mayGrow, boolean isVerbatim) throws IOException {
     if (Files.isDirectory(file)) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a file");
     }
@@ -99,8 +104,8 @@ final class InputOptions {
     try {
       // A compressed file that is still being written fails its own checksum.
       return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-          ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false)
-          : open(input, mayGrow);
+          ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
+          : open(input, mayGrow, isVerbatim);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
@@ -118,7 +123,7 @@ final class InputOptions {
     }
   }
 
-  RowReader open(InputStream input, boolean mayGrow) throws IOException {
+  RowReader open(InputStream input, boolean mayGrow, boolean isVerbatim) throws IOException {
     KeySource keySource = getKeySource();
     BufferedReader reader = new BufferedReader(InputText.decode(input, encoding), BUFFER_SIZE);
     if ((format == null ? detectFormat(reader) : format) == Format.JSONL) {
@@ -129,7 +134,7 @@ final class InputOptions {
           "the input is not JSON, whose line 1 would start with '{' or '['; CSV needs --key-field"
               + " or --key");
     }
-    CsvOptions options = new CsvOptions(delimiter, headerLine, allowsTotalRow, mayGrow);
+    CsvOptions options = new CsvOptions(delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim);
     return new CsvRowReader(reader, keySource, options, ADVICE);
   }
 

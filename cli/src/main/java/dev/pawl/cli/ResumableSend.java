@@ -53,7 +53,10 @@ final class ResumableSend {
     source = producer.openSource(streamId, sourceName);
   }
 
+  /** May be called again with another reader, if the input did not match the marks. */
   void sendAll(RowReader reader) throws IOException {
+    runningChecksum.reset();
+    isAtEnd = false;
     for (CheckedRow held : verifyMarks(reader)) {
       if (!sendRow(held)) {
         return;
@@ -86,7 +89,7 @@ final class ResumableSend {
       if (row.sequence() > mark.sequence()) {
         heldRows.add(checked);
         heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
-      } else {
+      } else if (!row.isHeader()) {
         appliedCount++;
       }
       if (row.sequence() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
@@ -119,7 +122,9 @@ final class ResumableSend {
   }
 
   private boolean sendRow(CheckedRow checked) {
-    if (!tracker.acquirePermit()) {
+    if (checked.row().isHeader()) {
+      return true;
+    } else if (!tracker.acquirePermit()) {
       return false;
     }
     InputRow row = checked.row();

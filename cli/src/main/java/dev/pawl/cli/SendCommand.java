@@ -98,7 +98,15 @@ final class SendCommand extends OneStreamCommand {
       if (sourceName == null) {
         sendEphemeral(reader, producer.createSource(streamId), tracker);
       } else {
-        new ResumableSend(client, producer, streamId, sourceName, tracker).sendAll(reader);
+        ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, tracker);
+        try {
+          send.sendAll(reader);
+        } catch (PawlException e) {
+          if (e.getCode() != ErrorCode.SOURCE_MISMATCH || !isRereadable || tracker.hasStarted()) {
+            throw e;
+          }
+          resumeVerbatim(send, tracker, e);
+        }
       }
     } catch (IncompleteRowException e) {
       incompleteRow = e;
@@ -121,8 +129,26 @@ final class SendCommand extends OneStreamCommand {
     }
   }
 
+  /**
+   * Release 0.1.0 kept the spaces around CSV values. A source that it started continues so, because
+   * its marks and its instances have those keys.
+   */
+  private void resumeVerbatim(ResumableSend send, SendTracker tracker, PawlException mismatch)
+      throws IOException {
+    try (RowReader reader = input.open(file, mayGrow(), /* isVerbatim= */ true)) {
+      send.sendAll(reader);
+    } catch (PawlException e) {
+      throw tracker.hasStarted() ? e : mismatch;
+    }
+    getErr().println("Release 0.1.0 started this source, so its values keep their spaces.");
+  }
+
+  private boolean mayGrow() {
+    return sourceName != null && !isComplete;
+  }
+
   private RowReader openInput() throws IOException {
-    return input.open(file, /* mayGrow= */ sourceName != null && !isComplete);
+    return input.open(file, mayGrow());
   }
 
   private RowReader openForSending(boolean isRereadable) throws IOException {

@@ -128,6 +128,36 @@ class InputOptionsTest {
   }
 
   @Test
+  void valueThatEqualsTheKeyFieldDoesNotMakeItsRowTheHeader() {
+    assertThatThrownBy(
+            () -> readAll("Vehicle,Type\na,vehicle\nb,trailer\n", "--key-field", "vehicle"))
+        .hasMessageContaining("line 2: the header may be this line or line 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Engine log~0;800~1;900~                      | line 2: expected a header
+          Time;Speed, km/h~0;12,5~1;13,5~              | line 1: the delimiter may be ',' or ';'
+          Trips of May,~id,km~a,5~Trips of June,~id,km | line 5: line 4 looks like the title
+          """)
+  void refusesAnAmbiguousTable(String lines, String cause) {
+    assertThatThrownBy(() -> readAll(lines.replace('~', '\n'), "--key", "k"))
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Time;Speed, km/h~0;12~", "Time;Speed, km/h, mean~0;12~"})
+  void firstRowDecidesBetweenDelimitersOfTheHeader(String lines) throws IOException {
+    assertThat(readAll(lines.replace('~', '\n'), "--key", "k"))
+        .singleElement()
+        .asString()
+        .startsWith("2 k {\"Time\":\"0\",\"Speed, km/h");
+  }
+
+  @Test
   void followsTheColumnOrderOfEachJoinedExport() throws IOException {
     assertThat(readAll("n,id\n3,a\nid,n\nb,4\n", KEY_FIELD))
         .containsExactly("2 a {\"n\":\"3\",\"id\":\"a\"}", "4 b {\"id\":\"b\",\"n\":\"4\"}");
@@ -264,7 +294,7 @@ class InputOptionsTest {
   }
 
   private static RowReader open(InputStream input, String... options) throws IOException {
-    return CommandLine.populateCommand(new InputOptions(), options).open(input, false);
+    return CommandLine.populateCommand(new InputOptions(), options).open(input, false, false);
   }
 
   private static List<String> readAll(String input, String... options) throws IOException {

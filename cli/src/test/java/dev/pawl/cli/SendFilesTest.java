@@ -60,6 +60,28 @@ class SendFilesTest extends ClientCommandsTestBase {
     assertThat(getState("1")).isEqualTo("{\"id\":1,\"n\":1}{\"id\":1,\"n\":2}{\"id\":1,\"n\":3}");
   }
 
+  @Test
+  void resumesAFileThatTheFirstReleaseSentVerbatim() throws IOException {
+    // The lines and messages that release 0.1.0 made of sentRows.
+    String sentMessages =
+        """
+
+        {"n":"1","id":" van-1"}
+        {"n":"n","id":" id"}
+        {"n":"2 ","id":" van-1"}
+        """;
+    String sentRows = "n, id\n1, van-1\nn, id\n2 , van-1\n";
+    send(writeFile("log.jsonl", sentMessages)).assertSuccess();
+
+    Path file = writeFile("log.csv", sentRows + "n, id\n3, van-1\n");
+    assertThat(send(file).assertSuccess().out()).contains("1 applied, 2 duplicate");
+    assertThat(send(file).assertSuccess().out()).contains("0 applied, 3 duplicate");
+    assertThat(getState(" van-1"))
+        .endsWith("\"2 \",\"id\":\" van-1\"}{\"n\":\"3\",\"id\":\" van-1\"}");
+    assertThat(getState(" id")).isEqualTo("{\"n\":\"n\",\"id\":\" id\"}");
+    send(writeFile("log.csv", sentRows + "n, id\n4, van-1\n")).assertFailure("SOURCE_MISMATCH");
+  }
+
   private CommandResult send(Path file, String... options) {
     String[] arguments = {
       "send", stream, "--file", file.toString(), "--key-field", "id", "--source", "log"

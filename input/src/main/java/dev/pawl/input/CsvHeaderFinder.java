@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,12 @@ final class CsvHeaderFinder {
   /** Returns the header, or null if the input is blank. The input stays at its start. */
   @Nullable Candidate findHeader() throws IOException {
     input.mark(MAX_PREFIX_CHARS + 1);
+    Candidate header = readThroughHeader();
+    input.reset();
+    return header;
+  }
+
+  private @Nullable Candidate readThroughHeader() throws IOException {
     int firstLine = requireNonNullElse(options.headerLine(), 1);
     List<Candidate> candidates = List.of();
     Candidate header = null;
@@ -67,7 +74,6 @@ final class CsvHeaderFinder {
         header = candidates.stream().filter(this::isHeader).findFirst().orElse(null);
       }
     }
-    input.reset();
     if (prefix.toString().isBlank()) {
       return null;
     } else if (header == null && options.headerLine() != null) {
@@ -81,9 +87,63 @@ final class CsvHeaderFinder {
     } else if (header == null && keySource instanceof KeySource.Field field) {
       return findIgnoringCase(field.name(), candidates);
     } else if (header != null && (isNamed() || !hasNumber(header))) {
-      return header;
+      requireNoEarlierHeader(header, candidates);
+      return chooseDelimiter(header, candidates);
     }
-    return chooseHeaderAboveData(candidates.getFirst());
+    return chooseHeaderAboveData(
+        header != null && header.countNames() > 1 ? header : candidates.getFirst());
+  }
+
+  /** Below a header that has the key column in another case, a value may equal the key field. */
+  private void requireNoEarlierHeader(Candidate header, List<Candidate> candidates) {
+    if (options.headerLine() != null || !(keySource instanceof KeySource.Field field)) {
+      return;
+    }
+    for (Candidate earlier : candidates) {
+      if (earlier.lineNumber() < header.lineNumber()
+          && earlier.countNames() >= header.countNames()
+          && earlier.fields().stream().anyMatch(field.name()::equalsIgnoreCase)) {
+        builder.startRow(header.lineNumber());
+        throw builder.createError(
+            "the header may be this line or line %d; check the case of --key-field, or pass --header-line"
+                .formatted(earlier.lineNumber()));
+      }
+    }
+  }
+
+  /**
+   * Names and numbers contain commas more often than other delimiters. So if another one splits the
+   * header too, the first row decides.
+   */
+  private Candidate chooseDelimiter(Candidate header, List<Candidate> candidates)
+      throws IOException {
+    Candidate alternative =
+        candidates.stream()
+            .filter(other -> other.lineNumber() == header.lineNumber() && other.delimiter() != ',')
+            .filter(other -> other.countNames() > 1 && isHeader(other))
+            .findFirst()
+            .orElse(null);
+    if (header.delimiter() != ',' || alternative == null || !splitsFirstRow(alternative)) {
+      return header;
+    } else if (splitsFirstRow(header)) {
+      builder.startRow(header.lineNumber());
+      throw builder.createError(
+          "the delimiter may be ',' or '%c'; pass --delimiter".formatted(alternative.delimiter()));
+    }
+    return alternative;
+  }
+
+  /** Returns whether the record below {@code header} has a field for each of its names. */
+  private boolean splitsFirstRow(Candidate header) throws IOException {
+    Optional<Candidate> row;
+    int lineCount = 0;
+    do {
+      row =
+          parsePrefix(header.delimiter())
+              .filter(record -> record.lineNumber() > header.lineNumber())
+              .findFirst();
+    } while (row.isEmpty() && lineCount++ < MAX_TITLE_LINES && appendLine());
+    return row.isPresent() && row.get().fields().size() >= header.countNames();
   }
 
   /** Returns whether the user has identified the header, by its key column or its line. */
@@ -129,7 +189,8 @@ final class CsvHeaderFinder {
   }
 
   private Stream<Candidate> parsePrefix(char delimiter) {
-    CsvRecords records = new CsvRecords(new StringReader(prefix.toString()), delimiter, true);
+    CsvRecords records =
+        new CsvRecords(new StringReader(prefix.toString()), delimiter, options, true);
     Stream.Builder<Candidate> candidates = Stream.builder();
     try {
       for (CsvRecord record; (record = records.readRecord()) != null; ) {

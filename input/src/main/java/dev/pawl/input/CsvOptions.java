@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param headerLine the header's line number, or null to find the header
  * @param allowsTotalRow whether a last row that starts with a label such as "Total" is data
  * @param mayGrow whether a last row with no line break may be incomplete
+ * @param isVerbatim whether values keep their spaces and a repeated header is a row, as in the
+ *     checksums of a source that release 0.1.0 started
  */
 public record CsvOptions(
     @Nullable Character delimiter,
     @Nullable Integer headerLine,
     boolean allowsTotalRow,
-    boolean mayGrow) {}
+    boolean mayGrow,
+    boolean isVerbatim) {}

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import de.siegmar.fastcsv.reader.FieldModifiers;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
@@ -50,7 +51,7 @@ final class CsvRecords {
   private final EndTracker tracker;
   private final Iterator<CsvRecord> records;
 
-  CsvRecords(Reader input, char delimiter, boolean allowsUnclosedQuote) {
+  CsvRecords(Reader input, char delimiter, CsvOptions options, boolean allowsUnclosedQuote) {
     tracker = new EndTracker(input);
     records =
         CsvReader.builder()
@@ -61,7 +62,7 @@ final class CsvRecords {
             .maxBufferSize(MAX_RECORD_CHARS)
             .build(
                 CsvRecordHandler.builder()
-                    .fieldModifier(STRIP_UNQUOTED)
+                    .fieldModifier(options.isVerbatim() ? FieldModifiers.NOP : STRIP_UNQUOTED)
                     .maxFieldSize(MAX_RECORD_CHARS)
                     .maxRecordSize(MAX_RECORD_CHARS)
                     .build(),

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.pawl.protocol.PawlException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class CsvRowReader implements RowReader {
   private final Matcher totalLabelMatcher = TOTAL_LABEL.matcher("");
   private @Nullable CsvColumns columns;
   private @Nullable CsvRecord peekedRecord;
+  private List<String> headerNames = List.of();
+  private @Nullable CsvRecord lastTitle;
+  private @Nullable CsvRecord lastRow;
   private int titleCount;
 
   /** {@code keySource} is not an envelope. */
@@ -34,10 +38,11 @@ public final class CsvRowReader implements RowReader {
     builder = new RowBuilder(advice);
     CsvHeaderFinder.Candidate header =
         new CsvHeaderFinder(input, options, keySource, builder).findHeader();
-    records = new CsvRecords(input, header == null ? ',' : header.delimiter(), false);
+    records = new CsvRecords(input, header == null ? ',' : header.delimiter(), options, false);
     if (header != null) {
       CsvRecord record = requireNonNull(records.readRecord());
       for (; record.getStartingLineNumber() < header.lineNumber(); titleCount++) {
+        lastTitle = record;
         record = requireNonNull(records.readRecord());
       }
       readHeader(record);
@@ -56,9 +61,14 @@ public final class CsvRowReader implements RowReader {
       builder.startRow(record.getStartingLineNumber());
       if (options.mayGrow() && records.isUnterminated()) {
         throw new IncompleteRowException(record.getStartingLineNumber(), tryCreateRow(record));
+      } else if (options.isVerbatim()) {
+        InputRow row = createRow(record);
+        return CsvColumns.getNames(record).equals(headerNames) ? row.toHeader() : row;
       } else if (!requireNonNull(columns).isRepeatedHeader(record)) {
+        lastRow = record;
         return createRow(record);
       }
+      requireNoRepeatedTitle();
       readHeader(record);
     }
     return null;
@@ -72,7 +82,21 @@ public final class CsvRowReader implements RowReader {
 
   private void readHeader(CsvRecord header) {
     builder.startRow(header.getStartingLineNumber());
-    columns = new CsvColumns(CsvColumns.getNames(header), keySource, builder);
+    headerNames = CsvColumns.getNames(header);
+    columns = new CsvColumns(headerNames, keySource, builder);
+  }
+
+  /** A spreadsheet pads a title with delimiters, so that of a joined export reads as a row. */
+  private void requireNoRepeatedTitle() {
+    if (lastTitle != null && lastRow != null && countValues(lastRow) <= countValues(lastTitle)) {
+      throw builder.createError(
+          "line %d looks like the title of this second header; send each part by itself"
+              .formatted(lastRow.getStartingLineNumber()));
+    }
+  }
+
+  private static long countValues(CsvRecord record) {
+    return record.getFields().stream().filter(field -> !field.isBlank()).count();
   }
 
   private InputRow createRow(CsvRecord record) throws IOException {

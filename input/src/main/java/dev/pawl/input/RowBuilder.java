@@ -70,7 +70,8 @@ final class RowBuilder implements Closeable {
 
   InputRow finishRow(String key, byte[] payload) {
     long sequence = Math.max(lineNumber, lastSequence + 1);
-    InputRow row = new InputRow(lineNumber, sequence, checkText(key).getBytes(UTF_8), payload);
+    InputRow row =
+        new InputRow(lineNumber, sequence, checkText(key).getBytes(UTF_8), payload, false);
     Failure failure = row.toMessage().checkLimits();
     if (failure != null) {
       throw createTooLarge(failure.message());
