@@ -9,7 +9,7 @@ async function signIn() {
   try {
     const caller = await getJson(["caller"]);
     if (caller.role === "send") {
-      throw new Error("The console needs the role read or admin, but the token has the role send.");
+      throw new Error("The console needs the role read, consume or admin, not the role send.");
     }
     startConsole(caller);
   } catch (error) {

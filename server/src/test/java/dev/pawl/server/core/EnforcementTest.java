@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogPages;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.NodePlacement;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
@@ -64,6 +66,65 @@ class EnforcementTest {
     cluster.cutDirection(hearsLeader ? nodeId : leaderId, hearsLeader ? leaderId : nodeId);
 
     assertChangesAreInForceOn(nodeId);
+  }
+
+  @Test
+  void revocationReachesANodeWithoutPartitionsThroughAPeer() {
+    createCluster(7);
+    int nodeId = findOtherNode(false);
+    cluster.callNode(leaderId, new DrainNodes(List.of(nodeId), true));
+    cluster.waitUntil(status -> status.members().get(nodeId - 1).replicaCount() == 0);
+    Authentication session = authenticate(nodeId, tokenRequest.secret());
+    cluster.cutLink(leaderId, nodeId);
+
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+
+    assertThat(cluster.findProcess(nodeId).node.isValid(session)).isFalse();
+  }
+
+  @Test
+  void catalogOfSeveralPagesIsFetchedWhole() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    cluster.cutLink(leaderId, nodeId);
+    IntStream.range(0, 12_000)
+        .mapToObj(index -> new CreateTenant("%064d".formatted(index)))
+        .map(request -> cluster.submit(leaderId, Principal.OPERATOR, request))
+        .toList()
+        .forEach(cluster::await);
+
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+
+    Catalog fetched = (Catalog) getDefinitions(nodeId);
+    assertThat(new CatalogPages(fetched).readPage(0).nextOffset()).isPositive();
+    assertThat(fetched.getTenants()).hasSize(12_001);
+    assertThat(fetched.getReferencedBinaries())
+        .isNotEmpty()
+        .allMatch(sha256 -> fetched.findBinary(sha256) != null);
+  }
+
+  /** The tenants' syncs time out during the replay, and then no tenant calls again. */
+  @Test
+  void wipedNodeBecomesCurrentAfterASlowReplay() {
+    createCluster(7);
+    int nodeId = findOtherNode(false);
+    cluster.wipe(nodeId);
+    cluster.start(nodeId);
+    Node node = cluster.findProcess(nodeId).node;
+    cluster.events.runUntil(
+        () -> {
+          var _ = node.authenticate(tokenRequest.secret());
+          return node.getLoop(0).getReplicaStatuses().stream()
+              .anyMatch(status -> status.leaderId() != 0);
+        },
+        10_000);
+
+    IntStream.rangeClosed(1, 7).forEach(peerId -> cluster.cutDirection(nodeId, peerId));
+    cluster.events.runFor(3_000);
+    assertThat(node.isCatalogCurrent()).isFalse();
+    cluster.heal();
+
+    assertThat(cluster.waitUntilHealthy().members().get(nodeId - 1).replicaCount()).isPositive();
   }
 
   @Test
