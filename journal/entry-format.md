@@ -37,6 +37,18 @@ trap copies its input into its effect. That stores a trapped payload twice, whic
 that exist only until the first flush and in old history. The translation is one frozen class. A log written by 0.1.0 is a test resource, with the
 generations and states that 0.1.0 answered.
 
+## Cost
+
+One thread ran a leader and a follower in memory, with a guest that changes 2 of 64 state bytes, 48-byte payloads and 5,000 keys. The figures are the best of 25 rounds of thread
+CPU time per message, in three alternating runs on a busy machine. The new build also has the other changes of its round.
+
+| Build | Leader, ns | Follower, ns | Entry bytes |
+|---|---|---|---|
+| 0.1.0 | 509, 493, 514 | 228, 235, 241 | 82.0 |
+| Format 2 | 533, 893, 533 | 212, 375, 223 | 80.8 |
+
+Both sides of the second new run were slow by the same factor, which suggests a busy sibling core. Otherwise the leader pays about 25 ns more, and each of its two followers about 17 ns less.
+
 ## What went wrong
 
 - The first record of a new history epoch took its own step before the lost range was computed. With dense positions, the first lost generation was exactly that

@@ -51,3 +51,13 @@ which is the wrong result in the table's last row.
 Repeating the planner in the checker would repeat its mistakes. Instead each callback and read must satisfy the rules (the state's layout is the binary's; a conversion is in
 the current lineage, and skips only those that trap; an instance stays behind only for a reason) under some version that could be current at its time. The lowest
 such version then bounds every later observation in every partition, which is the old atomicity check.
+
+Five faults were planted in the planner, and run on seeds 1 to 80.
+
+| Planted fault | Seeds that fail |
+|---|---|
+| A version without `on_upgrade` takes a state that is left behind | 62 |
+| Every rollback is forced | 45 |
+| `--force` is ignored | 29 |
+| Idle instances on a withdrawn layout are not counted | 22 |
+| A withdrawn `on_upgrade` still runs | At least 19; the run was stopped when one seed did not end |

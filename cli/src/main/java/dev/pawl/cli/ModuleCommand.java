@@ -67,7 +67,7 @@ final class ModuleCommand {
           || versions.get(versions.size() - 2).layout() <= current.layout()) {
         return "";
       }
-      return ("%nInstances that a later on_upgrade has converted stay on their version. List them with"
+      return (" Instances that a later version has converted or created stay on that version. List them with"
               + " 'pawl instance list %s --outdated'. To pass their state to this version unchanged, run"
               + " 'pawl module rollback %s %d --force'.")
           .formatted(name, name, current.number());
@@ -76,7 +76,8 @@ final class ModuleCommand {
 
   @Command(
       name = "deploy",
-      description = "Deploys or replaces a module, and creates its stream if needed.")
+      description =
+          "Deploys or replaces a module, and creates its stream if needed. A repeat changes nothing.")
   static final class Deploy extends OneModule {
     @Parameters(index = "1", paramLabel = "FILE", description = "A .wasm or .wat file.")
     private Path file;
@@ -133,14 +134,7 @@ final class ModuleCommand {
           .getAdmin()
           .getModule(name.tenant(), name.stream(), name.module())
           .versions()
-          .forEach(
-              version ->
-                  printer.printRow(
-                      createRow(name, version)
-                          .add("layout", version.layout())
-                          .add(
-                              "rollback_to",
-                              version.isRollback() ? version.restoredNumber() : null)));
+          .forEach(version -> printer.printRow(createRow(name, version)));
     }
   }
 
@@ -159,7 +153,7 @@ final class ModuleCommand {
     @Option(
         names = "--force",
         description =
-            "Also returns the instances that a later on_upgrade converted, with their state unchanged.")
+            "Also returns the instances that have a later layout, with their state unchanged.")
     private boolean isForced;
 
     @Override

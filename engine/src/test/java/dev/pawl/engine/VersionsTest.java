@@ -8,7 +8,10 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,36 @@ class VersionsTest {
     fixture.changeCatalog(
         catalog -> catalog.addVersion(1, _ -> createVersion(9, "append $previous", 9)));
     assertThat(readInstance("hot")).isEqualTo("abv2 on 9");
+  }
+
+  /**
+   * Release 0.1.0 stored these rows, one key and value per line, after version 2 had converted one
+   * instance, trapped on a second, and not met a third.
+   */
+  @Test
+  void countsTheInstancesOfAStoreOfFormat1() throws IOException {
+    PartitionFixture upgraded = new PartitionFixture(1 << 20);
+    upgraded.replica.log.clear();
+    try (InputStream rows = getClass().getResourceAsStream("format-1-rows.base64")) {
+      Base64.Decoder decoder = Base64.getDecoder();
+      new String(rows.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .map(line -> line.split(" ", -1))
+          .forEach(row -> upgraded.replica.put(decoder.decode(row[0]), decoder.decode(row[1])));
+    }
+    upgraded.catalog.replaceModule(1, "write 2 b");
+    upgraded.restart();
+    assertThat(upgraded.getUsage())
+        .extracting("instanceCount", "deadLetterCount", "failedUpgradeCount")
+        .containsExactly(3L, 1L, 1L);
+
+    upgraded.flush();
+    upgraded.catalog.addVersion(1, number -> createVersion(number, "emit upgraded", 1));
+    upgraded.restart();
+    assertThat(upgraded.getUsage().failedUpgradeCount()).isOne();
+    assertThat(List.of("idle", "failed", "converted"))
+        .map(key -> upgraded.getInstance(key).moduleVersion())
+        .containsExactly(3, 3, 2);
   }
 
   private void deployUpgrade(String script) {

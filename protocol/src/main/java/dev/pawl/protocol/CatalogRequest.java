@@ -115,7 +115,8 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * Returns to an earlier version's binary, as a new version. A repeat changes nothing.
    *
    * @param version the version to return to, or 0 to undo the last deploy
-   * @param isForced whether instances that a later {@code on_upgrade} converted return too
+   * @param isForced whether instances that have a later layout return too, with their state
+   *     unchanged
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record RollBackModule(String tenant, String stream, String module, int version, boolean isForced)

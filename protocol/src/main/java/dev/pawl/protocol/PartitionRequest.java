@@ -210,7 +210,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record Usage(List<StreamUsage> streams) {}
 
-  /** {@code failedUpgradeCount} instances run an old version because {@code on_upgrade} trapped. */
+  /**
+   * {@code failedUpgradeCount} instances are left on an old version, because {@code on_upgrade}
+   * trapped or a rollback withdrew their layout.
+   */
   record StreamUsage(
       int streamId,
       long instanceCount,

@@ -33,6 +33,8 @@ public final class Rows {
         .add("version", version.number())
         .add("size_bytes", version.sizeBytes())
         .addTime("deployed_at", version.deployedAtMillis())
+        .add("layout", version.layout())
+        .add("rollback_to", version.isRollback() ? version.restoredNumber() : null)
         .add("sha256", version.sha256());
   }
 

@@ -260,7 +260,7 @@ paths:
       summary: Returns to an earlier version's binary, as a new version. A repeat changes nothing.
       parameters:
         - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy." }
-        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that a later on_upgrade converted, with their state unchanged." }
+        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -402,22 +402,26 @@ components:
         secret: { type: string }
     Module:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
         sha256: { type: string }
         size_bytes: { type: integer, format: int64 }
         deployed_at_millis: { type: integer, format: int64 }
+        layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
+        rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
     Deployment:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis, changed]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, changed]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
         sha256: { type: string }
         size_bytes: { type: integer, format: int64 }
         deployed_at_millis: { type: integer, format: int64 }
+        layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
+        rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
         changed: { type: boolean, description: "False if the module had this binary already, so that no version was added." }
     Stream:
       type: object
