@@ -33,4 +33,4 @@ Chicory is itself wrong on 14 of 2,000 seeds, so a long sweep against it cannot 
 - On the old code, the pairs pass, and so did the triples with three runs each: one sample per triple can miss. The pairs around casts fail within a second, which is why they get more samples.
 - The first C generator also passed on the old code. With shallower expressions, more i32 and i64 operands and 400 functions, both C and Rust fail on seed 0.
 
-One sweep with `-Dpawl.differential.scale=12` ran over 75 million chain cases in 10 minutes with no difference. 4,200 generated WebAssembly programs and 280 Rust programs of 400 functions also matched.
+One sweep with `-Dpawl.differential.scale=12` ran over 75 million chain cases in 10 minutes with no difference. 4,200 generated WebAssembly programs, and 280 Rust and 160 C programs of 400 functions also matched.

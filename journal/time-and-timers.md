@@ -19,6 +19,7 @@ Timers wait as long as the outage lasted, up to 10 s. The question was who knows
 
 Followers watch too, because the balancer often moves a leadership within a second of the first election after an outage. A follower's outage ends at a fresh entry and not
 at the election: the first draft used the election, and would have spent the hold while the winner was still applying its log.
+A replica that was itself down sees no gap in its turns, and the first version let a handover to it end the hold. It now takes the gap between the times of two entries.
 
 All timers wait, not only those that came due in the outage: one that is due 100 ms later races the same retry. A new leader adds 1 s, since a follower cannot see the time
 before its election timeout. A held stream and a full backlog are outages of one stream, and get the same rule in the task that is blocked by them.
