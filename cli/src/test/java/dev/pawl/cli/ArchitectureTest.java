@@ -6,6 +6,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -23,8 +24,9 @@ class ArchitectureTest {
           .importPackages("dev.pawl");
 
   /** The code that the simulator runs, whose every input must come through an interface. */
-  private static final String[] DETERMINISTIC_PACKAGES =
-      toPatterns("engine replication control server.core");
+  private static final DescribedPredicate<JavaClass> DETERMINISTIC_CLASSES =
+      resideInAnyPackage(toPatterns("storage engine replication control server.core"))
+          .and(DescribedPredicate.not(resideInAnyPackage(toPatterns("storage.local"))));
 
   private static final Pattern NONDETERMINISTIC_MEMBER =
       Pattern.compile(
@@ -77,15 +79,15 @@ class ArchitectureTest {
   @Test
   void deterministicCodeUsesNoThreadSocketOrFile() {
     noClasses()
-        .that()
-        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .that(DETERMINISTIC_CLASSES)
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("java.net..", "java.nio.channels..", "java.nio.file..", "io.netty..")
+        .resideInAnyPackage("java.net..", "java.nio.channels..", "io.netty..")
         .orShould()
         .dependOnClassesThat()
         .haveNameMatching(
             "java\\.lang\\.Thread|java\\.io\\.\\w*File\\w*|java\\.security\\.SecureRandom"
+                + "|java\\.nio\\.file\\.(?!Path$|\\w+Exception$).*|dev\\.pawl\\.storage\\.local\\..*"
                 + "|java\\.util\\.Timer|java\\.util\\.concurrent\\."
                 + "(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|ThreadLocalRandom|locks\\..*)")
         .check(CLASSES);
@@ -94,8 +96,7 @@ class ArchitectureTest {
   @Test
   void deterministicCodeUsesNoSystemClockOrRandomness() {
     noClasses()
-        .that()
-        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .that(DETERMINISTIC_CLASSES)
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(

@@ -1,6 +1,5 @@
 package dev.pawl.verify.faults;
 
-import dev.pawl.server.local.ClusterOperator.Watchdog;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +12,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -152,8 +150,8 @@ final class FaultInjector {
   }
 
   /**
-   * Runs the node on damaged files. It may stop once, if its next start then quarantines them.
-   * Damage that it has not found is wiped, so that no later fault loses a second copy.
+   * Runs the node on damaged files, at which it must not stop. Damage that it has not found is
+   * wiped, so that no later fault loses a second copy.
    */
   private void damageFiles(int nodeId, Damage damage) throws IOException, InterruptedException {
     cluster.waitUntilReady();
@@ -164,24 +162,13 @@ final class FaultInjector {
     damage.apply(files);
     cluster.start(nodeId);
 
-    var hasStopped = new AtomicBoolean();
-    Watchdog restartOnce =
-        () -> {
-          if (cluster.findProcess(nodeId).isEmpty() && !hasStopped.getAndSet(true)) {
-            cluster.start(nodeId);
-          }
-          requireAllRunning();
-        };
-    cluster.waitUntilReady(restartOnce);
-    sleepUpTo(6_000);
-    cluster.waitUntilReady(restartOnce);
+    cluster.waitUntilReady(this::requireAllRunning);
+    sleepUpTo(8_000);
+    boolean hasQuarantined = countQuarantines(nodeId) > quarantineCount;
+    cluster.waitUntilReady(this::requireAllRunning);
 
-    if (countQuarantines(nodeId) > quarantineCount) {
-      progress.accept(
-          "node %d found the damage %s"
-              .formatted(nodeId, hasStopped.get() ? "in a read" : "at its start"));
-    } else if (hasStopped.get()) {
-      throw new IOException("node " + nodeId + " exited by itself, and kept its damaged files");
+    if (hasQuarantined) {
+      progress.accept("node " + nodeId + " found the damage");
     } else {
       progress.accept("node " + nodeId + " ran on the damaged files");
       wipeDisk(nodeId);

@@ -176,8 +176,9 @@ final class FaultRun {
       try {
         replay = admin.replayInstance(tenant, STREAM, MODULE, key);
       } catch (PawlException e) {
-        // A replica that was rebuilt from a snapshot has no earlier history.
-        if (e.getCode() == ErrorCode.HISTORY_EXPIRED) {
+        // A replica that was rebuilt from a snapshot has no earlier history, and damaged history is
+        // not repaired.
+        if (e.getCode() == ErrorCode.HISTORY_EXPIRED || e.getCode() == ErrorCode.HISTORY_DAMAGED) {
           continue;
         }
         throw e;
