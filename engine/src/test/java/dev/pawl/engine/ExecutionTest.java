@@ -4,12 +4,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.EntryHeader;
+import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.InputCursor;
+import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WasmRuntime;
+import dev.pawl.sandbox.WatCompiler;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what a message's callbacks leave in the log. */
 class ExecutionTest {
@@ -47,6 +62,34 @@ class ExecutionTest {
         .isNotEqualTo(fixture.getInstance("k").state());
     assertThat(List.of("m", "second"))
         .allMatch(module -> fixture.call(new ReplayInstance(1, module, "k")).isMatch());
+  }
+
+  /** Release 0.1.0 logged such a timer as consumed, and later ones log it as trapped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timerWithoutExportReplaysAsItWasRecorded(boolean isTrapped) throws InvalidModuleException {
+    EntryWriter writer = new EntryWriter();
+    writer.open(new EntryHeader(0, 0, 0, 0));
+    Invocation timer = new Invocation().setEvent(Callback.TIMER, 1, new Slice());
+    writer.writeCheckpoint(new Checkpoint().open(1, 1, timer).setOutcome(isTrapped, false));
+    byte[] entry = writer.close();
+    RecordCursor record = new RecordCursor().openEntry(entry);
+    record.advance();
+    WasmRuntime runtime = new WasmRuntime();
+    byte[] wasm =
+        WatCompiler.compile(
+            "(module (memory (export \"memory\") 1) (func (export \"on_message\")))");
+
+    DetachedInstance.Result result =
+        new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY)
+            .run(
+                new CallbackContext(runtime.createExecutor()),
+                runtime.load(wasm),
+                "m",
+                new InputCursor(entry).copyInvocation(record),
+                CallbackContext.LogSink.DISCARD);
+
+    assertThat(result.trap() != null).isEqualTo(isTrapped);
   }
 
   @Test

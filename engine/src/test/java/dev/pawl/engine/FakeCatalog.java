@@ -26,11 +26,16 @@ final class FakeCatalog implements Definitions {
   }
 
   void resetModule(int streamId) {
+    resetModule(streamId, 1);
+  }
+
+  void resetModule(int streamId, int versionNumber) {
     define(
         streamId,
         false,
         List.of(
-            new ModuleDefinition(++lastModuleId, "m", List.of(createVersion(1, "emit upgraded")))));
+            new ModuleDefinition(
+                ++lastModuleId, "m", List.of(createVersion(versionNumber, "emit upgraded")))));
   }
 
   void addModule(int streamId, String name) {

@@ -3,11 +3,13 @@ package dev.pawl.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -175,26 +177,12 @@ class VersionsTest {
     assertThat(readInstance("hot")).isEqualTo("abv2 on 9");
   }
 
-  /**
-   * Release 0.1.0 stored these rows, one key and value per line, after version 2 had converted one
-   * instance, trapped on a second, and not met a third.
-   */
   @Test
   void countsTheInstancesOfAStoreOfFormat1() throws IOException {
-    PartitionFixture upgraded = new PartitionFixture(1 << 20);
-    upgraded.replica.log.clear();
-    try (InputStream rows = getClass().getResourceAsStream("format-1-rows.base64")) {
-      Base64.Decoder decoder = Base64.getDecoder();
-      new String(rows.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .map(line -> line.split(" ", -1))
-          .forEach(row -> upgraded.replica.put(decoder.decode(row[0]), decoder.decode(row[1])));
-    }
-    upgraded.catalog.replaceModule(1, "write 2 b");
-    upgraded.restart();
+    PartitionFixture upgraded = openStoreOfFormat1();
     assertThat(upgraded.getUsage())
         .extracting("instanceCount", "deadLetterCount", "failedUpgradeCount")
-        .containsExactly(3L, 1L, 1L);
+        .containsExactly(3L, 2L, 1L);
 
     upgraded.flush();
     upgraded.catalog.addVersion(1, number -> createVersion(number, "emit upgraded", 1));
@@ -203,6 +191,36 @@ class VersionsTest {
     assertThat(List.of("idle", "failed", "converted"))
         .map(key -> upgraded.getInstance(key).moduleVersion())
         .containsExactly(3, 3, 2);
+  }
+
+  @Test
+  void timerDeadLetterOfFormat1DoesNotFireAfterAReset() throws IOException {
+    PartitionFixture kept = openStoreOfFormat1();
+    PartitionFixture reset = openStoreOfFormat1();
+    reset.changeCatalog(catalog -> catalog.resetModule(1, 3));
+    var request = new ResubmitDeadLetter(1, kept.listDeadLetters().getFirst().sequence(), false);
+
+    assertThat(kept.getError(request)).isEqualTo(ErrorCode.CALLBACK_TRAPPED);
+    assertThat(reset.getError(request)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+
+  /**
+   * Release 0.1.0 stored these rows, one key and value per line. A timer had trapped, and then
+   * version 2 had converted one instance, trapped on a second, and not met a third.
+   */
+  private static PartitionFixture openStoreOfFormat1() throws IOException {
+    PartitionFixture upgraded = new PartitionFixture(1 << 20);
+    upgraded.replica.log.clear();
+    try (InputStream rows = VersionsTest.class.getResourceAsStream("format-1-rows.base64")) {
+      Base64.Decoder decoder = Base64.getDecoder();
+      new String(rows.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .map(line -> line.split(" ", -1))
+          .forEach(row -> upgraded.replica.put(decoder.decode(row[0]), decoder.decode(row[1])));
+    }
+    upgraded.catalog.replaceModule(1, "write 2 b");
+    upgraded.restart();
+    return upgraded;
   }
 
   private void deployUpgrade(String script) {
