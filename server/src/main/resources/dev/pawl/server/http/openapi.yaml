@@ -47,7 +47,7 @@ paths:
       - { name: subscription, in: path, required: true, schema: { type: string } }
     put:
       operationId: commitCursor
-      summary: Declares that all outputs up to the event id in the body are processed.
+      summary: Declares that all outputs up to the event id in the body are processed. It needs the role consume or admin.
       requestBody:
         required: true
         content:
@@ -127,7 +127,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
-      summary: Polls the health of every node, for a cluster-wide token with the role read or admin.
+      summary: Polls the health of every node, for a cluster-wide token with the role read, consume or admin.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -199,7 +199,7 @@ paths:
       operationId: createToken
       summary: Creates a token, whose secret is shown only here.
       parameters:
-        - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, admin] }, description: "What the token may do." }
+        - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -283,7 +283,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Prometheus metrics, for a cluster-wide token with the role read or admin.
+      summary: Prometheus metrics, for a cluster-wide token with the role read, consume or admin.
       responses:
         "200": { description: Success, content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -523,7 +523,7 @@ components:
       type: object
       required: [role, is_cluster_wide]
       properties:
-        role: { type: string, enum: [send, read, admin] }
+        role: { type: string, enum: [send, read, consume, admin] }
         is_cluster_wide: { type: boolean }
     Status:
       type: object
