@@ -76,7 +76,26 @@ These runs took 4 to 7 minutes each, on a shared 32-core machine, as the code wa
 | New, with the corrected operator | 6 | 24 | 241,978 | 6,702 | 6,923 | None |
 
 Seed 5 failed because of a wrong assumption of mine: that a stale replica's log is a prefix of what the source has read. The stale broker had
-been the leader, and had offsets 2511 to 2519 that it never replicated. The source stopped with "records before offset 2520 may be unread",
-which was right. The run's operator then reset the offset to 2520, which skips them, while the checker excused none. The operator now resets 200
-offsets lower, so such records must be applied or become dead letters. The seed does not fix the timing, so the second run of seed 5 need not
-have met the same case.
+been the leader, and had offsets 2511 to 2519 that it never replicated. The source stopped with "records before offset 2520 may be unread; reset
+to at most 2520". The run's operator reset the offset to 2520, which skips them. The first response, in the last two rows, was to let the operator
+reset 200 offsets lower. A review rejected that: the number came from knowing the workload, and a real operator had only an upper bound.
+
+## A lost leader epoch
+
+Kafka answers a question about a lost epoch with the end of an earlier one, which only bounds the divergence from above.
+
+| Option | Verdict |
+|---|---|
+| Stop, and name the upper bound | The obvious reset loses records, as seed 5 showed |
+| Read again from the log's start | Loses nothing, but the marks are in the lost epoch, so every retained record becomes a dead letter. Kept as the advice when nothing better is known |
+| Keep where each epoch that was read ended, and find the latest one that the log shares, as a follower does | Chosen. It is exact, needs no operator, and 32 epochs take under 700 bytes of metadata |
+
+The fault run's operator again does exactly what an error says.
+
+Three cases had been left undetected:
+
+| Case | Outcome |
+|---|---|
+| A source that has read nothing, and so has no epoch | Its position was the log's start. That moves back only when a stale replica is elected, and the source then follows it. The epoch of `ListOffsets` was rejected, because a clean election forgets an epoch without records |
+| A lost abort marker in the sink's topic | `DescribeProducers` shows the open records, and the sink aborts one more. `Admin.abortTransaction` needs a cluster permission, and would let a fenced sink abort its successor's transaction |
+| Retention up to exactly the committed offset | Stays. The broker's state is the same as after a clean election in an idle partition whose records have all expired |

@@ -1,5 +1,8 @@
 package dev.pawl.connectors;
 
+import static java.util.stream.Collectors.joining;
+import java.util.List;
+import java.util.Arrays;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.util.regex.Pattern;
@@ -12,31 +15,53 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *
  * <pre>
  * version 1: TOPIC_ID
- * version 2: 2 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID
+ * version 2: 2 TOPIC_ID FIRST_OFFSET IS_FIRST_OFFSET_ASSUMED HISTORY_ID EPOCH_END...
  * </pre>
  *
- * @param position a {@link LogPosition}, whose leader epoch identifies the log
+ * @param position a {@link LogPosition}, whose leader epoch identifies the log. It has no epoch
+ *     only if it was the log's start
  * @param firstOffset where the source first started, or where an operator last moved it forward to
  * @param isFirstOffsetAssumed whether {@code firstOffset} rests on the assumption that the source's
  *     name was new, which a mark in Pawl can refute
  * @param historyId the {@link HistoryMonitor history} of Pawl in which the records were
  *     acknowledged
+ * @param epochEnds the positions at which the last leader epochs before {@code position} ended,
+ *     latest first. They show where a log diverges that has lost the epoch of {@code position}
  */
 record Checkpoint(
-    String topicId, long position, long firstOffset, boolean isFirstOffsetAssumed, long historyId) {
+    String topicId,
+    long position,
+    long firstOffset,
+    boolean isFirstOffsetAssumed,
+    long historyId,
+    List<Long> epochEnds) {
+  private static final int MAX_EPOCH_END_COUNT = 32;
   private static final Pattern VERSION_1 = Pattern.compile("[\\w-]{22}");
   private static final Pattern VERSION_2 =
-      Pattern.compile("2 [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}");
+      Pattern.compile("2 [\\w-]{22} \\d{1,18} (true|false) \\d{1,18}( \\d{1,19})*");
+
+  Checkpoint {
+    epochEnds =
+        epochEnds.stream()
+            .filter(end -> LogPosition.getEpoch(end) < LogPosition.getEpoch(position))
+            .filter(end -> LogPosition.getOffset(end) <= LogPosition.getOffset(position))
+            .limit(MAX_EPOCH_END_COUNT)
+            .toList();
+  }
 
   /** Returns whether a source wrote {@code offset}. An operator's reset leaves no metadata. */
   static boolean isCheckpoint(OffsetAndMetadata offset) {
     return !offset.metadata().isEmpty();
   }
 
+  static boolean isVersion1(OffsetAndMetadata offset) {
+    return VERSION_1.matcher(offset.metadata()).matches();
+  }
+
   static Checkpoint parse(OffsetAndMetadata offset) {
     long position = LogPosition.of(offset);
-    if (VERSION_1.matcher(offset.metadata()).matches()) {
-      return new Checkpoint(offset.metadata(), position, 0, false, 0);
+    if (isVersion1(offset)) {
+      return new Checkpoint(offset.metadata(), position, 0, false, 0, List.of());
     }
     if (!VERSION_2.matcher(offset.metadata()).matches()) {
       throw new PawlException(
@@ -50,12 +75,14 @@ record Checkpoint(
         position,
         Long.parseLong(fields[2]),
         Boolean.parseBoolean(fields[3]),
-        Long.parseLong(fields[4]));
+        Long.parseLong(fields[4]),
+ Arrays.stream(fields).skip(5).map(Long::valueOf).toList());
   }
 
   OffsetAndMetadata toKafkaOffset() {
+    String prefix = "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId);
     return LogPosition.toKafkaOffset(
-        position, "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId));
+        position, epochEnds.stream().map(end -> " " + end).collect(joining("", prefix, "")));
   }
 
   long getOffset() {
@@ -63,24 +90,30 @@ record Checkpoint(
   }
 
   Checkpoint withPosition(long newPosition) {
-    return new Checkpoint(topicId, newPosition, firstOffset, isFirstOffsetAssumed, historyId);
+    return withPosition(newPosition, epochEnds);
   }
 
-  /** Returns this checkpoint at {@code offset}, which must not be after it. */
-  Checkpoint rewindTo(long offset) {
-    return offset == getOffset()
-        ? this
-        : withPosition(LogPosition.of(LogPosition.NO_EPOCH, offset));
+  /** After a truncation, {@code newPosition} may precede the first offset. */
+  Checkpoint withPosition(long newPosition, List<Long> newEpochEnds) {
+    long newFirstOffset = Math.min(firstOffset, LogPosition.getOffset(newPosition));
+    return new Checkpoint(
+        topicId, newPosition, newFirstOffset, isFirstOffsetAssumed, historyId, newEpochEnds);
+  }
+
+  /** Returns this checkpoint at {@code offset} of {@code log}, which must not be after it. */
+  Checkpoint rewindTo(long offset, PartitionLog log) {
+    return offset == getOffset() ? this : withPosition(log.fetchPosition(offset));
   }
 
   Checkpoint withHistoryId(long newHistoryId) {
-    return new Checkpoint(topicId, position, firstOffset, isFirstOffsetAssumed, newHistoryId);
+    return new Checkpoint(
+        topicId, position, firstOffset, isFirstOffsetAssumed, newHistoryId, epochEnds);
   }
 
   /** Returns the checkpoint after an operator's reset, which skips records if it moves forward. */
   Checkpoint resetTo(long newPosition) {
     long offset = LogPosition.getOffset(newPosition);
     long newFirstOffset = offset > getOffset() ? offset : Math.min(firstOffset, offset);
-    return new Checkpoint(topicId, newPosition, newFirstOffset, false, historyId);
+    return new Checkpoint(topicId, newPosition, newFirstOffset, false, historyId, epochEnds);
   }
 }

@@ -84,12 +84,11 @@ final class CheckpointStore implements AutoCloseable {
       OffsetAndMetadata offset = offsets.get(partition);
       Checkpoint checkpoint;
       if (offset != null && Checkpoint.isCheckpoint(offset)) {
-        checkpoint = Checkpoint.parse(offset);
+        checkpoint = parseCommit(partition, offset);
       } else {
         copies = copies == null ? readCopies() : copies;
         checkpoint = restoreCheckpoint(partition, offset, copies);
       }
-      checkTopicId(checkpoint.topicId());
       checkpoints.put(partition, checkpoint);
     }
     return checkpoints;
@@ -117,6 +116,15 @@ final class CheckpointStore implements AutoCloseable {
     producer.close(CLOSE_TIMEOUT);
   }
 
+  private Checkpoint parseCommit(TopicPartition partition, OffsetAndMetadata offset) {
+    Checkpoint checkpoint = Checkpoint.parse(offset);
+    checkTopicId(checkpoint.topicId());
+    // Without an epoch, a later truncation could not be detected.
+    return Checkpoint.isVersion1(offset) && offset.leaderEpoch().isEmpty()
+        ? checkpoint.withPosition(new PartitionLog(kafka, partition).fetchPosition(offset.offset()))
+        : checkpoint;
+  }
+
   /** {@code resetOffset} is the group's offset that an operator has set, if it has one. */
   private Checkpoint restoreCheckpoint(
       TopicPartition partition,
@@ -128,15 +136,16 @@ final class CheckpointStore implements AutoCloseable {
             ? parseStart(requireNonNull(copies.get(createKey("start"))), partition)
             : parseCopy(copy);
     checkTopicId(last.topicId());
+    PartitionLog log = new PartitionLog(kafka, partition);
     if (resetOffset != null) {
-      return last.resetTo(LogPosition.of(resetOffset));
+      return last.resetTo(log.fetchPosition(resetOffset.offset()));
     }
-    long startOffset = new PartitionLog(kafka, partition).fetchStartOffset();
+    long startOffset = log.fetchStartOffset();
     if (last.getOffset() < startOffset) {
       throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
     }
     // The marks decide what is a duplicate, so deleting the group still fills a new stream.
-    return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()));
+    return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
   }
 
   /** Returns the copies, after it has recorded the first start if this is it. */
@@ -182,7 +191,7 @@ final class CheckpointStore implements AutoCloseable {
     int index = partition.partition() + 1;
     long offset = index < fields.length ? Long.parseLong(fields[index]) : 0;
     return new Checkpoint(
-        fields[0], LogPosition.of(LogPosition.NO_EPOCH, offset), offset, offset > 0, 0);
+        fields[0], LogPosition.of(LogPosition.NO_EPOCH, offset), offset, offset > 0, 0, List.of());
   }
 
   private static Checkpoint parseCopy(String text) {

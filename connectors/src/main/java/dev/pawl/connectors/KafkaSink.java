@@ -1,5 +1,8 @@
 package dev.pawl.connectors;
 
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
@@ -39,7 +42,11 @@ final class KafkaSink {
   private static final Duration TRANSACTION_POLL_TIMEOUT = Duration.ofMillis(2);
 
   record Options(
-      String name, String topic, int streamId, String subscription, Set<String> acceptedLosses) {}
+      String name, String topic, int streamId, String subscription, Set<String> acceptedLosses) {
+    String getTransactionalId() {
+      return "pawl-sink-" + name;
+    }
+  }
 
   private final Options options;
   private final CursorTopic cursorTopic;
@@ -67,7 +74,7 @@ final class KafkaSink {
       PawlClient client, KafkaCluster kafka, Options options, BooleanSupplier isStopping) {
     Producer<byte[], byte[]> producer =
         kafka.createProducer(
-            Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pawl-sink-" + options.name()));
+            Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, options.getTransactionalId()));
     try (Admin admin = kafka.createAdmin()) {
       CursorTopic cursorTopic = new CursorTopic(kafka, options.name());
       cursorTopic.createIfMissing(admin, options.topic());
@@ -85,6 +92,7 @@ final class KafkaSink {
   private void copyUntil(PawlClient client, BooleanSupplier isStopping) {
     LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
     while (true) {
+      repeatUnmarkedAborts();
       ConsumerOptions consumerOptions =
           ConsumerOptions.of(options.streamId())
               .withSubscription(options.subscription())
@@ -98,6 +106,23 @@ final class KafkaSink {
         return;
       }
       committedRecords = outputTopic.verify(committedRecords, Set.of());
+    }
+  }
+
+  /**
+   * A marker ends all of a producer's open records in its partition, so aborting one more record
+   * replaces a lost marker. Unlike an admin client's abort, that is refused if this sink is fenced.
+   */
+  private void repeatUnmarkedAborts() {
+    for (TopicPartition partition :
+        outputTopic.findUnmarkedAborts(options.getTransactionalId(), committedRecords)) {
+      LOG.warn("Sink {} repeats an abort whose marker {} has lost", options.name(), partition);
+      producer.beginTransaction();
+      KafkaCluster.await(
+          producer.send(
+              new ProducerRecord<>(
+                  partition.topic(), partition.partition(), Bytes.EMPTY, Bytes.EMPTY)));
+      producer.abortTransaction();
     }
   }
 

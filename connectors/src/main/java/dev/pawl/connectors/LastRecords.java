@@ -39,6 +39,15 @@ record LastRecords(String topicId, List<Entry> entries) {
         .collect(joining("", topicId, ""));
   }
 
+  /** Returns the offset of the last record in {@code partition}, or -1. */
+  long getOffset(int partition) {
+    return entries.stream()
+        .filter(entry -> entry.partition() == partition)
+        .mapToLong(Entry::offset)
+        .findAny()
+        .orElse(-1);
+  }
+
   /** Returns these records, in which {@code laterEntries} replace those of their partitions. */
   LastRecords withEntries(Collection<Entry> laterEntries) {
     Map<Integer, Entry> entriesByPartition = new TreeMap<>();

@@ -49,6 +49,10 @@ final class LogPosition {
     return (int) (position >>> OFFSET_BITS) - 1;
   }
 
+  static boolean isSameEpoch(long position, long otherPosition) {
+    return getEpoch(position) == getEpoch(otherPosition);
+  }
+
   static long getOffset(long position) {
     return position & MAX_OFFSET;
   }

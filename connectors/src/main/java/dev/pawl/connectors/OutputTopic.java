@@ -1,5 +1,9 @@
 package dev.pawl.connectors;
 
+import java.util.ArrayList;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -95,6 +99,28 @@ final class OutputTopic {
     return new LastRecords(topicId, entries);
   }
 
+  /**
+   * Returns the partitions that have lost the marker of an aborted transaction of {@code
+   * transactionalId}, which must have no open one. Its next commit would include those records.
+   */
+  List<TopicPartition> findUnmarkedAborts(String transactionalId, LastRecords committed) {
+    long producerId = waitForMarkers(transactionalId).producerId();
+    List<TopicPartition> partitions = new ArrayList<>();
+    KafkaCluster.await(admin.describeProducers(verifiedEpochs.keySet()).all())
+        .forEach(
+            (partition, state) -> {
+              long committedOffset = committed.getOffset(partition.partition());
+              if (state.activeProducers().stream()
+                  .filter(producer -> producer.producerId() == producerId)
+                  .anyMatch(
+                      producer ->
+                          producer.currentTransactionStartOffset().orElse(-1) > committedOffset)) {
+                partitions.add(partition);
+              }
+            });
+    return partitions;
+  }
+
   /** Returns whether a partition has had an election since {@link #verify}. */
   boolean hasNewLeader() {
     return !fetchLeaderEpochs(List.copyOf(verifiedEpochs.keySet())).equals(verifiedEpochs);
@@ -103,6 +129,20 @@ final class OutputTopic {
   /** Returns whether {@code partition} existed at the last {@link #verify}. */
   boolean isVerified(int partition) {
     return partition < verifiedEpochs.size();
+  }
+
+  /** A producer's commit or abort returns before the coordinator has written the markers. */
+  private TransactionDescription waitForMarkers(String transactionalId) {
+    while (true) {
+      TransactionDescription transaction =
+          KafkaCluster.await(
+              admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+      if (transaction.state() != TransactionState.PREPARE_ABORT
+          && transaction.state() != TransactionState.PREPARE_COMMIT) {
+        return transaction;
+      }
+      LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+    }
   }
 
   private Map<TopicPartition, Optional<Integer>> fetchLeaderEpochs(

@@ -54,21 +54,29 @@ final class PartitionLog {
         epoch, _ -> LogPosition.getEpoch(fetchEpochEnd(epoch)) == epoch);
   }
 
-  /** Returns whether the log still has every record that preceded {@code position}. */
+  /**
+   * Returns whether the records that precede {@code position} are still the same. A position without
+   * an epoch was the log's start, which moves back only when a stale replica is elected.
+   */
   boolean hasPosition(long position) {
     int epoch = LogPosition.getEpoch(position);
-    return epoch == LogPosition.NO_EPOCH || fetchEpochEnd(epoch) >= position;
+    return epoch == LogPosition.NO_EPOCH
+        ? position == 0 || fetchStartOffset() >= LogPosition.getOffset(position)
+        : fetchEpochEnd(epoch) >= position;
   }
 
   /**
    * Returns the position of {@code offset} with the epoch of a record batch beside it, or with none
-   * if the log does not have the preceding offset.
+   * if it is not after the log's start. Fails if it is after the log's end.
    */
   long fetchPosition(long offset) {
     try (Consumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.seek(partition, Math.max(0, offset - 1));
-      while (KafkaCluster.fetchStartOffset(consumer, partition) < offset
-          && offset <= KafkaCluster.fetchEndOffset(consumer, partition)) {
+      while (KafkaCluster.fetchStartOffset(consumer, partition) < offset) {
+        long endOffset = KafkaCluster.fetchEndOffset(consumer, partition);
+        if (offset > endOffset) {
+          throw createDivergenceError("ends before offset " + offset, endOffset);
+        }
         OffsetAndMetadata next = consumer.poll(POLL_TIMEOUT).nextOffsets().get(partition);
         if (next != null && next.offset() >= offset) {
           return LogPosition.of(next.leaderEpoch().orElse(LogPosition.NO_EPOCH), offset);
@@ -76,6 +84,16 @@ final class PartitionLog {
       }
       return LogPosition.of(LogPosition.NO_EPOCH, offset);
     }
+  }
+
+  /** Reports that the log diverges from what was read, at or before {@code upperBoundOffset}. */
+  PawlException createDivergenceError(String cause, long upperBoundOffset) {
+    return new PawlException(
+        ErrorCode.SOURCE_MISMATCH,
+        ("Kafka partition %s %s, so records before offset %d may be unread; reset the group's"
+                + " offset to %d, which omits no record that Kafka retains, as docs/kafka.md"
+                + " describes")
+            .formatted(partition, cause, upperBoundOffset, fetchStartOffset()));
   }
 
   /**

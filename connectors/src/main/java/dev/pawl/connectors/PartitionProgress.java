@@ -1,5 +1,7 @@
 package dev.pawl.connectors;
 
+import java.util.ArrayList;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
@@ -25,19 +27,17 @@ final class PartitionProgress {
   private final PartitionLog log;
   private final Checkpoint start;
   private final ReadPosition readPosition;
+
+  /** Where each earlier leader epoch ended, latest first. */
+  private final List<Long> epochEnds;
+
   private long latestHistoryId;
 
   PartitionProgress(String group, PartitionLog log, Checkpoint checkpoint) {
     this.group = group;
     this.log = log;
-    // Without an epoch, a later truncation could not be detected.
-    boolean needsEpoch =
-        LogPosition.getEpoch(checkpoint.position()) == LogPosition.NO_EPOCH
-            && checkpoint.getOffset() > 0;
-    start =
-        needsEpoch
-            ? checkpoint.withPosition(log.fetchPosition(checkpoint.getOffset()))
-            : checkpoint;
+    start = checkpoint;
+    epochEnds = new ArrayList<>(checkpoint.epochEnds());
     readPosition = new ReadPosition(log, start.position());
     latestHistoryId = start.historyId();
   }
@@ -63,13 +63,28 @@ final class PartitionProgress {
 
   /** See {@link ReadPosition#advance}. */
   @Nullable LogRead advance(ConsumerRecords<byte[], byte[]> polled) {
-    return readPosition.advance(polled);
+    long position = getReadPosition();
+    LogRead read = readPosition.advance(polled);
+    if (read != null && !LogPosition.isSameEpoch(position, read.endPosition())) {
+      for (ConsumerRecord<byte[], byte[]> record : read.records()) {
+        addIfEpochEnd(position, LogPosition.of(record));
+        position = LogPosition.of(record) + 1;
+      }
+      addIfEpochEnd(position, read.endPosition());
+    }
+    return read;
+  }
+
+  private void addIfEpochEnd(long position, long nextPosition) {
+    if (!LogPosition.isSameEpoch(position, nextPosition)) {
+      epochEnds.addFirst(position);
+    }
   }
 
   /** {@code pendingPosition} is the first unacknowledged one, or {@link LogPosition#NONE}. */
   Checkpoint createCheckpoint(long pendingPosition) {
     return start.withPosition(
-        pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition);
+        pendingPosition == LogPosition.NONE ? getReadPosition() : pendingPosition, epochEnds);
   }
 
   /** Throws {@link RestartRequiredException} if Pawl may have lost acknowledged records. */
@@ -133,44 +148,56 @@ final class PartitionProgress {
           log.getPartition(),
           startOffset);
     }
-    return checkpoint.rewindTo(minOffset).withHistoryId(latestHistoryId);
+    return checkpoint.rewindTo(minOffset, log).withHistoryId(latestHistoryId);
   }
 
   /**
-   * Returns {@code checkpoint}, or the offset at which the log diverges from it. Fails if retention
-   * has dropped records after it, or if the log has lost its entire epoch, because Kafka then
-   * reports only an upper bound of the divergence.
+   * Returns {@code checkpoint}, or the position at which the log diverges from it. Fails if
+   * retention may have dropped records after that, or if the checkpoint does not show where it is.
    */
   private Checkpoint validateCheckpoint(Checkpoint checkpoint, long startOffset) {
     if (checkpoint.getOffset() < startOffset) {
       throw createExpiryError(group, log.getPartition(), checkpoint.getOffset(), startOffset);
     }
-    int epoch = LogPosition.getEpoch(checkpoint.position());
-    if (epoch == LogPosition.NO_EPOCH) {
-      long endOffset = log.fetchEndOffset();
-      if (checkpoint.getOffset() > endOffset) {
-        throw createDivergenceError("ends before offset " + checkpoint.getOffset(), endOffset);
+    long position = findSharedPosition(checkpoint, startOffset);
+    if (position != checkpoint.position()) {
+      LOG.warn(
+          "Kafka has replaced {} from offset {} on; Pawl keeps the effects of the lost records",
+          log.getPartition(),
+          LogPosition.getOffset(position));
+    }
+    return checkpoint.withPosition(position);
+  }
+
+  /** Finds the latest epoch that both logs have, as a Kafka follower does before it truncates. */
+  private long findSharedPosition(Checkpoint checkpoint, long startOffset) {
+    List<Long> readEnds = new ArrayList<>(checkpoint.epochEnds());
+    readEnds.addFirst(checkpoint.position());
+    long upperBoundOffset = checkpoint.getOffset();
+    for (long readEnd : readEnds) {
+      upperBoundOffset = Math.min(upperBoundOffset, LogPosition.getOffset(readEnd));
+      int epoch = LogPosition.getEpoch(readEnd);
+      if (epoch == LogPosition.NO_EPOCH) {
+        if (startOffset <= LogPosition.getOffset(readEnd)) {
+          return LogPosition.of(LogPosition.NO_EPOCH, startOffset);
+        }
+        break;
       }
-      return checkpoint;
+      long logEnd = log.fetchEpochEnd(epoch);
+      upperBoundOffset = Math.min(upperBoundOffset, LogPosition.getOffset(logEnd));
+      if (LogPosition.isSameEpoch(logEnd, readEnd)) {
+        long position = Math.min(readEnd, logEnd);
+        // For an epoch that retention has dropped, Kafka answers with the start of the log.
+        if (position == checkpoint.position()
+            || startOffset == 0
+            || LogPosition.getOffset(position) > startOffset) {
+          return position;
+        }
+        break;
+      }
     }
-    long epochEnd = log.fetchEpochEnd(epoch);
-    if (epochEnd >= checkpoint.position()) {
-      return checkpoint;
-    }
-    long epochEndOffset = LogPosition.getOffset(epochEnd);
-    // For an epoch that retention has dropped, Kafka answers with the start of the log.
-    if (LogPosition.getEpoch(epochEnd) != epoch
-        || (startOffset > 0 && epochEndOffset <= startOffset)) {
-      throw createDivergenceError(
-          "was truncated and has lost leader epoch " + epoch,
-          Math.min(epochEndOffset, checkpoint.getOffset()));
-    }
-    LOG.warn(
-        "Kafka has lost offsets {} to {} of {}, whose effects Pawl keeps",
-        epochEndOffset,
-        checkpoint.getOffset() - 1,
-        log.getPartition());
-    return checkpoint.withPosition(epochEnd);
+    throw log.createDivergenceError(
+        "was truncated at an unknown offset", Math.max(startOffset, upperBoundOffset));
   }
 
   /** Reports that the offsets from {@code offset} up to {@code startOffset} may be unapplied. */
@@ -181,13 +208,5 @@ final class PartitionProgress {
         ("Kafka does not retain the unacknowledged offsets {%s=%d} to %d; reset that partition's"
                 + " offset of group '%s' to %d to accept the loss, as docs/kafka.md describes")
             .formatted(partition, offset, startOffset - 1, group, startOffset));
-  }
-
-  private PawlException createDivergenceError(String cause, long upperBoundOffset) {
-    return new PawlException(
-        ErrorCode.SOURCE_MISMATCH,
-        ("Kafka partition %s %s, so records before offset %d may be unread; reset the group's"
-                + " offset to at most %3$d, as docs/kafka.md describes")
-            .formatted(log.getPartition(), cause, upperBoundOffset));
   }
 }

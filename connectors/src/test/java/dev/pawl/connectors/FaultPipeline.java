@@ -22,15 +22,9 @@ import org.apache.kafka.common.TopicPartition;
 final class FaultPipeline implements AutoCloseable {
   static final int PARTITION_COUNT = 4;
 
-  /**
-   * After a lost leader epoch, the operator resets the offset this far below the error's. A stale
-   * leader may have records that it never replicated, and a reset to the error's offset skips them.
-   */
-  private static final int REREAD_RECORD_COUNT = 200;
-
   private static final Pattern EXPIRY = Pattern.compile("does not retain.*?-(\\d+)=(\\d+)");
   private static final Pattern TRUNCATION =
-      Pattern.compile("Kafka partition \\S+-(\\d+) .* to at most (\\d+)");
+      Pattern.compile("Kafka partition \\S+-(\\d+) .* before offset (\\d+) may .* offset to (\\d+)");
   private static final Pattern SINK_LOSS = Pattern.compile("--accept-data-loss=(\\S+)");
 
   /** {@code options} are those that every connector needs. */
@@ -165,7 +159,7 @@ final class FaultPipeline implements AutoCloseable {
       long offset = Long.parseLong(truncation.group(2));
       long startOffset = new PartitionLog(kafka.getClients(), partition).fetchStartOffset();
       environment.checker().addTruncationReport(partition, offset, startOffset);
-      resetOffset(partition, Math.max(offset - REREAD_RECORD_COUNT, Math.min(offset, startOffset)));
+      resetOffset(partition, Long.parseLong(truncation.group(3)));
     } else {
       environment.checker().countEvent("other exits");
     }

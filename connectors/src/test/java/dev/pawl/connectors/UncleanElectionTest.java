@@ -1,5 +1,9 @@
 package dev.pawl.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.util.HashMap;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,7 +48,7 @@ class UncleanElectionTest extends ConnectorTestBase {
     Route stopped = createStream("stopped");
     Route uncommitted = createStream("uncommitted");
     List<Route> routes = List.of(running, stopped, uncommitted);
-    ChildJvm runningSource = startSource(running);
+    startSource(running);
     List<ChildJvm> otherSources = List.of(startSource(stopped), startSource(uncommitted));
 
     writeRounds(1, 1, routes);
@@ -72,18 +76,46 @@ class UncleanElectionTest extends ConnectorTestBase {
     kafka.commitOffset(stopped.tenant(), PARTITION, afterRound3);
     replaceLeader(PARTITION, 3, 2);
     writeRounds(5, 5, List.of());
-    checkLostEpochError(runningSource);
-    checkLostEpochError(startSource(stopped));
-
-    kafka.commitOffset(running.tenant(), PARTITION, new OffsetAndMetadata(KEY_COUNT));
-    startSource(running);
+    // Both go back to the end of round 1, since they cannot tell whether they have read round 2.
+    List<String> expectedLetters =
+        IntStream.range(KEY_COUNT, 2 * KEY_COUNT)
+            .mapToObj(offset -> TOPIC + "/0/" + offset + " OUTCOME_UNKNOWN")
+            .toList();
     waitForRounds(running, 1, 2, 3, 4, 5);
-    assertThat(readDeadLetters(KEY_COUNT))
-        .map(letter -> letter.substring(0, letter.indexOf(':')))
-        .containsExactlyElementsOf(
-            IntStream.range(KEY_COUNT, 2 * KEY_COUNT)
-                .mapToObj(offset -> TOPIC + "/0/" + offset + " OUTCOME_UNKNOWN")
-                .toList());
+    assertThat(readDeadLetterCodes()).isEqualTo(expectedLetters);
+    startSource(stopped);
+    waitForRounds(stopped, 1, 2, 3, 4, 5);
+    assertThat(readDeadLetterCodes().subList(KEY_COUNT, 2 * KEY_COUNT)).isEqualTo(expectedLetters);
+
+    // An offset of version 1 does not say where the earlier epoch ended.
+    String topicId = KafkaCluster.fetchTopicId(kafka.getAdmin(), TOPIC).toString();
+    kafka.commitOffset(
+        uncommitted.tenant(),
+        PARTITION,
+        new OffsetAndMetadata(lastCommit.offset(), lastCommit.leaderEpoch(), topicId));
+    checkFailure(startSource(uncommitted), "before offset 100 may be unread", "offset to 0,");
+  }
+
+  @Test
+  void sourceThatHasReadNothingFollowsTheLogStartOfStaleReplica() throws Exception {
+    Route route = createStream("unread");
+    TopicPartition partition = new TopicPartition("unread", 0);
+    createTopic("unread", Map.of(0, List.of(2, 3)));
+    writeRounds(partition, "", 1, 1);
+    kafka.stopNode(3);
+    writeRounds(partition, "", 2, 2);
+    kafka.deleteRecordsBefore(partition, 2 * KEY_COUNT);
+    ChildJvm source = startSource("unread", "--stream=" + route);
+    waitForCommitAtEnd("unread", partition);
+    source.stop();
+
+    // Round 3 gets the offsets before the one at which the source started.
+    replaceLeader(partition, 2, 3);
+    writeRounds(partition, "", 3, 4);
+    startSource("unread", "--stream=" + route);
+    waitForCommitAtEnd("unread", partition);
+    assertThat(readUncommittedOutputs(route)).hasSize(3 * KEY_COUNT);
+    waitForRounds(route, 1, 3, 4);
   }
 
   @Test
@@ -143,6 +175,37 @@ class UncleanElectionTest extends ConnectorTestBase {
     writeRoundThroughSink(route, 3);
   }
 
+  @Test
+  void sinkDoesNotCommitTheRecordsOfAnAbortWhoseMarkerIsLost() throws Exception {
+    Route route = createStream("aborted");
+    createTopic("pawl-cursor-aborted", Map.of(0, List.of(1)));
+    createTopic("aborted", Map.of(0, List.of(2, 3)));
+    TopicPartition partition = new TopicPartition("aborted", 0);
+    try (var earlierSink =
+        kafka.getClients().createProducer(Map.of("transactional.id", "pawl-sink-aborted"))) {
+      earlierSink.initTransactions();
+      earlierSink.beginTransaction();
+      earlierSink.send(new ProducerRecord<>("aborted", "aborted".getBytes(UTF_8), null)).get();
+      kafka.stopNode(3);
+      earlierSink.abortTransaction();
+    }
+    waitUntil("the marker is written", () -> !hasOpenTransaction(partition));
+    replaceLeader(partition, 2, 3);
+
+    try (var producer = client.createProducer()) {
+      int streamId = client.findStream(route.tenant(), route.stream()).id();
+      assertThat(producer.createSource(streamId).send("committed", new byte[0]))
+          .succeedsWithin(TestKafka.TIMEOUT);
+    }
+    startConnector("sink", "aborted", "aborted", "--stream=" + route);
+    waitUntil("the subscription is committed", () -> readUncommittedOutputs(route).isEmpty());
+    waitUntil("the marker is written", () -> !hasOpenTransaction(partition));
+    List<String> keys = new ArrayList<>();
+    kafka.readRecords(
+        List.of(partition), new HashMap<>(), record -> keys.add(new String(record.key(), UTF_8)));
+    assertThat(keys).containsExactly("committed");
+  }
+
   /** Returns once the sink has committed the outputs of {@code round}. */
   private void writeRoundThroughSink(Route route, int round) throws IOException {
     writeRounds("sunk-inputs", List.of(""), round, round);
@@ -199,8 +262,18 @@ class UncleanElectionTest extends ConnectorTestBase {
         .toList();
   }
 
-  private void checkLostEpochError(ChildJvm source) throws IOException {
-    checkFailure(source, "has lost leader epoch", "to at most 100");
+  /** Returns the origin and the error code of every dead letter. */
+  private static List<String> readDeadLetterCodes() {
+    List<String> letters = new ArrayList<>();
+    kafka.readRecords(
+        List.of(new TopicPartition("dead-letters", 0)),
+        new HashMap<>(),
+        record ->
+            letters.add(
+                getHeader(record, "pawl-origin")
+                    + " "
+                    + getHeader(record, "pawl-error").split(":", 2)[0]));
+    return letters;
   }
 
   private static int fetchLeaderId(TopicPartition partition) {
