@@ -1,10 +1,11 @@
 package dev.pawl.connectors;
 
 import static java.util.stream.Collectors.joining;
-import java.util.List;
-import java.util.Arrays;
+
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
@@ -76,11 +77,12 @@ record Checkpoint(
         Long.parseLong(fields[2]),
         Boolean.parseBoolean(fields[3]),
         Long.parseLong(fields[4]),
- Arrays.stream(fields).skip(5).map(Long::valueOf).toList());
+        Arrays.stream(fields).skip(5).map(Long::valueOf).toList());
   }
 
   OffsetAndMetadata toKafkaOffset() {
-    String prefix = "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId);
+    String prefix =
+        "2 %s %s %s %s".formatted(topicId, firstOffset, isFirstOffsetAssumed, historyId);
     return LogPosition.toKafkaOffset(
         position, epochEnds.stream().map(end -> " " + end).collect(joining("", prefix, "")));
   }

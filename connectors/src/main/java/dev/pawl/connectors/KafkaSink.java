@@ -1,12 +1,10 @@
 package dev.pawl.connectors;
 
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
@@ -20,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -55,8 +55,8 @@ final class PartitionLog {
   }
 
   /**
-   * Returns whether the records that precede {@code position} are still the same. A position without
-   * an epoch was the log's start, which moves back only when a stale replica is elected.
+   * Returns whether the records that precede {@code position} are still the same. A position
+   * without an epoch was the log's start, which moves back only when a stale replica is elected.
    */
   boolean hasPosition(long position) {
     int epoch = LogPosition.getEpoch(position);

@@ -42,8 +42,7 @@ final class ReadPosition {
       return null;
     }
     // The consumer's own validation misses a lost epoch if the log's earlier one ends no sooner.
-    if (!LogPosition.isSameEpoch(position, endPosition)
-        && !log.hasPosition(position)) {
+    if (!LogPosition.isSameEpoch(position, endPosition) && !log.hasPosition(position)) {
       throw new RestartRequiredException("Kafka has truncated the partition");
     }
     position = endPosition;

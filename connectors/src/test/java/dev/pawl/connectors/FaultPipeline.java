@@ -24,7 +24,8 @@ final class FaultPipeline implements AutoCloseable {
 
   private static final Pattern EXPIRY = Pattern.compile("does not retain.*?-(\\d+)=(\\d+)");
   private static final Pattern TRUNCATION =
-      Pattern.compile("Kafka partition \\S+-(\\d+) .* before offset (\\d+) may .* offset to (\\d+)");
+      Pattern.compile(
+          "Kafka partition \\S+-(\\d+) .* before offset (\\d+) may .* offset to (\\d+)");
   private static final Pattern SINK_LOSS = Pattern.compile("--accept-data-loss=(\\S+)");
 
   /** {@code options} are those that every connector needs. */

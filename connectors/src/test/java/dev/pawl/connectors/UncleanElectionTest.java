@@ -1,20 +1,20 @@
 package dev.pawl.connectors;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.util.HashMap;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.BrokerIdNotRegisteredException;

@@ -18,6 +18,15 @@ final class Environment {
   static final long NEVER = Long.MAX_VALUE;
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
+  private record ClockError(long millis, long startNanos, long endNanos) {
+    /** After the correction, recorded time loses a twelfth of the time that passes. */
+    long getLeadMillis(long timeNanos) {
+      return timeNanos < startNanos
+          ? 0
+          : millis - TimeUnit.NANOSECONDS.toMillis(Math.max(0, timeNanos - endNanos)) / 12;
+    }
+  }
+
   private record Event(long timeNanos, long order, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -30,10 +39,11 @@ final class Environment {
   private final List<String> trace = new ArrayList<>();
   private final NavigableMap<Long, Long> originMillisByTime =
       new TreeMap<>(Map.of(0L, START_EPOCH_MILLIS));
+  private final List<ClockError> correctedClockErrors = new ArrayList<>();
   private final RandomGenerator random;
   private long nowNanos;
   private long commonClockErrorMillis;
-  private long maxCommonClockErrorMillis;
+  private long commonClockErrorStartNanos;
   private long scheduledCount;
   private long fingerprint;
 
@@ -74,13 +84,18 @@ final class Environment {
     return commonClockErrorMillis;
   }
 
-  long getMaxCommonClockErrorMillis() {
-    return maxCommonClockErrorMillis;
+  /** Returns how far corrected jumps of all clocks may have put recorded time ahead. */
+  long getMaxRecordedLeadMillis(long timeNanos) {
+    return correctedClockErrors.stream()
+        .mapToLong(error -> error.getLeadMillis(timeNanos))
+        .reduce(0, Math::max);
   }
 
   void setCommonClockErrorMillis(long errorMillis) {
+    correctedClockErrors.add(
+        new ClockError(commonClockErrorMillis, commonClockErrorStartNanos, nowNanos));
     commonClockErrorMillis = errorMillis;
-    maxCommonClockErrorMillis = Math.max(maxCommonClockErrorMillis, errorMillis);
+    commonClockErrorStartNanos = nowNanos;
   }
 
   RandomGenerator getRandom() {

@@ -136,7 +136,7 @@ final class HistoryChecker {
       long maxTimeMillis =
           environment.toEpochMillis(interval.startNanos())
               + Scenario.MAX_CLOCK_ERROR_MILLIS
-              + environment.getMaxCommonClockErrorMillis();
+              + environment.getMaxRecordedLeadMillis(interval.startNanos());
       Invariant.RECORDED_TIME.require(
           previousTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",

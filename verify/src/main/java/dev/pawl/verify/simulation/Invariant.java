@@ -24,7 +24,10 @@ public enum Invariant {
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,
-  /** Recorded time never decreases in a partition, and ignores a jump of one node's clock. */
+  /**
+   * Recorded time never decreases in a partition, ignores a jump of one node's clock, and returns
+   * to the wall clock after a jump of all.
+   */
   RECORDED_TIME,
   REPLAY_MATCHES,
   /** An open of a source fences its older epochs. */
