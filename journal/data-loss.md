@@ -60,3 +60,6 @@ voids the clock's protection. A command now waits for the next second.
 ## Checks
 
 We removed 24 rules one at a time, from the flag itself to the keeping of replicas after a lost move. Each removal failed a scripted test.
+
+We had judged it too unlikely to matter that a crashed leader of the catalog keeps an unreplicated transaction whose id its lost successor also issued. Seed 589 of 4,000 then served one stream's output under another stream's name.
+Every term of the catalog now skips 1,024 ids. Dropping everything after the leader's last flush would also have worked for three voters, but would lose acknowledged changes that the survivor holds.

@@ -154,11 +154,11 @@ final class Simulation {
 
   /** If majorities are lost, any one voter may be the survivor, so each must know of the move. */
   private boolean hasArrived(TestPlacement placement) {
-    return cluster.hasCommittedVoters(
+    return operator == null
+        ? cluster.hasCommittedVoters(
             placement.groupId(), placement.targetVoters(), placement.version())
-        && (operator == null
-            || placement.targetVoters().stream()
-                .allMatch(id -> hasTarget(cluster.getNode(id), placement)));
+        : placement.targetVoters().stream()
+            .allMatch(id -> hasTarget(cluster.getNode(id), placement));
   }
 
   private boolean hasTarget(TestNode node, TestPlacement placement) {

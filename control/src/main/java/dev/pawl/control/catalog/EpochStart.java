@@ -21,6 +21,12 @@ public final class EpochStart {
   /** Leaves 16 million ids after any number of overrides. */
   private static final int MAX_ID_FLOOR = Integer.MAX_VALUE - 16 * ID_GAP;
 
+  /**
+   * The previous leader's disk may hold changes that it never replicated, and become the only copy
+   * after an accepted loss. A term leaves their ids unused.
+   */
+  private static final int SKIPPED_IDS_PER_TERM = 1 << 10;
+
   private EpochStart() {}
 
   /** Returns the history epoch in which a version of the catalog was written. */
@@ -45,7 +51,7 @@ public final class EpochStart {
   }
 
   /**
-   * Starts {@code epoch}, unless the catalog is in it already.
+   * Writes a leader's first transaction, which starts {@code epoch} or else only a term of it.
    *
    * @param idFloor that of the last override that reached this node, which may be an earlier one
    * @param acceptedLossEpoch that of the last one that accepted a loss
@@ -55,6 +61,9 @@ public final class EpochStart {
     Catalog catalog = transaction.getCatalog();
     long previousEpoch = getEpochOfVersion(catalog.getVersion());
     if (epoch <= previousEpoch) {
+      if (catalog.getVersion() > 1 && catalog.getCounters().getHighestId() < MAX_ID_FLOOR) {
+        transaction.skipIds(SKIPPED_IDS_PER_TERM);
+      }
       return;
     }
     boolean isLossAccepted = acceptedLossEpoch > previousEpoch;

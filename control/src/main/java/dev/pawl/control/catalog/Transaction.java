@@ -78,6 +78,13 @@ public final class Transaction {
         + 1;
   }
 
+  void skipIds(int count) {
+    lastStreamId += count;
+    lastObjectId += count;
+    // Only a transaction with a mutation writes its counters.
+    put(base);
+  }
+
   /** Continues the version and the revision from {@code version}, and ids from {@code idFloor}. */
   void skipCounters(long version, int idFloor, boolean isLossAccepted) {
     lastStreamId = Math.max(lastStreamId, idFloor);

@@ -11,6 +11,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ErrorCode;
@@ -99,6 +100,28 @@ class DataLossTest {
     assertAllAbove(createObjects(), secondCounters);
     deploy("fresh");
     assertThat(deploy("fresh").getCurrentVersion().number()).isEqualTo(2);
+  }
+
+  @Test
+  void crashedLeadersUnreplicatedChangeDoesNotGetItsLostSuccessorsId() {
+    createCluster(3, 2);
+    int survivorId = cluster.getCatalogLeaderId();
+    List<Integer> lostIds = Stream.of(1, 2, 3).filter(id -> id != survivorId).toList();
+    ChangeId changeId = cluster.beginChange();
+    cluster.isolate(List.of(survivorId));
+    var _ =
+        cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
+    cluster.events.runFor(100);
+    cluster.kill(survivorId);
+    cluster.isolate(List.of());
+    int lostTenantId = cluster.callCatalog(new CreateTenant("lost")).id();
+
+    wipeAndStart(lostIds, survivorId);
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants())
+        .anyMatch(tenant -> tenant.name().equals("tail"))
+        .noneMatch(tenant -> tenant.id() == lostTenantId);
   }
 
   @Test
