@@ -83,6 +83,8 @@ class CrashConsistencyTest {
       if (recoversBeforePowerLoss) {
         node.kill();
         checkRecoveredGroups();
+        appendEntries(1, 2, 1, 10);
+        node.syncLogs();
       }
       node.restart();
       checkRecoveredGroups();
