@@ -37,8 +37,13 @@ scheduler now gets one task per module instead of one per due timer, which also 
 
 ## The bounds
 
-After a flush a queue keeps its first 16 entries. A load reads 256 bytes, and 16 times as much each further time, up to 64 KiB. Unflushed changes
-of a partition request a flush at 64 MiB, and at 128 MiB loads wait for it, which stops a large trim from filling the heap with deletions.
+After a flush a queue keeps its first 16 entries. A load reads 256 bytes, and 16 times as much each further time, up to 64 KiB. A partition whose
+unflushed changes are over its budget requests a flush, and its loads wait for it, which stops a large trim from filling the heap with deletions.
+
+The first budget was 128 MiB for each partition, and was tested with one partition. A node with `memory-mib=1024` and 21 partitions stored 8 million
+outputs, within one tenant's default quota, and then ran out of heap when their stream was removed: every partition loaded all its entries at once.
+The partitions of a loop now share one limit, a quarter of the instances' budget. Above it, those that hold more than an equal share flush. A fixed
+share for each partition would be simpler, but would make one busy partition flush often while memory is free.
 
 ## What it costs
 

@@ -33,7 +33,12 @@ final class Partition implements StateMachine {
     this.loop = loop;
     this.onClosed = onClosed;
     state =
-        new PartitionState(replica, loop.budget(), loop.random().nextLong(), this::onStoreEvent);
+        new PartitionState(
+            replica,
+            loop.budget(),
+            loop.queueBudget(),
+            loop.random().nextLong(),
+            this::onStoreEvent);
     applier = new RecordApplier(state, replica);
     lastSweepNanos = loop.scheduler().getNowNanos();
     timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());

@@ -14,12 +14,15 @@ import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -168,6 +171,38 @@ class StoredQueuesTest {
     fixture.restart();
     assertThat(readAll(fixture, ALL_STREAMS)).isEmpty();
     assertThat(countRows(fixture)).isEqualTo(rowCount);
+  }
+
+  @Example
+  void partitionsOfALoopShareOneBoundOnUnflushedDeletions() {
+    int outputCount = 20_000;
+    for (int count = 0; count < outputCount; count += 100) {
+      fixture.advanceMillis(5);
+      assertThat(fixture.send(1, "k", "emit x;".repeat(100))).isEqualTo("APPLIED");
+    }
+    fixture.flush();
+    fixture.changeCatalog(catalog -> catalog.removeStream(1));
+    fixture.submitCall(new GetUsage(ALL_STREAMS));
+    fixture.flush();
+
+    Map<FakeReplica, StateMachine> partitionsByReplica = new LinkedHashMap<>();
+    for (int id = 2; id < 12; id++) {
+      FakeReplica replica = new FakeReplica();
+      replica.rows.putAll(fixture.replica.rows);
+      partitionsByReplica.put(replica, fixture.engine.create(id, replica));
+    }
+    partitionsByReplica.keySet().forEach(FakeReplica::runStoreCallbacks);
+
+    int loadedCount =
+        partitionsByReplica.keySet().stream().mapToInt(replica -> replica.scannedKeys.size()).sum();
+    assertThat(loadedCount).isLessThan(4 * outputCount);
+    partitionsByReplica.forEach(
+        (replica, partition) -> {
+          while (replica.isFlushRequested) {
+            replica.write(partition, replica.collect(partition));
+          }
+          assertThat(replica.rows.keySet()).noneMatch(key -> "rbo".indexOf(key[0]) >= 0);
+        });
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.MemoryBudget;
+import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Clock;
 import dev.pawl.sandbox.GuestExecutor;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ public record LoopServices(
     Scheduler scheduler,
     StreamDirectory directory,
     MemoryBudget budget,
+    QueueBudget queueBudget,
     EngineMetrics metrics) {
   public static LoopServices create(
       Clock clock,
@@ -35,6 +37,7 @@ public record LoopServices(
         scheduler,
         new StreamDirectory(modules, metrics, scheduler),
         new MemoryBudget(memoryBudgetBytes),
+        new QueueBudget(memoryBudgetBytes),
         metrics);
   }
 }

@@ -39,6 +39,7 @@ public final class PartitionState {
   private final StoreReader store;
   private final Streams streams = new Streams();
   private final ChangeResults changeResults = new ChangeResults();
+  private final StoredQueues queues;
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final RetainedLog retained;
@@ -68,9 +69,13 @@ public final class PartitionState {
    * @param onStoreEvent runs when instances or entries of a queue were loaded
    */
   public PartitionState(
-      Replica replica, MemoryBudget budget, long hashSeed, Runnable onStoreEvent) {
+      Replica replica,
+      MemoryBudget budget,
+      QueueBudget queueBudget,
+      long hashSeed,
+      Runnable onStoreEvent) {
     store = replica.getStore();
-    StoredQueues queues = new StoredQueues(replica);
+    queues = new StoredQueues(replica, queueBudget);
     wakeups = new Wakeups(streams, queues, onStoreEvent);
     marks = new SourceMarks(hashSeed);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
@@ -171,6 +176,7 @@ public final class PartitionState {
 
   public void close() {
     instances.getTable().close();
+    queues.close();
   }
 
   public boolean isLoaded() {

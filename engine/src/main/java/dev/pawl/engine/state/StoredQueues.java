@@ -9,20 +9,18 @@ import java.util.List;
 
 /** Flushes the {@link StoredQueue}s of a partition, and bounds their unflushed changes. */
 final class StoredQueues implements RowKind {
-  private static final long FLUSH_THRESHOLD_BYTES = 64 << 20;
-
-  /** Entries that are loaded get removed, so above this loads wait for the next flush. */
-  private static final long MAX_UNFLUSHED_BYTES = 2 * FLUSH_THRESHOLD_BYTES;
-
   private final Replica replica;
+  private final QueueBudget budget;
   private final List<KeyRange> droppedRanges = new ArrayList<>();
   private final List<Runnable> deferredLoads = new ArrayList<>();
   private List<StoredQueue<?>> changedQueues = new ArrayList<>();
   private List<StoredQueue<?>> flushingQueues = List.of();
   private long unflushedBytes;
 
-  StoredQueues(Replica replica) {
+  StoredQueues(Replica replica, QueueBudget budget) {
     this.replica = replica;
+    this.budget = budget;
+    budget.addPartitions(1);
   }
 
   StoreReader getStore() {
@@ -39,13 +37,16 @@ final class StoredQueues implements RowKind {
 
   void addUnflushedBytes(long bytes) {
     unflushedBytes += bytes;
-    if (unflushedBytes > FLUSH_THRESHOLD_BYTES) {
+    budget.addBytes(bytes);
+    if (budget.isExceededBy(unflushedBytes)) {
       replica.requestFlush();
     }
   }
 
+  /** Entries that are loaded get removed, so over the budget a load waits for the next flush. */
   void runWhenMemoryIsFree(Runnable load) {
-    if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
+    if (budget.isExceededBy(unflushedBytes)) {
+      replica.requestFlush();
       deferredLoads.add(load);
     } else {
       load.run();
@@ -59,6 +60,7 @@ final class StoredQueues implements RowKind {
     flushingQueues = changedQueues;
     changedQueues = new ArrayList<>();
     flushingQueues.forEach(queue -> queue.collectChanges(batch));
+    budget.addBytes(-unflushedBytes);
     unflushedBytes = 0;
   }
 
@@ -69,5 +71,11 @@ final class StoredQueues implements RowKind {
     List<Runnable> loads = List.copyOf(deferredLoads);
     deferredLoads.clear();
     loads.forEach(Runnable::run);
+  }
+
+  /** Returns this partition's bytes and share to the budget. */
+  void close() {
+    budget.addBytes(-unflushedBytes);
+    budget.addPartitions(-1);
   }
 }
