@@ -23,7 +23,7 @@ final class ClusterBinding {
     if (welcome.clusterId() == NO_CLUSTER) {
       throw new PawlException(
           ErrorCode.NOT_INITIALIZED,
-          "it belongs to no cluster yet; run 'pawl cluster init', or wait for it to join");
+          "it has joined no cluster yet; 'pawl cluster status' says why, and 'pawl cluster init' creates one");
     }
     clusterId.compareAndSet(NO_CLUSTER, welcome.clusterId());
     if (welcome.clusterId() != clusterId.get()) {

@@ -184,6 +184,10 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
   record RemoveNodes(List<Integer> nodeIds) implements CatalogRequest<Done> {}
 
+  /** Registers a new address for a node that no longer runs at its old one. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
+  record SetNodeAddress(int nodeId, String address) implements CatalogRequest<Done> {}
+
   /** Reads the placement linearizably, so it can decide whether a node's data may be deleted. */
   @Operation(roles = READ, isClusterWide = true, effect = NONE)
   record ListNodes() implements CatalogRequest<Nodes> {}

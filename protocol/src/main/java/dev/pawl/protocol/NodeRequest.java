@@ -138,4 +138,13 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   /** Reads one binary of the catalog whose pages had {@code version}, as a page of its own. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ReadCatalogBinary(long version, String sha256) implements NodeRequest<CatalogPage> {}
+
+  /**
+   * Tells this node the address of a member, when so many have moved that the catalog can elect no
+   * leader. The node uses the addresses once it has been told that of every member.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record ProposeNodeAddress(int nodeId, String address) implements NodeRequest<MissingAddresses> {}
+
+  record MissingAddresses(List<Integer> nodeIds) {}
 }

@@ -1,6 +1,7 @@
 package dev.pawl.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node says of itself. Groups include the catalog, as group 0.
@@ -18,6 +19,8 @@ import java.util.List;
  * @param highestHistoryEpoch the newest of any override or replica that the node knows
  * @param highestId the highest id of a catalog object, or floor of such ids, that the node knows
  * @param hasQuarantinedData whether it had damaged data set aside when it started
+ * @param registeredAddress null, unless the node stays out of its cluster because that has this
+ *     other address for it
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -36,7 +39,8 @@ public record NodeStatus(
     List<Wait> lossWaits,
     long highestHistoryEpoch,
     int highestId,
-    boolean hasQuarantinedData) {
+    boolean hasQuarantinedData,
+    @Nullable String registeredAddress) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that cannot recover because of the node {@code awaitedNodeId}. */

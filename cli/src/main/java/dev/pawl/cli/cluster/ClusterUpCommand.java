@@ -3,7 +3,6 @@ package dev.pawl.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.server.config.ClusterDirectory;
-import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
@@ -60,7 +59,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     PrintWriter out = requireNonNull(command).commandLine().getOut();
     PrintWriter err = command.commandLine().getErr();
     ClusterDirectory files = new ClusterDirectory(root);
-    int existingCount = files.exists() ? files.readNodeConfigs().size() : 0;
+    int existingCount = files.exists() ? LocalCluster.open(root).getNodeIds().size() : 0;
     int defaultCount = existingCount > 0 ? existingCount : DEFAULT_NODE_COUNT;
     LocalClusterSpec spec =
         new LocalClusterSpec(
@@ -75,13 +74,15 @@ final class ClusterUpCommand implements Callable<Integer> {
       err.printf("--set applies to new nodes only; edit %s instead.%n", files.getConfigFile(1));
     }
 
-    err.printf("Starting %d nodes in %s...%n", spec.nodeCount(), root);
-    StatusReport.print(LocalCluster.up(root, spec).getStatus(), root, out, options.isJson);
+    err.printf("Starting the nodes in %s...%n", root);
+    LocalCluster cluster = LocalCluster.up(root, spec, /* keepsNodeCount= */ nodeCount == null);
+    StatusReport.print(cluster.getStatus(), root, out, options.isJson);
     if (!options.isJson) {
-      for (NodeConfig config : files.readNodeConfigs()) {
-        config
+      for (int nodeId : cluster.getNodeIds()) {
+        cluster
+            .getConfig(nodeId)
             .findHttpUrl()
-            .ifPresent(url -> out.printf("HTTP API of node %d: %s%n", config.nodeId(), url));
+            .ifPresent(url -> out.printf("HTTP API of node %d: %s%n", nodeId, url));
       }
       out.print(
           """

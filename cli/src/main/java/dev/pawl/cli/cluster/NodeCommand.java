@@ -16,7 +16,10 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.NodeMain;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.ClusterDirectory;
+import dev.pawl.server.config.Credentials;
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.local.AddressChange;
 import dev.pawl.server.local.ClusterOperator;
 import dev.pawl.server.local.ClusterOptions;
 import dev.pawl.server.local.Polling;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +95,38 @@ public final class NodeCommand {
                 getCommandLine()
                     .getOut()
                     .printf("Added node %d. Replicas move to it in the background.%n", node.id()));
+  }
+
+  @Command(
+      name = "set-address",
+      description = {
+        "Registers a new address for a node that no longer runs at its old one.",
+        "If so many have moved that the cluster is down, start them, and run this for every node."
+      })
+  void setAddress(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "ID", description = "The node.") int nodeId,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its new address.") String text)
+      throws IOException {
+    Address address = Address.parse(text);
+    Credentials credentials = cluster.getCredentials();
+    List<Address> addresses = new ArrayList<>(credentials.addresses());
+    Path root = cluster.getDataDirectory();
+    if (root != null) {
+      new ClusterDirectory(root).readNodeConfigs().forEach(node -> addresses.add(node.address()));
+    }
+    SortedSet<Integer> missingIds =
+        AddressChange.setAddress(credentials.withAddresses(addresses), nodeId, address);
+    if (root != null) {
+      new ClusterDirectory(root).setAddress(nodeId, address);
+    }
+    getCommandLine()
+        .getOut()
+        .println(
+            missingIds.isEmpty()
+                ? "Node %d has the address %s.".formatted(nodeId, address)
+                : "The catalog has no leader, so this takes effect once you have also set the addresses of nodes %s, changed or not."
+                    .formatted(missingIds));
   }
 
   @Command(name = "drain", description = "Moves every replica off nodes, which stay members.")

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,8 +33,10 @@ class ClusterCommandsTest {
 
   @AfterEach
   void killNodes() throws IOException {
-    if (Files.exists(directory.resolve("client.properties"))) {
-      LocalCluster.open(directory).killAll();
+    for (Path root : List.of(directory, directory.resolve("copy"))) {
+      if (Files.exists(root.resolve("client.properties"))) {
+        LocalCluster.open(root).killAll();
+      }
     }
   }
 
@@ -149,6 +152,49 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void copyOnOtherPortsNeverReachesTheOriginal() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --partitions 4 --base-port " + port + SMALL_NODES);
+    runPawl("cluster down --data-dir DIR");
+    copyCluster(port);
+    runPawl("cluster up --data-dir DIR");
+
+    assertFails("cluster up --data-dir DIR/copy", 1, "node set-address 3 127.0.0.1:" + (port + 5));
+    assertThat(runPawl("node set-address 1 127.0.0.1:%d --data-dir DIR/copy".formatted(port + 3)))
+        .contains("nodes [2, 3]");
+    assertFails("tenant create copied --timeout 2s --data-dir DIR/copy", 1, "joined no cluster");
+    assertFails("cluster status --data-dir DIR/copy", 1, "does not join");
+    runPawl("node set-address 2 127.0.0.1:%d --data-dir DIR/copy".formatted(port + 4));
+    runPawl("node set-address 3 127.0.0.1:%d --data-dir DIR/copy".formatted(port + 5));
+    runPawl("cluster up --data-dir DIR/copy");
+    runPawl("tenant create copied --data-dir DIR/copy");
+    runPawl("cluster down --data-dir DIR/copy");
+    runPawl("cluster up --data-dir DIR/copy");
+
+    assertThat(runPawl("tenant list --data-dir DIR/copy")).contains("copied");
+    assertThat(runPawl("tenant list --data-dir DIR")).doesNotContain("copied");
+    assertThat(getStatus().get("healthy").asBoolean()).isTrue();
+  }
+
+  @Test
+  void nodeMovesToANewAddressAndIsNotCountedOnceRemoved() throws IOException {
+    int port = Ports.findFreeRange(6);
+    runPawl("cluster up --data-dir DIR --nodes 4 --partitions 4 --base-port " + port + SMALL_NODES);
+    String move = "node set-address 2 127.0.0.1:%d --data-dir DIR".formatted(port + 5);
+    assertFails(move, 1, "node 2 still runs at");
+    LocalCluster.open(directory).stop(2);
+    runPawl(move);
+    runPawl("cluster up --data-dir DIR");
+    assertThat(getNodeFields("address").get(1)).isEqualTo("127.0.0.1:" + (port + 5));
+
+    runPawl("node remove 2 --data-dir DIR");
+    assertThat(runPawl("cluster up --data-dir DIR --nodes 3")).doesNotContain("of node 2");
+    assertThat(runPawl("cluster down --data-dir DIR")).contains("Stopped 3 nodes");
+    runPawl("cluster up --data-dir DIR --nodes 4");
+    assertThat(getNodeFields("id")).containsExactly("1", "3", "4", "5");
+  }
+
+  @Test
   void reportsBadInput() {
     assertFails("cluster status --data-dir DIR", 1, "holds no cluster");
     assertFails("cluster status --address nowhere --token t", 2, "'nowhere' is not host:port");
@@ -156,6 +202,25 @@ class ClusterCommandsTest {
     assertFails("cluster up --data-dir DIR --nodes 0", 1, "node count 0 is not in 1..");
     assertFails("cluster up --data-dir DIR --set memory=1", 1, "unknown key 'memory'");
     assertFails("node run --config DIR/absent", 1, "does not exist");
+  }
+
+  /** Copies the stopped cluster, with the three ports after its own and no HTTP API. */
+  private void copyCluster(int firstPort) throws IOException {
+    List<Path> paths;
+    try (Stream<Path> walk = Files.walk(directory)) {
+      paths = walk.toList();
+    }
+    for (Path path : paths) {
+      Path copy = directory.resolve("copy").resolve(directory.relativize(path));
+      Files.copy(path, copy);
+      if (path.toString().endsWith(".properties")) {
+        String text = Files.readString(path).replaceAll("http-address=.*", "");
+        for (int port = firstPort; port < firstPort + 3; port++) {
+          text = text.replace(":" + port, ":" + (port + 3));
+        }
+        Files.writeString(copy, text);
+      }
+    }
   }
 
   private void damageManifest(int nodeId) throws IOException {

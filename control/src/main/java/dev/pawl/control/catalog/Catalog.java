@@ -40,7 +40,8 @@ public final class Catalog implements Definitions {
   public static final Catalog EMPTY = new Catalog();
 
   // Assigned only by apply(), before the object is shared.
-  private ClusterRow cluster = new ClusterRow(NodeStatus.NO_CLUSTER, new Partitioner(0, 0, 0), 0);
+  private ClusterRow cluster =
+      new ClusterRow(NodeStatus.NO_CLUSTER, new Partitioner(0, 0, 0), 0, 0);
   private CountersRow counters = new CountersRow(0, 0, 0, 0, 0);
   private TreePMap<Integer, NodeRow> nodes = TreePMap.empty();
   private TreePMap<Integer, Assignment> assignments = TreePMap.empty();

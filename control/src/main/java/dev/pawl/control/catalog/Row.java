@@ -56,8 +56,22 @@ public sealed interface Row
     };
   }
 
-  /** What is fixed when the cluster is created. */
-  record ClusterRow(long clusterId, Partitioner partitioner, int loopCount) implements Row {}
+  /**
+   * What all nodes have in common.
+   *
+   * @param loopCount that of the catalog's last leader, for which replicas are placed
+   * @param addressRevision rises with every change of a node's address
+   */
+  record ClusterRow(long clusterId, Partitioner partitioner, int loopCount, long addressRevision)
+      implements Row {
+    public ClusterRow withLoopCount(int count) {
+      return new ClusterRow(clusterId, partitioner, count, addressRevision);
+    }
+
+    public ClusterRow withAddressRevision(long revision) {
+      return new ClusterRow(clusterId, partitioner, loopCount, revision);
+    }
+  }
 
   /**
    * The last row of every transaction.
@@ -90,6 +104,10 @@ public sealed interface Row
   record NodeRow(NodeSpec spec, NodeState state) implements Row {
     public int getId() {
       return spec.id();
+    }
+
+    public NodeRow withAddress(String address) {
+      return new NodeRow(new NodeSpec(spec.id(), address, spec.zone()), state);
     }
 
     public boolean isActive() {

@@ -88,7 +88,11 @@ public final class Controller {
     ClusterIdentity.Genesis genesis = requireNonNull(identity.genesis());
     long version = transaction.getVersion();
     transaction.put(
-        new ClusterRow(identity.clusterId(), genesis.partitioner(), identity.loopCount()));
+        new ClusterRow(
+            identity.clusterId(),
+            genesis.partitioner(),
+            identity.loopCount(),
+            identity.addressRevision()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     transaction.put(
         new Assignment(
@@ -106,6 +110,21 @@ public final class Controller {
     for (int index = 0; index < layout.size(); index++) {
       transaction.put(
           new Assignment(index + 1, version, layout.get(index), List.of(), 0, List.of()));
+    }
+  }
+
+  /** Records what changed while the catalog could have no leader: addresses, and the loop count. */
+  public static void adoptIdentity(Transaction transaction, ClusterIdentity identity) {
+    Catalog catalog = transaction.getCatalog();
+    ClusterRow cluster = catalog.getCluster().withLoopCount(identity.loopCount());
+    if (identity.addressRevision() > cluster.addressRevision()) {
+      cluster = cluster.withAddressRevision(identity.addressRevision());
+      for (NodeRow node : catalog.getNodes()) {
+        transaction.put(node.withAddress(identity.getAddress(node.getId(), node.spec().address())));
+      }
+    }
+    if (!cluster.equals(catalog.getCluster())) {
+      transaction.put(cluster);
     }
   }
 

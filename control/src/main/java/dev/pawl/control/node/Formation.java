@@ -84,6 +84,10 @@ public final class Formation {
       identities.publishAddresses();
       openCatalog();
     }
+    String registeredAddress = identities.findRegisteredAddress();
+    if (registeredAddress != null) {
+      LOG.error("{}", identities.describeAddressMismatch(registeredAddress));
+    }
   }
 
   public void onInit(Responder responder, InitCluster request) {
@@ -92,7 +96,7 @@ public final class Formation {
       return;
     }
     requireValid(request);
-    requireNoCluster(nodeId, identities.getClusterId());
+    requireNoCluster(nodeId, identities.getStoredClusterId());
     if (pendingInit != null) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "an init with other nodes is in progress");
     }
@@ -162,13 +166,25 @@ public final class Formation {
   }
 
   public void onInvitation(ClusterIdentity invited) {
+    ClusterIdentity stored = identities.findStoredIdentity();
+    if (stored != null
+        && invited.clusterId() == stored.clusterId()
+        && invited.addressRevision() > stored.addressRevision()) {
+      adoptAddresses(
+          stored.withAddresses(
+              node -> invited.getAddress(node.id(), node.address()), invited.addressRevision()));
+    }
     if (invited.clusterId() == identities.getClusterId()) {
       invited.nodes().forEach(node -> identities.suggestAddress(node.id(), node.address()));
       int knownCount = getKnownNodes().size();
       invited.nodes().forEach(node -> invitedNodesById.put(node.id(), node));
       int mergedCount = getKnownNodes().size();
       isIntroductionDue |= mergedCount > Math.min(knownCount, invited.nodes().size());
-    } else if (identities.findIdentity() == null && invited.hasNode(nodeId)) {
+    } else if (stored == null && invited.hasNode(nodeId)) {
+      if (!identities.hasOwnAddress(invited)) {
+        LOG.error("{}", identities.describeAddressMismatch(invited.getAddress(nodeId, "")));
+        return;
+      }
       if (invited.loopCount() != identities.getLoopCount()) {
         LOG.error(
             "Cannot join: the cluster has {} loops, and this node {}",
@@ -192,6 +208,16 @@ public final class Formation {
     return List.copyOf(nodesById.values());
   }
 
+  /** Stores newer addresses, and joins the cluster if this node was waiting for its own. */
+  void adoptAddresses(ClusterIdentity next) {
+    if (identities.findIdentity() != null) {
+      identities.save(next, () -> {});
+    } else if (identities.hasOwnAddress(next)) {
+      LOG.info("The cluster has registered this node's address");
+      identities.save(next, this::openCatalog);
+    }
+  }
+
   private void createCluster(InitCluster request, List<Long> bootIds) {
     List<Integer> voterIds =
         VoterPlanner.planVoters(
@@ -207,7 +233,8 @@ public final class Formation {
             identities.getLoopCount(),
             request.nodes().stream().sorted(Comparator.comparingInt(NodeSpec::id)).toList(),
             bootIds,
-            new ClusterIdentity.Genesis(partitioner, voterIds)),
+            new ClusterIdentity.Genesis(partitioner, voterIds),
+            0),
         () -> {
           openCatalog();
           inviteVoters();

@@ -12,6 +12,8 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.Routing;
+import dev.pawl.protocol.Routing.NodeAddress;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.Format1Check;
@@ -21,6 +23,7 @@ import dev.pawl.storage.disk.ForeignDataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * The node's cluster and its peers' addresses. After a power loss, the catalog can be read only
  * once it has elected a leader, which needs both, so they are stored apart from it: as the hard
  * state of a log that has no entries. Only {@link #getClusterId} is called off the control loop.
+ *
+ * <p>A node whose configured address is not the one that its cluster has for it may be a copy. It
+ * must neither reach the original's peers nor send clients to them, so it acts as if it had no
+ * cluster until it learns that the cluster has registered its address.
  */
 public final class IdentityStore {
   private static final int GROUP_ID = Integer.MAX_VALUE;
@@ -36,18 +43,23 @@ public final class IdentityStore {
   private record Stored(int nodeId, ClusterIdentity identity) {}
 
   private final int nodeId;
+  private final String address;
   private final long bootId;
   private final int loopCount;
   private final Storage storage;
   private final GroupLog log;
   private final PeerDirectory directory;
   private final Map<Integer, String> addressesByNode = new HashMap<>();
+  private @Nullable ClusterIdentity storedIdentity;
+
+  /** The stored identity, unless that has another address for this node. */
   private volatile @Nullable ClusterIdentity identity;
 
-  /** Reads the stored identity, and throws if it was written under other settings. */
+  /** Reads the stored identity, and throws if it was written by another node. */
   public IdentityStore(
-      int nodeId, long bootId, int loopCount, Storage storage, PeerDirectory directory) {
-    this.nodeId = nodeId;
+      NodeSpec self, long bootId, int loopCount, Storage storage, PeerDirectory directory) {
+    nodeId = self.id();
+    address = self.address();
     this.bootId = bootId;
     this.loopCount = loopCount;
     this.storage = storage;
@@ -55,10 +67,14 @@ public final class IdentityStore {
     log = storage.openLog(GROUP_ID);
     if (log.getHardState().length > 0) {
       Stored stored = readStored(new WireReader(log.getHardState()));
-      requireEqual("node id", stored.nodeId(), nodeId);
-      requireEqual("loop count", stored.identity().loopCount(), loopCount);
-      identity = stored.identity();
-      storage.setOwner(identity.clusterId(), nodeId);
+      if (stored.nodeId() != nodeId) {
+        throw new IllegalStateException(
+            "the data directory was written with node id %d, but this node has node id %d"
+                .formatted(stored.nodeId(), nodeId));
+      }
+      storedIdentity = stored.identity().withLoopCount(loopCount);
+      identity = hasOwnAddress(storedIdentity) ? storedIdentity : null;
+      storage.setOwner(storedIdentity.clusterId(), nodeId);
     }
   }
 
@@ -107,8 +123,60 @@ public final class IdentityStore {
     return identity;
   }
 
+  /** Returns the identity even while the node waits for its address to be registered. */
+  @Nullable ClusterIdentity findStoredIdentity() {
+    return storedIdentity;
+  }
+
+  long getStoredClusterId() {
+    return storedIdentity == null ? NodeStatus.NO_CLUSTER : storedIdentity.clusterId();
+  }
+
+  /** Returns the other address that keeps this node out of its cluster, or null. */
+  public @Nullable String findRegisteredAddress() {
+    return storedIdentity == null || identity != null
+        ? null
+        : storedIdentity.getAddress(nodeId, address);
+  }
+
+  boolean hasOwnAddress(ClusterIdentity candidate) {
+    return candidate.getAddress(nodeId, address).equals(address);
+  }
+
+  String describeAddressMismatch(String registeredAddress) {
+    return ("node %d is configured with the address %s, but its cluster has %s for it, so it does"
+            + " not join; if the node has moved, run 'pawl node set-address %1$d %2$s'")
+        .formatted(nodeId, address, registeredAddress);
+  }
+
+  /** Throws {@link ErrorCode#NOT_INITIALIZED} while the node waits for its address. */
+  public void requireRegisteredAddress() {
+    String registeredAddress = findRegisteredAddress();
+    if (registeredAddress != null) {
+      throw new PawlException(
+          ErrorCode.NOT_INITIALIZED, describeAddressMismatch(registeredAddress));
+    }
+  }
+
+  /** Returns the routing of {@code catalog}, whose addresses may be older than this node's. */
+  public Routing createRouting(Catalog catalog) {
+    Routing routing = catalog.createRouting();
+    ClusterIdentity current = getIdentity();
+    if (current.addressRevision() <= catalog.getCluster().addressRevision()) {
+      return routing;
+    }
+    List<NodeAddress> nodes =
+        routing.nodes().stream()
+            .filter(node -> current.hasNode(node.nodeId()))
+            .map(node -> new NodeAddress(node.nodeId(), current.getAddress(node.nodeId(), "")))
+            .toList();
+    return new Routing(
+        routing.revision(), routing.partitioner(), nodes, routing.replicaIdsByGroup());
+  }
+
   /** Returns the identity, or throws {@link ErrorCode#NOT_INITIALIZED}. */
   public ClusterIdentity getIdentity() {
+    requireRegisteredAddress();
     ClusterIdentity current = identity;
     if (current == null) {
       throw new PawlException(
@@ -129,9 +197,11 @@ public final class IdentityStore {
             loopCount,
             catalog.getNodes().stream().map(NodeRow::spec).toList(),
             previous.initialBootIds(),
-            null);
-    // An older catalog, which a restart replays, must not remove newer peers.
-    if (previous.nodes().stream().allMatch(node -> catalog.findNode(node.id()) != null)
+            null,
+            catalog.getCluster().addressRevision());
+    // An older catalog, which a restart replays, must not remove newer peers or addresses.
+    if (next.addressRevision() >= previous.addressRevision()
+        && previous.nodes().stream().allMatch(node -> catalog.findNode(node.id()) != null)
         && !next.equals(previous)) {
       save(next, () -> {});
       for (NodeSpec node : previous.nodes()) {
@@ -142,7 +212,7 @@ public final class IdentityStore {
     }
   }
 
-  /** Sets the address of a node, unless it is a known member, whose address never changes. */
+  /** Sets the address of a node, unless it is a known member. */
   public void suggestAddress(int peerId, String address) {
     ClusterIdentity current = identity;
     if (!address.equals(addressesByNode.get(peerId))
@@ -152,6 +222,7 @@ public final class IdentityStore {
   }
 
   void save(ClusterIdentity next, Runnable onDurable) {
+    storedIdentity = next;
     identity = next;
     publishAddresses();
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
@@ -188,14 +259,7 @@ public final class IdentityStore {
             in.readBoolean()
                 ? new ClusterIdentity.Genesis(
                     CatalogFormat1.readPartitioner(in), in.readList(WireReader::readCount))
-                : null));
-  }
-
-  private static void requireEqual(String setting, int stored, int configured) {
-    if (stored != configured) {
-      throw new IllegalStateException(
-          "the data directory was written with %s %d, but this node has %s %d"
-              .formatted(setting, stored, setting, configured));
-    }
+                : null,
+            0));
   }
 }

@@ -42,6 +42,7 @@ public final class Reconciler {
 
   private final int nodeId;
   private final int loopIndex;
+  private final int loopCount;
   private final ControlConfig config;
   private final ReplicaHost host;
   private final Set<Integer> recoveredGroupIds;
@@ -53,11 +54,13 @@ public final class Reconciler {
   public Reconciler(
       int nodeId,
       int loopIndex,
+      int loopCount,
       ControlConfig config,
       ReplicaHost host,
       Set<Integer> recoveredGroupIds) {
     this.nodeId = nodeId;
     this.loopIndex = loopIndex;
+    this.loopCount = loopCount;
     this.config = config;
     this.host = host;
     this.recoveredGroupIds = recoveredGroupIds;
@@ -237,7 +240,6 @@ public final class Reconciler {
   }
 
   private Stream<Assignment> getAssignments(Catalog catalog) {
-    int loopCount = catalog.getCluster().loopCount();
     return catalog.getAssignments().stream()
         .filter(assignment -> Loops.getLoopIndex(assignment.groupId(), loopCount) == loopIndex);
   }

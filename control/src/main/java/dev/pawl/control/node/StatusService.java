@@ -132,7 +132,11 @@ public final class StatusService {
     ClusterIdentity identity = identities.getIdentity();
     Transaction transaction = new Transaction(Catalog.EMPTY);
     transaction.put(
-        new ClusterRow(identity.clusterId(), Catalog.EMPTY.getPartitioner(), identity.loopCount()));
+        new ClusterRow(
+            identity.clusterId(),
+            Catalog.EMPTY.getPartitioner(),
+            identity.loopCount(),
+            identity.addressRevision()));
     transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), 0, List.of()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     return transaction.getCatalog();
@@ -157,7 +161,7 @@ public final class StatusService {
     return new NodeStatus(
         self,
         identities.getBootId(),
-        identities.getClusterId(),
+        identities.getStoredClusterId(),
         identities.getLoopCount(),
         catalogCopy.getLeaderId(),
         catalogCopy.isCurrent(),
@@ -171,7 +175,8 @@ public final class StatusService {
         lossWaits,
         highestEpoch,
         Math.max(overrides.getIdFloor(), catalogCopy.getCatalog().getCounters().getHighestId()),
-        hasQuarantinedData);
+        hasQuarantinedData,
+        identities.findRegisteredAddress());
   }
 
   private List<Integer> getNodeIds() {

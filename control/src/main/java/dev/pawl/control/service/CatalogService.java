@@ -35,11 +35,14 @@ import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -59,7 +62,10 @@ public final class CatalogService {
     void probe(List<NodeSpec> nodes, Runnable onJoinable, Consumer<Failure> onFailure);
   }
 
+  private static final long OLD_ADDRESS_TIMEOUT_MILLIS = 1_000;
+
   private final CatalogWriter writer;
+  private final PeerMessenger peers;
   private final Clock clock;
   private final RandomGenerator random;
   private final ModuleValidator validator;
@@ -78,6 +84,7 @@ public final class CatalogService {
       ModuleValidator validator,
       NodeProbe nodeProbe) {
     this.writer = writer;
+    this.peers = peers;
     this.clock = clock;
     this.random = random;
     this.validator = validator;
@@ -123,6 +130,7 @@ public final class CatalogService {
     switch (attempt.request()) {
       case DeployModule deploy -> deployModule(attempt, deploy);
       case RollBackModule rollBack -> changeModule(attempt, rollBack, command);
+      case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
       default -> changes.execute(attempt, command);
     }
@@ -158,6 +166,7 @@ public final class CatalogService {
           nodes.setStates(
               drain.nodeIds(), drain.isDraining() ? NodeState.DRAINING : NodeState.ACTIVE);
       case RemoveNodes remove -> nodes.setStates(remove.nodeIds(), NodeState.LEAVING);
+      case SetNodeAddress move -> nodes.setAddress(move.nodeId(), move.address());
       case ListNodes _ -> nodes.listNodes();
       case GetCatalogVersion _ -> new CatalogVersion(transaction.getCatalog().getVersion());
     };
@@ -232,6 +241,33 @@ public final class CatalogService {
     } else {
       changes.execute(attempt, command);
     }
+  }
+
+  /** Two processes must not run as one node, so the old one must have stopped. */
+  private void setNodeAddress(
+      Attempt attempt, SetNodeAddress request, Function<Transaction, Record> command) {
+    if (!wouldChange(command)) {
+      changes.execute(attempt, command);
+      return;
+    }
+    peers.call(
+        request.nodeId(),
+        Frames.NO_GROUP,
+        new GetNodeStatus(),
+        OLD_ADDRESS_TIMEOUT_MILLIS,
+        status ->
+            changes.execute(
+                attempt,
+                transaction -> {
+                  if (!status.spec().address().equals(request.address())) {
+                    throw new PawlException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "node %d still runs at %s; stop it first"
+                            .formatted(request.nodeId(), status.spec().address()));
+                  }
+                  return command.apply(transaction);
+                }),
+        _ -> changes.execute(attempt, command));
   }
 
   /** Runs a command without effect, so that one that is refused or repeated costs nothing more. */

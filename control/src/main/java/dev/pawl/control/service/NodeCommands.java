@@ -71,6 +71,24 @@ public final class NodeCommands {
     return new Done();
   }
 
+  Done setAddress(int nodeId, String address) {
+    Catalog catalog = transaction.getCatalog();
+    NodeRow node = getMember(nodeId);
+    NodeRow moved = node.withAddress(address);
+    if (!moved.equals(node)) {
+      requireNewNode(
+          moved.spec(),
+          catalog.getNodes().stream()
+              .map(NodeRow::spec)
+              .filter(other -> other.id() != nodeId)
+              .toList());
+      transaction.put(moved);
+      transaction.put(
+          catalog.getCluster().withAddressRevision(catalog.getCluster().addressRevision() + 1));
+    }
+    return new Done();
+  }
+
   Nodes listNodes() {
     Catalog catalog = transaction.getCatalog();
     List<Integer> voterIds = catalog.getAssignment(Frames.CATALOG_GROUP).getHostIds();
@@ -112,12 +130,18 @@ public final class NodeCommands {
     if (node != null && node.state() == NodeState.REMOVED && state == NodeState.LEAVING) {
       return;
     }
+    NodeRow member = getMember(nodeId);
+    if (member.state() != state) {
+      transaction.put(new NodeRow(member.spec(), state));
+    }
+  }
+
+  private NodeRow getMember(int nodeId) {
+    NodeRow node = transaction.getCatalog().findNode(nodeId);
     if (node == null || node.state() == NodeState.REMOVED) {
       throw new PawlException(ErrorCode.NOT_FOUND, "node " + nodeId + " is not in the cluster");
     }
-    if (node.state() != state) {
-      transaction.put(new NodeRow(node.spec(), state));
-    }
+    return node;
   }
 
   private long countActiveNodes() {

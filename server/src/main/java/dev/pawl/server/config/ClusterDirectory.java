@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public record ClusterDirectory(Path root) {
   private static final int SECRET_BYTES = 32;
   private static final int CA_NAME_BYTES = 4;
   private static final String DEFAULT_DATA_DIRECTORY = "/var/lib/pawl";
+  private static final String CREDENTIALS_COMMENT = "The operator's credentials";
   private static final String CONFIG_DIRECTORY = "config";
   private static final String LAST_NODE_ID = "last-node-id";
   private static final Pattern NODE_DIRECTORY = Pattern.compile("node-([1-9][0-9]{0,6})");
@@ -115,7 +117,7 @@ public record ClusterDirectory(Path root) {
               + root.resolve(CONFIG_DIRECTORY)
               + " has none; copy a node's directory back there");
     }
-    int firstNodeId = isNew ? 1 : findLastNodeId(existing) + 1;
+    int firstNodeId = getNextNodeId();
     Map<Integer, Address> peers = new TreeMap<>();
     existing.forEach(config -> peers.put(config.nodeId(), config.address()));
     for (int index = 0; index < nodes.size(); index++) {
@@ -159,6 +161,27 @@ public record ClusterDirectory(Path root) {
     addresses.addAll(peers.values());
     writeCredentials(List.copyOf(addresses), first);
     return configs;
+  }
+
+  public int getNextNodeId() throws IOException {
+    return exists() ? findLastNodeId(readNodeConfigs()) + 1 : 1;
+  }
+
+  /** Puts a node's new address into the credentials, and into its files if they are here. */
+  public void setAddress(int nodeId, Address address) throws IOException {
+    Settings credentials = Settings.read(getCredentialsFile());
+    Set<Address> addresses = new LinkedHashSet<>(readCredentials().addresses());
+    Path file = getConfigFile(nodeId);
+    if (Files.exists(file)) {
+      Address oldAddress = NodeConfig.read(file).address();
+      addresses.remove(oldAddress);
+      if (!oldAddress.equals(address)) {
+        Settings settings = Settings.read(file).with("address", address.toString());
+        writeNodeFiles(NodeConfig.parse(settings), settings);
+      }
+    }
+    addresses.add(address);
+    credentials.with("address", formatAddresses(addresses)).write(CREDENTIALS_COMMENT);
   }
 
   public void requireExists() throws IOException {
@@ -289,13 +312,16 @@ public record ClusterDirectory(Path root) {
 
   private void writeCredentials(List<Address> addresses, NodeConfig node) throws IOException {
     Map<String, String> values = new TreeMap<>();
-    values.put(
-        "address", addresses.stream().map(Address::toString).collect(Collectors.joining(",")));
+    values.put("address", formatAddresses(addresses));
     values.put("token", node.operatorToken());
     if (node.tls() != null) {
       values.put("ca-certificate", CA_CERTIFICATE);
     }
-    new Settings(getCredentialsFile(), values).write("The operator's credentials");
+    new Settings(getCredentialsFile(), values).write(CREDENTIALS_COMMENT);
+  }
+
+  private static String formatAddresses(Collection<Address> addresses) {
+    return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
   private static String formatPeers(Map<Integer, Address> peers) {

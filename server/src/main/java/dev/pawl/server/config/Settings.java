@@ -51,6 +51,12 @@ final class Settings {
     return new TreeMap<>(values);
   }
 
+  Settings with(String key, String value) {
+    Map<String, String> changed = getValues();
+    changed.put(key, value);
+    return new Settings(file, changed);
+  }
+
   <T> Optional<T> find(String key, Function<String, T> parser) {
     knownKeys.add(key);
     try {

@@ -11,6 +11,7 @@ import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.controller.Controller;
+import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogFetcher;
 import dev.pawl.control.node.CatalogSource;
@@ -112,7 +113,7 @@ final class ControlLoop implements NodeLoop {
             events);
     identities =
         new IdentityStore(
-            self.id(), bootId, partitionLoops.getLoopCount(), resources.storage(), environment);
+            self, bootId, partitionLoops.getLoopCount(), resources.storage(), environment);
     overrides = new OverrideStore(resources.storage());
     catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
@@ -133,6 +134,8 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(
+            identities,
+            new AddressProposals(identities, formation),
             catalogCopy,
             new CatalogSource(catalogCopy, timers),
             formation,
@@ -346,6 +349,7 @@ final class ControlLoop implements NodeLoop {
                   writer.getHistoryEpoch(),
                   overrides.getIdFloor(),
                   overrides.getAcceptedLossEpoch()));
+      writer.update(transaction -> Controller.adoptIdentity(transaction, identities.getIdentity()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
               formation.probeNodes(nodes, _ -> onJoinable.run(), onFailure);
@@ -405,7 +409,9 @@ final class ControlLoop implements NodeLoop {
 
     @Override
     public void onMembershipRequest(int fromNodeId, ControlMessage.MembershipRequest request) {
-      membershipCheck.onRequest(fromNodeId, request);
+      if (identities.findRegisteredAddress() == null) {
+        membershipCheck.onRequest(fromNodeId, request);
+      }
     }
 
     @Override

@@ -37,7 +37,7 @@ public final class Node {
    *
    * @param bootId a random value that is new for each start of the process
    * @param loops at least 2, and as many on every node of a cluster
-   * @throws IllegalStateException if the storage was written with another node id or loop count
+   * @throws IllegalStateException if the storage was written with another node id
    */
   public Node(
       NodeSettings settings, long bootId, NodeEnvironment environment, List<LoopResources> loops) {
@@ -52,7 +52,8 @@ public final class Node {
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
       Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
-      hostingLoops.add(new PartitionLoop(loopIndex, settings, bootId, clock, resources, engine));
+      hostingLoops.add(
+          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine));
     }
     controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor);

@@ -1,8 +1,10 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.Formation;
+import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.rpc.Responder;
@@ -20,6 +22,7 @@ import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.Principal;
@@ -27,6 +30,8 @@ import dev.pawl.protocol.Request.Done;
 
 /** Passes each authorized {@link NodeRequest} to the part that serves it. Control loop only. */
 final class NodeRequestRouter {
+  private final IdentityStore identities;
+  private final AddressProposals addressProposals;
   private final CatalogCopy catalogCopy;
   private final CatalogSource catalogSource;
   private final Formation formation;
@@ -35,12 +40,16 @@ final class NodeRequestRouter {
   private final TrafficReader trafficReader;
 
   NodeRequestRouter(
+      IdentityStore identities,
+      AddressProposals addressProposals,
       CatalogCopy catalogCopy,
       CatalogSource catalogSource,
       Formation formation,
       StatusService statusService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
+    this.identities = identities;
+    this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
     this.catalogSource = catalogSource;
     this.formation = formation;
@@ -54,7 +63,11 @@ final class NodeRequestRouter {
     switch (request) {
       case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
       case Ping _ -> responder.reply(new Done());
-      case GetRouting _ -> responder.reply(catalogCopy.getInitializedCatalog().createRouting());
+      case GetRouting _ -> {
+        identities.requireRegisteredAddress();
+        responder.reply(identities.createRouting(catalogCopy.getInitializedCatalog()));
+      }
+      case ProposeNodeAddress proposal -> responder.reply(addressProposals.propose(proposal));
       case FindStream(String tenant, String stream) ->
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)

@@ -25,6 +25,7 @@ final class PartitionLoop implements NodeLoop {
 
   PartitionLoop(
       int loopIndex,
+      int loopCount,
       NodeSettings settings,
       long bootId,
       Clock clock,
@@ -48,6 +49,7 @@ final class PartitionLoop implements NodeLoop {
         new Reconciler(
             nodeId,
             loopIndex,
+            loopCount,
             settings.control(),
             host,
             resources.storage().getRecoveredGroupIds());

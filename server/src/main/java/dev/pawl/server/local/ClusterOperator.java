@@ -1,5 +1,6 @@
 package dev.pawl.server.local;
 
+import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.ClusterStatus;
@@ -16,7 +17,9 @@ import dev.pawl.server.config.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -24,6 +27,7 @@ import java.util.stream.Gatherers;
 /** Forms, extends and observes a cluster of running nodes, wherever they run. */
 public final class ClusterOperator {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
   private static final int PROBE_CONCURRENCY = 32;
 
   private final Credentials credentials;
@@ -104,6 +108,29 @@ public final class ClusterOperator {
           "the cluster is not ready after " + timeout.toSeconds() + " s: " + obstacle.get());
     }
     return readyStatus.getFirst();
+  }
+
+  /** Returns the status of the node at each address that answers soon. */
+  Map<Address, NodeStatus> pollNodes() {
+    Map<Address, NodeStatus> statuses = new LinkedHashMap<>();
+    credentials.addresses().stream()
+        .distinct()
+        .gather(Gatherers.mapConcurrent(PROBE_CONCURRENCY, this::pollNode))
+        .forEachOrdered(statuses::putAll);
+    return statuses;
+  }
+
+  private Map<Address, NodeStatus> pollNode(Address address) {
+    ClientOptions options = credentials.withAddresses(List.of(address)).toClientOptions();
+    try {
+      return Map.of(
+          address, PawlClient.callOnce(options.withTimeout(POLL_TIMEOUT), new GetNodeStatus()));
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      return Map.of();
+    }
   }
 
   private static boolean isReady(ClusterStatus status) {

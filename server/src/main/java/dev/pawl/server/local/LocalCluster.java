@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.NodeMain;
@@ -26,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * A cluster of background processes on loopback ports. Thread-safe. Its directory is a {@link
@@ -35,11 +39,13 @@ import java.util.Optional;
  * node-N/        node N's data only, which may be deleted or replaced while the node is down
  * node-N.pid     its process id
  * node-N.log     its output
- * joined-count   the number of nodes that have ever joined; absent until the cluster is formed
+ * node-N.removed an empty file, once node N is known to have been removed
+ * joined-count   the highest id that has ever joined; absent until the cluster is formed
  * </pre>
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration INVITATION_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_STATUS_ADDRESS_COUNT = 5;
 
   private final Path directory;
@@ -55,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
     credentials = files.readCredentials();
     nodes =
         files.readNodeConfigs().stream()
+            .filter(config -> !Files.exists(getRemovalMarker(directory, config.nodeId())))
             .map(config -> new NodeProcess(config, files.getConfigFile(config.nodeId()), directory))
             .toList();
   }
@@ -64,15 +71,33 @@ public final class LocalCluster implements AutoCloseable {
    * returns when every replica is normal. The nodes outlive this process.
    */
   public static LocalCluster up(Path directory, LocalClusterSpec spec) throws IOException {
+    return up(directory, spec, /* keepsNodeCount= */ false);
+  }
+
+  /**
+   * Like {@link #up(Path, LocalClusterSpec)}.
+   *
+   * @param keepsNodeCount whether the node count of {@code spec} applies only to a new cluster
+   */
+  public static LocalCluster up(Path directory, LocalClusterSpec spec, boolean keepsNodeCount)
+      throws IOException {
     Path root = Files.createDirectories(directory).toRealPath();
     try (FileChannel lockFile =
         FileChannel.open(
             root.resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       var _ = lockFile.lock();
-      LocalConfiguration.addMissingNodes(new ClusterDirectory(root), spec);
-      LocalCluster cluster = new LocalCluster(root, false);
-      cluster.formCluster(spec.partitionCount());
-      return cluster;
+      ClusterDirectory files = new ClusterDirectory(root);
+      int memberCount = 0;
+      if (files.exists()) {
+        // Only the running cluster knows which nodes have been removed.
+        new LocalCluster(root, false).formCluster(spec.partitionCount());
+        memberCount = new LocalCluster(root, false).nodes.size();
+      }
+      if (memberCount == 0 || (!keepsNodeCount && memberCount != spec.nodeCount())) {
+        LocalConfiguration.addMissingNodes(files, memberCount, spec);
+        new LocalCluster(root, false).formCluster(spec.partitionCount());
+      }
+      return new LocalCluster(root, false);
     }
   }
 
@@ -120,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     Path root = Files.createTempDirectory(parentDirectory, "pawl-cluster-").toRealPath();
     try {
-      LocalConfiguration.addMissingNodes(new ClusterDirectory(root), spec);
+      LocalConfiguration.addMissingNodes(new ClusterDirectory(root), 0, spec);
       return new LocalCluster(root, true);
     } catch (IOException | RuntimeException e) {
       LocalPlatform.deleteRecursively(root);
@@ -259,6 +284,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     if (joinedCount > 0) {
       requireClusterData();
+      requireRegisteredAddresses();
     }
     try {
       joinNodes(joinedCount, partitionCount);
@@ -266,15 +292,58 @@ public final class LocalCluster implements AutoCloseable {
       requireRunning(nodes);
       throw e;
     }
-    Files.writeString(countFile, nodes.size() + "\n");
-
-    List<Integer> memberIds =
-        waitUntilStarted().members().stream().map(member -> member.spec().id()).toList();
-    for (int nodeId = 1; nodeId <= joinedCount; nodeId++) {
-      if (!memberIds.contains(nodeId)) {
-        stop(nodeId);
-      }
+    Files.writeString(countFile, Math.max(joinedCount, getNodeIds().getLast()) + "\n");
+    if (waitUntilStarted().members().size() < nodes.size()) {
+      stopRemovedNodes();
     }
+  }
+
+  /** Asks the catalog's leader, because another node's view may lack a member. */
+  private void stopRemovedNodes() throws IOException {
+    List<Integer> removedIds = new ArrayList<>(getNodeIds());
+    try (PawlClient client = connect()) {
+      PawlClient.await(client.call(Frames.CATALOG_GROUP, new ListNodes()))
+          .nodes()
+          .forEach(member -> removedIds.remove(Integer.valueOf(member.id())));
+    }
+    for (int nodeId : removedIds) {
+      stop(nodeId);
+      Files.writeString(getRemovalMarker(directory, nodeId), "");
+    }
+  }
+
+  private static Path getRemovalMarker(Path directory, int nodeId) {
+    return directory.resolve("node-" + nodeId + ".removed");
+  }
+
+  /** A node whose new address is registered learns that from a member, within seconds. */
+  private void requireRegisteredAddresses() throws IOException {
+    List<NodeSpec> waiting = new ArrayList<>();
+    Polling.Condition isDecided =
+        () -> {
+          waiting.clear();
+          new ClusterOperator(credentials.withAddresses(getAddresses(0)))
+              .pollNodes().values().stream()
+                  .filter(status -> status.registeredAddress() != null)
+                  .forEach(status -> waiting.add(status.spec()));
+          return waiting.isEmpty() || waiting.size() == nodes.size();
+        };
+    if (!Polling.waitUntil(INVITATION_TIMEOUT, isDecided) || !waiting.isEmpty()) {
+      throw new IOException(
+          "the cluster has other addresses for these nodes than their configuration, so they run"
+              + " without joining it. If they have moved, or this is a copy, run with --data-dir:"
+              + waiting.stream()
+                  .map(node -> "\npawl node set-address " + node.id() + " " + node.address())
+                  .collect(Collectors.joining()));
+    }
+  }
+
+  private List<Address> getAddresses(int afterNodeId) {
+    return nodes.stream()
+        .map(NodeProcess::getConfig)
+        .filter(config -> config.nodeId() > afterNodeId)
+        .map(NodeConfig::address)
+        .toList();
   }
 
   /** Stops the nodes and throws if none of them has the cluster that they once formed. */
@@ -308,11 +377,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void joinNodes(int joinedCount, int partitionCount) {
+    List<Address> addresses = getAddresses(joinedCount);
     if (joinedCount == 0) {
-      new ClusterOperator(credentials).initialize(partitionCount);
-    } else if (joinedCount < nodes.size()) {
-      List<Address> addresses =
-          nodes.stream().skip(joinedCount).map(node -> node.getConfig().address()).toList();
+      new ClusterOperator(credentials.withAddresses(addresses)).initialize(partitionCount);
+    } else if (!addresses.isEmpty()) {
       createOperator().addNodes(addresses, _ -> {});
     }
   }
@@ -332,10 +400,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private NodeProcess getNode(int nodeId) {
-    if (nodeId < 1 || nodeId > nodes.size()) {
-      throw new IllegalArgumentException("node id " + nodeId + " is not in 1.." + nodes.size());
-    }
-    return nodes.get(nodeId - 1);
+    return nodes.stream()
+        .filter(node -> node.getConfig().nodeId() == nodeId)
+        .findAny()
+        .orElseThrow(
+            () -> new IllegalArgumentException("node id " + nodeId + " is not in " + getNodeIds()));
   }
 
   private synchronized void destroy() {

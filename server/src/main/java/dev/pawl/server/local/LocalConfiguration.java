@@ -25,10 +25,9 @@ final class LocalConfiguration {
 
   private LocalConfiguration() {}
 
-  /** Configures the nodes of {@code spec} that {@code directory} does not have yet. */
-  static void addMissingNodes(ClusterDirectory directory, LocalClusterSpec spec)
+  /** Configures the nodes that {@code spec} has beyond the {@code existingCount} members. */
+  static void addMissingNodes(ClusterDirectory directory, int existingCount, LocalClusterSpec spec)
       throws IOException {
-    int existingCount = directory.exists() ? directory.readNodeConfigs().size() : 0;
     if (spec.nodeCount() < existingCount) {
       throw new IllegalArgumentException(
           "%s has %d nodes, which is more than %d; 'pawl node remove' removes a node"
@@ -43,10 +42,11 @@ final class LocalConfiguration {
     if (newCount == 0) {
       return;
     }
+    int firstNodeId = directory.getNextNodeId();
     int firstPort =
         spec.basePort() == LocalClusterSpec.ANY_PORT
             ? Ports.findFreeRange(newCount)
-            : spec.basePort() + existingCount;
+            : spec.basePort() + firstNodeId - 1;
     int firstHttpPort = findHttpPorts(firstPort, newCount);
     List<NewNode> nodes = new ArrayList<>();
     for (int index = 0; index < newCount; index++) {
@@ -58,7 +58,7 @@ final class LocalConfiguration {
           new NewNode(
               address,
               "",
-              "../../node-" + (existingCount + index + 1),
+              "../../node-" + (firstNodeId + index),
               new Address(Ports.LOOPBACK_HOST, firstHttpPort + index)));
     }
     Map<String, String> settings = new HashMap<>();

@@ -17,6 +17,7 @@ import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.replication.Role;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -180,11 +181,17 @@ class FormationTest {
   }
 
   @Test
-  void nodeRefusesToStartWithAnotherLoopCount() {
-    TestCluster cluster = TestCluster.createHealthy(1, 2);
-    cluster.kill(1);
+  void loopCountChangesWithAFullRestart() {
+    TestCluster cluster = TestCluster.createHealthy(3, 6);
+    cluster.callCatalog(new CreateTenant("acme"));
+    for (int loopCount : new int[] {5, 2}) {
+      List.of(1, 2).forEach(cluster::kill);
+      cluster.wipe(3);
+      List.of(1, 2, 3).forEach(nodeId -> cluster.start(nodeId, loopCount));
+      cluster.waitUntilHealthy();
+    }
 
-    assertThatThrownBy(() -> cluster.start(1, 5)).hasMessageContaining("loop count 3");
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
   }
 
   @Test

@@ -20,7 +20,7 @@ class NodeProcessTest {
 
   @Test
   void leavesProcessThatReusedNodesId() throws IOException {
-    LocalConfiguration.addMissingNodes(new ClusterDirectory(directory), SPEC);
+    LocalConfiguration.addMissingNodes(new ClusterDirectory(directory), 0, SPEC);
     Process unrelated = new ProcessBuilder("sleep", "600").start();
     try {
       Files.writeString(directory.resolve("node-1.pid"), unrelated.pid() + "\n");

@@ -1,0 +1,57 @@
+package dev.pawl.server.local;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.config.Address;
+import dev.pawl.server.config.Credentials;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Registers a node's new address: in the catalog or, if that has no leader, with every node. */
+public final class AddressChange {
+  private AddressChange() {}
+
+  /** Returns the members whose addresses must also be set before this one takes effect. */
+  public static SortedSet<Integer> setAddress(
+      Credentials credentials, int nodeId, Address address) {
+    Map<Address, NodeStatus> statuses = new ClusterOperator(credentials).pollNodes();
+    statuses.values().removeIf(status -> status.clusterId() == NodeStatus.NO_CLUSTER);
+    if (statuses.values().stream().map(NodeStatus::clusterId).distinct().count() != 1) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "%s at %s"
+              .formatted(
+                  statuses.isEmpty() ? "no member of a cluster answers" : "several clusters run",
+                  credentials.addresses()));
+    }
+    List<Address> connected =
+        statuses.entrySet().stream()
+            .filter(node -> node.getValue().catalogLeaderId() != 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    SortedSet<Integer> missingIds = new TreeSet<>();
+    if (connected.isEmpty()) {
+      for (Address node : statuses.keySet()) {
+        missingIds.addAll(
+            PawlClient.callOnce(
+                    credentials.withAddresses(List.of(node)).toClientOptions(),
+                    new ProposeNodeAddress(nodeId, address.toString()))
+                .nodeIds());
+      }
+    } else {
+      try (PawlClient client =
+          PawlClient.connect(credentials.withAddresses(connected).toClientOptions())) {
+        PawlClient.await(
+            client.call(Frames.CATALOG_GROUP, new SetNodeAddress(nodeId, address.toString())));
+      }
+    }
+    return missingIds;
+  }
+}
