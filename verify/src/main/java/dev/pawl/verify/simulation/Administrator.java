@@ -2,22 +2,26 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.Request;
 import dev.pawl.verify.simulation.History.Clear;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Resets, deletes and evicts instances, and resubmits dead letters, each with one attempt. */
+/** Resets, deletes and evicts instances, and resubmits dead letters. */
 final class Administrator {
   private final Workload workload;
   private final Environment environment;
   private final History history;
   private final Client client;
+  private int pendingCallCount;
 
   Administrator(Workload workload) {
     this.workload = workload;
@@ -30,11 +34,26 @@ final class Administrator {
     workload.repeat(workload.scenario.adminIntervalMillis(), this::runRandomCommand);
   }
 
+  /** Returns whether a call is still being retried, and so may yet change an instance. */
+  boolean hasPendingCall() {
+    return pendingCallCount > 0;
+  }
+
+  private <R extends Record> void callPartition(
+      int partition, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    pendingCallCount++;
+    client.call(
+        partition,
+        request,
+        onReply.andThen(_ -> pendingCallCount--),
+        onFailure.andThen(_ -> pendingCallCount--));
+  }
+
   private void runRandomCommand() {
     InstanceId id = workload.topology.drawInstance(environment);
     if (environment.drawBoolean(0.3)) {
       ListDeadLetters request = new ListDeadLetters(id.streamId(), 0);
-      client.call(
+      callPartition(
           workload.topology.getPartition(id),
           request,
           result -> result.deadLetters().stream().limit(2).forEach(l -> resubmit(id.streamId(), l)),
@@ -60,7 +79,7 @@ final class Administrator {
     List<Clear> clears = change == Change.EVICT ? new ArrayList<>() : history.getClears(id);
     Clear pending = new Clear(new Interval(startNanos, Environment.NEVER), condition);
     clears.add(pending);
-    client.call(
+    callPartition(
         workload.topology.getPartition(id),
         request,
         _ -> {
@@ -81,7 +100,7 @@ final class Administrator {
     boolean isDiscarded = letter.callback().equals("upgrade") || environment.drawBoolean(0.3);
     history.recordRemoval(letter, isDiscarded);
     ResubmitDeadLetter request = new ResubmitDeadLetter(streamId, letter.sequence(), isDiscarded);
-    client.call(
+    callPartition(
         letter.partition(),
         request,
         _ -> environment.addTrace(request + " done in partition " + letter.partition()),

@@ -128,6 +128,8 @@ public final class Simulation {
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
     startClients(workload);
+    Administrator administrator = new Administrator(workload);
+    administrator.start();
     StreamChurn churn = new StreamChurn(workload);
     if (scenario.hasStreamChurn()) {
       churn.start();
@@ -138,6 +140,7 @@ public final class Simulation {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
       churn.checkAnswers();
     }
+    waitUntil(() -> !administrator.hasPendingCall(), () -> "a change of an instance is pending");
     demandProgress(workload);
     new HistoryChecker(workload).checkHistory();
   }
@@ -185,7 +188,6 @@ public final class Simulation {
     consumers.forEach(OutputConsumer::start);
     sources.forEach(Source::start);
     deployers.forEach(deployer -> deployer.start(workload));
-    new Administrator(workload).start();
   }
 
   private void addConsumers(Workload workload, int streamId, String subscription) {
