@@ -63,3 +63,6 @@ We removed 24 rules one at a time, from the flag itself to the keeping of replic
 
 We had judged it too unlikely to matter that a crashed leader of the catalog keeps an unreplicated transaction whose id its lost successor also issued. Seed 589 of 4,000 then served one stream's output under another stream's name.
 Every term of the catalog now skips 1,024 ids. Dropping everything after the leader's last flush would also have worked for three voters, but would lose acknowledged changes that the survivor holds.
+
+In 2 of the next 5,000 seeds, the printed command had no effect. The only voter with data had a superseded membership, and so never campaigned, and a learner campaigned only to overrule another candidate or if every voter was empty.
+A learner now campaigns once an accepted loss has produced no leader for two election timeouts.

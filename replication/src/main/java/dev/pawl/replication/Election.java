@@ -229,12 +229,12 @@ final class Election {
                 .equals(Set.copyOf(hardState.initialVoters())));
   }
 
-  /** A learner campaigns if it has the newest log, or if every voter has lost its data. */
+  /** A learner campaigns if it has the newest log, or if the voters that are left elect nobody. */
   private boolean mayCampaign() {
     Membership membership = group.log.getMembership();
     return (membership.isVoter(host.nodeId)
             || hasRefusedOlderLog
-            || group.quorumRules.isEveryLossAccepted(membership.getElectorate()))
+            || group.quorumRules.mayLearnerCampaign(membership.getElectorate()))
         && !membership.voters().isEmpty()
         && membership.version() >= group.log.getHardState().joinVersion()
         && group.recovery.mayVote(membership.getElectorate())

@@ -17,6 +17,7 @@ final class Overrides {
   private final HostContext host;
   private final Set<Integer> removedGroupIds = new HashSet<>();
   private @Nullable OperatorOverride latest;
+  private long startNanos;
   private long expiryNanos;
 
   Overrides(HostContext host) {
@@ -33,6 +34,7 @@ final class Overrides {
       removedGroupIds.clear();
     }
     latest = override;
+    startNanos = host.getNowNanos();
     expiryNanos = host.getNowNanos() + DURATION_IN_ELECTION_TIMEOUTS * host.electionTimeoutNanos;
     for (int nodeId : override.runningNodeIds()) {
       host.peers.get(nodeId).excludedUntilNanos = 0;
@@ -62,6 +64,10 @@ final class Overrides {
   /** Returns whether an override has found that no running node holds an entry of the group. */
   boolean mayStartEmpty(int groupId) {
     return latest != null && !latest.survivingGroupIds().contains(groupId);
+  }
+
+  long getAgeNanos() {
+    return host.getNowNanos() - startNanos;
   }
 
   List<Integer> getRunningNodeIds() {

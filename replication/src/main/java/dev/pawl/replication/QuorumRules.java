@@ -32,6 +32,8 @@ final class QuorumRules {
     OVERRIDDEN
   }
 
+  private static final int LEARNER_DELAY_IN_ELECTION_TIMEOUTS = 2;
+
   private final Group group;
   private final Overrides overrides;
 
@@ -128,8 +130,14 @@ final class QuorumRules {
     return electorate.getVoters().stream().anyMatch(this::isLossAccepted);
   }
 
-  boolean isEveryLossAccepted(Electorate electorate) {
-    return electorate.getVoters().stream().allMatch(this::isLossAccepted);
+  /**
+   * Returns whether the voters have had their time to elect a leader after an accepted loss. They
+   * cannot if all are empty, or if those with data do not know the latest membership.
+   */
+  boolean mayLearnerCampaign(Electorate electorate) {
+    return isAnyLossAccepted(electorate)
+        && overrides.getAgeNanos()
+            >= LEARNER_DELAY_IN_ELECTION_TIMEOUTS * group.host.electionTimeoutNanos;
   }
 
   /** Returns whether voters have answered, and each of them satisfies {@code predicate}. */

@@ -244,6 +244,34 @@ class OverrideTest {
         "all have the command", () -> cluster.hasConverged(CATALOG, cluster.getNodes()));
   }
 
+  /** Node 3, the only voter with data, does not know that node 4 has replaced node 2. */
+  @Test
+  void learnerCampaignsIfTheSurvivingVoterHasASupersededMembership() {
+    TestCluster cluster = new TestCluster(1, 4, TestCluster.SMALL_CONFIG);
+    cluster.bootstrap(CATALOG, cluster.getNodes().subList(0, 3));
+    cluster.waitUntil("node 3 is normal", () -> cluster.getNode(3).isNormal(CATALOG));
+    cluster.getNode(4).getHost().openGroup(CATALOG);
+    cluster.runFor(1_000);
+    SimulatedDisk.Copy oldDisk = cluster.getNode(3).disk.copy();
+    List<Integer> voters = List.of(1, 3, 4);
+    cluster
+        .getNodes()
+        .forEach(it -> it.getHost().setTargetMembership(CATALOG, voters, List.of(2), 1));
+    cluster.runFor(5_000);
+    assertThat(cluster.hasCommittedVoters(CATALOG, voters, 1)).isTrue();
+
+    cluster.getNode(1).loseDisk(CATALOG);
+    cluster.getNode(4).loseDisk(CATALOG);
+    cluster.getNode(3).restartWithDisk(oldDisk);
+    cluster.getNode(2).restart();
+    cluster
+        .getNodes()
+        .forEach(it -> it.getHost().confirmMembership(CATALOG, new SettledMembership(voters, 2)));
+    cluster.acceptDataLoss(1, 4);
+
+    cluster.waitUntil("all are normal", () -> cluster.hasConverged(CATALOG, cluster.getNodes()));
+  }
+
   /** The voters return with old disks, which carry no flag, after an override that lost nothing. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
