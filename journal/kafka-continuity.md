@@ -90,7 +90,12 @@ Kafka answers a question about a lost epoch with the end of an earlier one, whic
 | Read again from the log's start | Loses nothing, but the marks are in the lost epoch, so every retained record becomes a dead letter. Kept as the advice when nothing better is known |
 | Keep where each epoch that was read ended, and find the latest one that the log shares, as a follower does | Chosen. It is exact, needs no operator, and 32 epochs take under 700 bytes of metadata |
 
-The fault run's operator again does exactly what an error says.
+The fault run's operator again does exactly what an error says. In these runs of 24 faults, no source needed it after an election:
+
+| Seed | Records applied | Records reported | Outputs reported | Violations |
+|---|---|---|---|---|
+| 5 | 239,052 | 3,283 | 3,394 | None |
+| 7 | 240,357 | 3,937 | 6,010 | None |
 
 Three cases had been left undetected:
 
