@@ -161,7 +161,10 @@ final class DiskNode extends TestNode {
 
     @Override
     public FileHandle open(Path file, Access access) throws IOException {
-      return new FaultyFile(super.open(file, access), () -> syncer);
+      FileHandle handle = super.open(file, access);
+      // The reclaimer syncs spares at any time, and would take a fault that is meant for a commit.
+      boolean isReclaimer = Thread.currentThread().getName().startsWith("pawl-wal-reclaimer");
+      return isReclaimer ? handle : new FaultyFile(handle, () -> syncer);
     }
   }
 
