@@ -66,7 +66,11 @@ class DiskFaultTest {
     node.open();
     node.syncer =
         file -> {
-          throw new IOException("power loss");
+          // The entry may need a new segment, whose first sync must succeed.
+          if (findOffset(file.readBytes(0, Integer.MAX_VALUE), getPayload(ENTRY_COUNT + 1)) >= 0) {
+            throw new IOException("power loss");
+          }
+          file.sync();
         };
     node.appendEntries(1, 1, 1, PAYLOAD_BYTES);
     node.getStorage().sync(() -> {});
@@ -281,8 +285,11 @@ class DiskFaultTest {
 
   private static void flipBit(Path file, byte[] within) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    int offset = new String(bytes, ISO_8859_1).indexOf(new String(within, ISO_8859_1));
-    bytes[offset] ^= 1;
+    bytes[findOffset(bytes, within)] ^= 1;
     Files.write(file, bytes);
+  }
+
+  private static int findOffset(byte[] bytes, byte[] part) {
+    return new String(bytes, ISO_8859_1).indexOf(new String(part, ISO_8859_1));
   }
 }
