@@ -94,7 +94,7 @@ public final class AuditCommand implements Callable<Integer> {
 
   private static void printProgress(History history) {
     Map<String, Long> counters = history.getCounters();
-    counters.keySet().removeIf(name -> !name.matches("output.*|.*APPLIED|http.batch"));
+    counters.keySet().removeIf(name -> !name.matches("output.*|.*APPLIED|http.batch|scenario.*"));
     System.err.printf(
         "%s %d ns %s %s%n",
         Instant.now(), History.getTimeNanos(), counters, history.violations.getCounts());

@@ -1,14 +1,8 @@
 package dev.pawl.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.dylibso.chicory.wabt.Wat2Wasm;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Map;
 
 /** What {@code guest.wat} computes over one lifetime of an instance. */
 final class GuestModel {
@@ -21,12 +15,7 @@ final class GuestModel {
   private int build;
 
   static byte[] compile(int build) {
-    try (InputStream wat = GuestModel.class.getResourceAsStream("guest.wat")) {
-      String template = new String(requireNonNull(wat).readAllBytes(), UTF_8);
-      return Wat2Wasm.parse(template.replace("BUILD", Integer.toString(build)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return GuestCompiler.compileResource("guest.wat", Map.of("BUILD", Integer.toString(build)));
   }
 
   static boolean isTrapping(int build, long messageId) {

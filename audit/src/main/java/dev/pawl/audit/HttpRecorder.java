@@ -1,26 +1,18 @@
 package dev.pawl.audit;
 
+import static dev.pawl.audit.HttpApi.JSON;
 import static dev.pawl.audit.Workload.STREAM;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.pawl.audit.InstanceHistory.Read;
-import dev.pawl.client.ClientOptions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Base64;
@@ -33,8 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Sends, reads and consumes through the HTTP API of random nodes. Any thread may call it. */
@@ -42,30 +32,21 @@ final class HttpRecorder implements AutoCloseable {
   private static final int BATCH_SIZE = 100;
   private static final int RETRY_DELAY_MILLIS = 100;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
-  private static final ObjectMapper JSON = new ObjectMapper();
 
   /** {@code status} is 0 if there was no answer. */
-  private record Answer(int status, JsonNode body) {}
+  private record Response(int status, JsonNode body) {}
 
   private final Workload workload;
   private final History history;
-  private final List<URI> urls;
   private final String token;
-  private final HttpClient http;
+  private final HttpApi api;
   private volatile boolean isClosed;
 
-  HttpRecorder(Workload workload, List<URI> urls, ClientOptions options)
-      throws IOException, GeneralSecurityException {
+  HttpRecorder(Workload workload, HttpApi api, String token) {
     this.workload = workload;
-    this.urls = urls;
+    this.api = api;
+    this.token = token;
     history = workload.history;
-    token = options.token();
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    Path caCertificate = options.caCertificate();
-    if (caCertificate != null) {
-      builder.sslContext(createTlsContext(caCertificate));
-    }
-    http = builder.build();
   }
 
   /** Repeats each batch until it succeeds. Later it repeats some again, or reuses their keys. */
@@ -94,7 +75,7 @@ final class HttpRecorder implements AutoCloseable {
     InstanceHistory instance = workload.drawInstance(GuestModule.CHANGING);
     String path = "modules/CHANGING/instances/" + History.formatKey(instance.keyIndex);
     long startNanos = History.getTimeNanos();
-    Answer answer = call("http_read", createRequest(path), 404);
+    Response answer = call("http_read", createRequest(path), 404);
     Interval interval = Interval.since(startNanos);
     JsonNode body = answer.body();
     if (answer.status() == 404) {
@@ -132,7 +113,6 @@ final class HttpRecorder implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    http.shutdownNow();
   }
 
   private void reuseIdempotencyKey(int sourceId, List<SentMessage> original) {
@@ -151,7 +131,7 @@ final class HttpRecorder implements AutoCloseable {
   }
 
   /** Sends {@code batch} under the idempotency key of {@code original}. */
-  private Answer postBatch(List<SentMessage> original, List<SentMessage> batch) {
+  private Response postBatch(List<SentMessage> original, List<SentMessage> batch) {
     ArrayNode body = JSON.createArrayNode();
     for (SentMessage message : batch) {
       body.addObject().put("key", message.getKey()).put("payload_base64", message.encodePayload());
@@ -166,7 +146,7 @@ final class HttpRecorder implements AutoCloseable {
   /** Returns the id of the last complete event, or {@code lastEventId} if there was none. */
   private @Nullable String readEventStream(HttpRequest request, @Nullable String lastEventId) {
     try {
-      HttpResponse<Stream<String>> response = http.send(request, BodyHandlers.ofLines());
+      HttpResponse<Stream<String>> response = api.client.send(request, BodyHandlers.ofLines());
       try (Stream<String> lines = response.body()) {
         long delayNanos = Workload.drawRestartTimeNanos() - History.getTimeNanos();
         CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS).execute(lines::close);
@@ -207,17 +187,17 @@ final class HttpRecorder implements AutoCloseable {
   }
 
   /** Records an error unless the answer is a success or has {@code expectedStatus}. */
-  private Answer call(String operation, HttpRequest.Builder request, int expectedStatus) {
+  private Response call(String operation, HttpRequest.Builder request, int expectedStatus) {
     try {
-      HttpResponse<String> response = http.send(request.build(), BodyHandlers.ofString());
-      Answer answer = new Answer(response.statusCode(), JSON.readTree(response.body()));
+      HttpResponse<String> response = api.client.send(request.build(), BodyHandlers.ofString());
+      Response answer = new Response(response.statusCode(), JSON.readTree(response.body()));
       if (answer.status() >= 300 && answer.status() != expectedStatus) {
         recordProblem(operation, answer.body());
       }
       return answer;
     } catch (IOException | InterruptedException _) {
       history.incrementCounter("error." + operation + ".no_answer");
-      return new Answer(0, JSON.missingNode());
+      return new Response(0, JSON.missingNode());
     }
   }
 
@@ -227,25 +207,10 @@ final class HttpRecorder implements AutoCloseable {
   }
 
   private HttpRequest.Builder createRequest(String path) {
-    URI url = urls.get(Workload.drawBelow(urls.size()));
+    URI url = api.drawUrl();
     return HttpRequest.newBuilder(
             url.resolve("/v1/tenants/" + workload.tenant + "/streams/" + STREAM + "/" + path))
         .header("Authorization", "Bearer " + token)
         .timeout(REQUEST_TIMEOUT);
-  }
-
-  private static SSLContext createTlsContext(Path caCertificate)
-      throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null, null);
-    try (InputStream pem = Files.newInputStream(caCertificate)) {
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return context;
   }
 }

@@ -28,6 +28,20 @@ enum Promise {
   ATOMIC_REPLACEMENT,
   /** Every reader gets the same outputs with the same ids, once and in order. */
   ORDERED_OUTPUTS,
+  /** A reader that retains nothing gets every output after its cursor, or an error. */
+  NO_SKIPPED_OUTPUT,
+  /** After an outage or a clock jump, messages that were waiting go before timers. */
+  MESSAGES_PRECEDE_TIMERS,
+  /** Deploys, rollbacks and removals apply at most once, as answered, and to no later namesake. */
+  STREAM_CHANGES_ARE_TRUE,
+  /** Concurrent changes of quotas are all kept, and each answer shows the quotas at one moment. */
+  QUOTA_CHANGES_ARE_TRUE,
+  /** Subscriptions are created and deleted as answered, and no later namesake is deleted. */
+  SUBSCRIPTION_CHANGES_ARE_TRUE,
+  /** A token and a stream that were created work at every node. */
+  CREATION_IS_IN_FORCE,
+  /** After a removal, a revocation or a rate of 0, every node and partition refuses messages. */
+  REMOVAL_IS_IN_FORCE,
   /** A fault causes only errors that are documented as temporary. */
   NO_WRONG_ERROR,
   /** Once the faults end, all pending work completes. */

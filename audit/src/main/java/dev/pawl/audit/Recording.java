@@ -21,6 +21,7 @@ final class Recording implements AutoCloseable {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(3);
   private static final int HTTP_SENDER_COUNT = 8;
   private static final int READER_COUNT = 4;
+  private static final int SCENARIO_THREAD_COUNT = 4;
 
   /** Far above what the workload needs, so that a quota's refusal is a wrong answer. */
   private static final long QUOTA = 1L << 36;
@@ -42,7 +43,9 @@ final class Recording implements AutoCloseable {
   final History history;
   private final Workload workload;
   private final AdminRecorder admin;
+  private final HttpApi httpApi;
   private final HttpRecorder http;
+  private final Operator operator;
   private final @Nullable KafkaRecorder kafka;
   private final List<Thread> writers = new ArrayList<>();
   private final Thread javaConsumer;
@@ -57,7 +60,9 @@ final class Recording implements AutoCloseable {
     workload = new Workload(history, PawlClient.connect(options), settings.tenant());
     admin = new AdminRecorder(workload);
     admin.replaceModule();
-    http = new HttpRecorder(workload, settings.httpUrls(), options);
+    httpApi = new HttpApi(settings.httpUrls(), options.caCertificate());
+    http = new HttpRecorder(workload, httpApi, options.token());
+    operator = new Operator(history, settings.operatorOptions(), httpApi, settings.tenant());
     kafka = kafkaServers == null ? null : new KafkaRecorder(workload, kafkaServers);
     JavaRecorder java = new JavaRecorder(workload);
     javaConsumer = startThread("java-consumer", java::consumeOutputs);
@@ -80,6 +85,10 @@ final class Recording implements AutoCloseable {
     }
     startLoop("replayer", 200, admin::replayInstance);
     startLoop("deployer", settings.deployInterval().toMillis(), admin::replaceModule);
+    startAdministration();
+    writers.add(startThread("lagging-reader", new LaggingReader(workload)::readOutputs));
+    WatchdogRecorder watchdog = new WatchdogRecorder(workload, WatchdogRecorder.TIMEOUT);
+    writers.add(startThread("watchdog", watchdog::sendReports));
   }
 
   /** Stops writing, and completes the history. The faults must have ended. */
@@ -110,7 +119,18 @@ final class Recording implements AutoCloseable {
       kafka.close();
     }
     http.close();
+    httpApi.close();
+    operator.close();
     workload.client.close();
+  }
+
+  private void startAdministration() {
+    for (int index = 0; index < SCENARIO_THREAD_COUNT; index++) {
+      startLoop("stream-scenario", 50, () -> new StreamScenario(operator).run());
+      startLoop("access-scenario", 500, () -> new AccessScenario(operator).run());
+    }
+    startLoop("quota-scenario", 200, () -> new QuotaScenario(operator).run());
+    startLoop("subscription-scenario", 200, () -> new SubscriptionScenario(operator).run());
   }
 
   /** Returns options with the tenant's own token, which a node with an old disk may not know. */
@@ -118,18 +138,18 @@ final class Recording implements AutoCloseable {
     ClientOptions options = settings.operatorOptions();
     String tenant = settings.tenant();
     try (PawlClient client = PawlClient.connect(options)) {
-      Admin operator = client.getAdmin();
-      operator.createTenant(tenant);
-      operator.setQuotas(
+      Admin operatorAdmin = client.getAdmin();
+      operatorAdmin.createTenant(tenant);
+      operatorAdmin.setQuotas(
           tenant,
           new Quotas(1_000_000, 1_000_000_000, QUOTA, QUOTA, QUOTA, QUOTA, 1_000_000, 1 << 26));
-      operator.deployModule(
+      operatorAdmin.deployModule(
           tenant, STREAM, GuestModule.STABLE.name(), GuestModel.compile(0), false);
       int streamId = client.findStream(tenant, STREAM).id();
       for (Channel channel : history.channels) {
-        operator.createSubscription(streamId, channel.name(), channel == Channel.JAVA);
+        operatorAdmin.createSubscription(streamId, channel.name(), channel == Channel.JAVA);
       }
-      String token = operator.createToken(tenant, Principal.Role.ADMIN).secret();
+      String token = operatorAdmin.createToken(tenant, Principal.Role.ADMIN).secret();
       return new ClientOptions(
           options.addresses(), token, options.caCertificate(), options.timeout());
     }

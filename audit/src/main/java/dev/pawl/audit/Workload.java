@@ -15,7 +15,13 @@ final class Workload {
 
   private static final int HOT_KEY_COUNT = 32;
   private static final Set<String> TEMPORARY_ERROR_CODES =
-      Set.of("NOT_LEADER", "UNAVAILABLE", "OUTCOME_UNKNOWN", "OUT_OF_ORDER", "NOT_INITIALIZED");
+      Set.of(
+          "NOT_LEADER",
+          "UNAVAILABLE",
+          "OUTCOME_UNKNOWN",
+          "OUT_OF_ORDER",
+          "NOT_INITIALIZED",
+          "CHANGE_EXPIRED");
 
   final History history;
   final PawlClient client;
@@ -29,6 +35,11 @@ final class Workload {
     this.client = client;
     this.tenant = tenant;
     streamId = client.findStream(tenant, STREAM).id();
+  }
+
+  /** Returns whether a fault may cause the error {@code code}. */
+  static boolean isTemporary(String code) {
+    return TEMPORARY_ERROR_CODES.contains(code);
   }
 
   static int drawBelow(int bound) {
@@ -61,7 +72,7 @@ final class Workload {
   /** Counts an error, and reports it unless it is one that a fault may cause. */
   void recordError(String operation, String code, String description) {
     history.incrementCounter("error." + operation + "." + code);
-    if (!TEMPORARY_ERROR_CODES.contains(code)) {
+    if (!isTemporary(code)) {
       history.violations.add(
           Promise.NO_WRONG_ERROR,
           "%s failed at %s with %s: %s".formatted(operation, Instant.now(), code, description));

@@ -2,11 +2,13 @@ package dev.pawl.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +24,13 @@ class AuditRunTest {
           "deploy.reset.CONFIRMED",
           "change.RESET.CONFIRMED",
           "read.java",
-          "read.http");
+          "read.http",
+          "lagging.output",
+          "watchdog.APPLIED",
+          "scenario.STREAM_CHANGES_ARE_TRUE",
+          "scenario.QUOTA_CHANGES_ARE_TRUE",
+          "scenario.SUBSCRIPTION_CHANGES_ARE_TRUE",
+          "scenario.REMOVAL_IS_IN_FORCE");
 
   @Test
   void findsNoViolationWhileANodeIsKilledAndRestarted() throws Exception {
@@ -50,6 +58,27 @@ class AuditRunTest {
 
         assertThat(history.violations.getExamples()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void reportsATimerThatFiresBetweenReports() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.startTemporary(
+                LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(1));
+        PawlClient client = PawlClient.connect(cluster.getClientOptions())) {
+      client.getAdmin().createTenant("audit");
+      client.getAdmin().deployModule("audit", Workload.STREAM, "a", GuestModel.compile(0), false);
+      History history = new History(1, Set.of());
+      Workload workload = new Workload(history, client, "audit");
+      Thread thread =
+          Thread.startVirtualThread(new WatchdogRecorder(workload, Duration.ZERO)::sendReports);
+
+      waitUntil(() -> !history.violations.getCounts().isEmpty());
+      workload.isWriting = false;
+      thread.join();
+
+      assertThat(history.violations.getCounts()).containsOnlyKeys(Promise.MESSAGES_PRECEDE_TIMERS);
     }
   }
 

@@ -1,0 +1,188 @@
+package dev.pawl.audit;
+
+import static dev.pawl.audit.Operator.MODULE;
+import static dev.pawl.audit.Operator.STREAM;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.audit.HttpApi.Request;
+import dev.pawl.audit.StreamModel.Deployment;
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ModuleDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Deploys, resets, rolls back and removes under one stream name, with messages and reads between
+ * and during the changes. A removal is in force only once it has a definite answer, so nothing else
+ * runs until then.
+ */
+final class StreamScenario {
+  private static final int CHANGE_COUNT = 16;
+  private static final int KEY_COUNT = 4;
+
+  /** Bounds the checker's search, which is exponential in the number of unknown operations. */
+  private static final int MAX_UNKNOWN_COUNT = 6;
+
+  private final Operator operator;
+  private final String tenant;
+  private final List<Operation<StreamModel>> operations = new CopyOnWriteArrayList<>();
+  private int build;
+  private int messageCount;
+
+  StreamScenario(Operator operator) {
+    this.operator = operator;
+    tenant = operator.createTenant();
+  }
+
+  void run() {
+    deployNextBuild(false);
+    for (int index = 0; index < CHANGE_COUNT && countUnknown() < MAX_UNKNOWN_COUNT; index++) {
+      sendAndRead();
+      switch (Workload.drawBelow(12)) {
+        case 0, 1 ->
+            replaceAfterRemoval(() -> operator.removeStream(tenant), StreamModel::removeStream);
+        case 2 ->
+            replaceAfterRemoval(() -> operator.removeModule(tenant), StreamModel::removeModule);
+        case 3 -> runDuringTraffic(() -> deployNextBuild(true));
+        case 4 -> runDuringTraffic(() -> deployBuild(false));
+        case 5, 6, 7 -> runDuringTraffic(() -> rollBackDeploy(Workload.drawBelow(3) == 0));
+        default -> runDuringTraffic(() -> deployNextBuild(false));
+      }
+    }
+    for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
+      readInstance(History.formatKey(keyIndex));
+      readOutputs(History.formatKey(keyIndex));
+    }
+    operator.checkHistory(Promise.STREAM_CHANGES_ARE_TRUE, tenant, StreamModel.ABSENT, operations);
+  }
+
+  private long countUnknown() {
+    return operations.stream().filter(operation -> operation.answer().isUnknown()).count();
+  }
+
+  private void replaceAfterRemoval(
+      Supplier<Answer> removal, Function<Answer, Operation<StreamModel>> toOperation) {
+    readOutputs(drawKey());
+    operations.addAll(Operator.repeatUntilDefinite(removal).stream().map(toOperation).toList());
+    sendAndRead();
+    deployNextBuild(false);
+  }
+
+  private void runDuringTraffic(Runnable change) {
+    CompletableFuture<?> traffic =
+        CompletableFuture.runAsync(this::sendAndRead, Thread::startVirtualThread);
+    change.run();
+    traffic.join();
+  }
+
+  private void sendAndRead() {
+    sendMessage(drawKey());
+    sendMessage(drawKey());
+    readInstance(drawKey());
+  }
+
+  /** Half of the builds export {@code on_upgrade}. */
+  private void deployNextBuild(boolean resetsState) {
+    build += 1 + Workload.drawBelow(2);
+    deployBuild(resetsState);
+  }
+
+  private void deployBuild(boolean resetsState) {
+    byte[] wasm = TraceGuest.getBinary(build);
+    Answer answer =
+        operator.callJavaOrHttp(
+            resetsState ? "deploy_reset" : "deploy",
+            client ->
+                decodeDeployment(
+                    client.getAdmin().deployVersion(tenant, STREAM, MODULE, wasm, resetsState)),
+            new Request(
+                "PUT", Operator.getModulePath(tenant) + "?reset_state=" + resetsState, wasm),
+            StreamScenario::parseDeployment);
+    operations.add(StreamModel.deployBuild(build, resetsState, answer));
+  }
+
+  private void rollBackDeploy(boolean isForced) {
+    Answer answer =
+        operator.callJavaOrHttp(
+            "roll_back",
+            client ->
+                decodeDeployment(
+                    client.getAdmin().restoreVersion(tenant, STREAM, MODULE, 0, isForced)),
+            new Request("POST", Operator.getModulePath(tenant) + "/rollback?force=" + isForced),
+            StreamScenario::parseDeployment);
+    operations.add(StreamModel.rollBackDeploy(isForced, answer));
+  }
+
+  private void sendMessage(String key) {
+    int messageId = ++messageCount;
+    byte[] payload = TraceGuest.encodeMessage(messageId);
+    Answer answer =
+        operator.callJavaOrHttp(
+            "send",
+            client ->
+                Operator.sendMessage(
+                    operator.producer, client.findStream(tenant, STREAM).id(), key, payload),
+            Operator.createSendRequest(tenant, key, payload),
+            _ -> Answer.Status.DONE);
+    operations.add(StreamModel.sendMessage(key, messageId, answer));
+  }
+
+  private void readInstance(String key) {
+    Answer answer =
+        operator.callJavaOrHttp(
+            "read",
+            client ->
+                TraceGuest.decodeTrace(
+                    client.getAdmin().getInstance(tenant, STREAM, MODULE, key).state()),
+            new Request("GET", Operator.getModulePath(tenant) + "/instances/" + key),
+            body ->
+                TraceGuest.decodeTrace(
+                    Base64.getDecoder().decode(body.path("state_base64").asText())));
+    operations.add(StreamModel.readInstance(key, answer));
+  }
+
+  private void readOutputs(String key) {
+    Answer answer = operator.callJava("read_outputs", client -> collectOutputs(client, key));
+    operations.add(StreamModel.readOutputs(key, answer));
+  }
+
+  private List<TraceGuest.Entry> collectOutputs(PawlClient client, String key) {
+    ConsumerOptions options =
+        ConsumerOptions.of(client.findStream(tenant, STREAM).id()).withStopAtEnd(true);
+    List<TraceGuest.Entry> entries = new ArrayList<>();
+    try (OutputConsumer consumer = client.createConsumer(options)) {
+      while (!consumer.isAtEnd()) {
+        consumer.poll(Duration.ofMillis(100)).stream()
+            .filter(output -> output.key().equals(key))
+            .forEach(output -> entries.addAll(TraceGuest.decodeTrace(output.payload())));
+      }
+    }
+    return entries;
+  }
+
+  private static String drawKey() {
+    return History.formatKey(Workload.drawBelow(KEY_COUNT));
+  }
+
+  private static Deployment decodeDeployment(CatalogRequest.Deployment deployment) {
+    ModuleDefinition.Version version = deployment.module().getCurrentVersion();
+    return new Deployment(
+        version.number(), TraceGuest.findBuild(version.sha256()), deployment.isChanged());
+  }
+
+  private static Deployment parseDeployment(JsonNode body) {
+    return new Deployment(
+        body.path("version").asInt(),
+        TraceGuest.findBuild(body.path("sha256").asText()),
+        body.path("changed").asBoolean());
+  }
+}
