@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasQuarantinedData whether it had damaged data set aside when it started
  * @param registeredAddress null, unless the node stays out of its cluster because that has this
  *     other address for it
+ * @param givenUpNodeIds the nodes whose data an override that reached this node has given up
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -40,7 +41,8 @@ public record NodeStatus(
     long highestHistoryEpoch,
     int highestId,
     boolean hasQuarantinedData,
-    @Nullable String registeredAddress) {
+    @Nullable String registeredAddress,
+    List<Integer> givenUpNodeIds) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that cannot recover because of the node {@code awaitedNodeId}. */

@@ -1,8 +1,8 @@
 package dev.pawl.replication;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,10 @@ final class Overrides {
   private static final int DURATION_IN_ELECTION_TIMEOUTS = 60;
 
   private final HostContext host;
-  private final Set<Integer> removedGroupIds = new HashSet<>();
+
+  /** For each group, the epoch of the last override that preceded a deletion of its replica. */
+  private final Map<Integer, Long> removalEpochsByGroupId = new HashMap<>();
+
   private @Nullable OperatorOverride latest;
   private long startNanos;
   private long expiryNanos;
@@ -30,9 +33,6 @@ final class Overrides {
     if (override.historyEpoch() < latestEpoch) {
       return;
     }
-    if (override.historyEpoch() > latestEpoch) {
-      removedGroupIds.clear();
-    }
     latest = override;
     startNanos = host.getNowNanos();
     expiryNanos = host.getNowNanos() + DURATION_IN_ELECTION_TIMEOUTS * host.electionTimeoutNanos;
@@ -45,18 +45,21 @@ final class Overrides {
     }
     for (int nodeId : override.lostNodeIds()) {
       host.peers.get(nodeId).lossAcceptedUntilNanos = expiryNanos;
+      host.peers.get(nodeId).lossAcceptedEpoch = override.historyEpoch();
     }
   }
 
   void onGroupRemoved(int groupId) {
     if (latest != null) {
-      removedGroupIds.add(groupId);
+      removalEpochsByGroupId.put(groupId, latest.historyEpoch());
     }
   }
 
   /** Returns the epoch of the override in force for a group, or 0 if there is none. */
   long getEpoch(int groupId) {
-    return latest != null && host.getNowNanos() < expiryNanos && !removedGroupIds.contains(groupId)
+    return latest != null
+            && host.getNowNanos() < expiryNanos
+            && coversReplica(latest.historyEpoch(), groupId)
         ? latest.historyEpoch()
         : 0;
   }
@@ -79,7 +82,13 @@ final class Overrides {
     return nodeId != host.nodeId && host.getNowNanos() < host.peers.get(nodeId).excludedUntilNanos;
   }
 
-  boolean isLossAccepted(int nodeId) {
-    return host.getNowNanos() < host.peers.get(nodeId).lossAcceptedUntilNanos;
+  boolean isLossAccepted(int groupId, int nodeId) {
+    Peer peer = host.peers.get(nodeId);
+    return host.getNowNanos() < peer.lossAcceptedUntilNanos
+        && coversReplica(peer.lossAcceptedEpoch, groupId);
+  }
+
+  private boolean coversReplica(long overrideEpoch, int groupId) {
+    return overrideEpoch > removalEpochsByGroupId.getOrDefault(groupId, 0L);
   }
 }

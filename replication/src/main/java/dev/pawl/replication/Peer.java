@@ -31,6 +31,9 @@ final class Peer {
   /** The {@link Scheduler} time until which an operator's override gives up this node's data. */
   long lossAcceptedUntilNanos;
 
+  /** The history epoch of the override that set {@link #lossAcceptedUntilNanos}. */
+  long lossAcceptedEpoch;
+
   Peer(int nodeId) {
     this.nodeId = nodeId;
   }

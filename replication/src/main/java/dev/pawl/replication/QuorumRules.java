@@ -171,7 +171,7 @@ final class QuorumRules {
   }
 
   private boolean isLossAccepted(int nodeId) {
-    return getOverrideEpoch() != 0 && overrides.isLossAccepted(nodeId);
+    return getOverrideEpoch() != 0 && overrides.isLossAccepted(group.id, nodeId);
   }
 
   private static List<VoterState> getParticipants(

@@ -146,11 +146,17 @@ final class ReplicaLog {
     return new LogPosition(wal.getTerm(index), index);
   }
 
-  /** Returns the history epoch of the entry at {@code index}, or of the last entry before it. */
-  long getEpochAt(long index) {
-    return index < wal.getBaseIndex()
-        ? storedCut.epochs().getEpochAt(index)
-        : HistoryEpochs.getEpochOfTerm(wal.getTerm(Math.min(index, wal.getLastIndex())));
+  /**
+   * Returns whether {@code position} is newer than every entry of its history epoch in this log.
+   * Those may reach a higher index, if they end with a crashed leader's unreplicated entries.
+   */
+  boolean isPastEndOfItsEpoch(LogPosition position) {
+    long epoch = HistoryEpochs.getEpochOfTerm(position.term());
+    long lastTerm = HistoryEpochs.getFirstTerm(epoch + 1) - 1;
+    long endIndex = findPossibleMatch(new LogPosition(lastTerm, wal.getLastIndex()));
+    return endIndex < wal.getBaseIndex()
+        ? storedCut.epochs().getEpochAt(position.index()) != epoch
+        : getPosition(endIndex).isBefore(position);
   }
 
   boolean contains(LogPosition position) {

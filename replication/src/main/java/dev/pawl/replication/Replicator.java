@@ -209,7 +209,7 @@ final class Replicator {
 
   /**
    * The follower has committed an entry that this log lacks. Its data is replaced only if an
-   * override has given that entry up: its epoch is over, and does not reach its index in this log.
+   * override has given that entry up: its epoch is over, and ends before that entry in this log.
    * Any other difference means that acknowledged data is missing here, so this node stops.
    */
   private void onDivergence(LogPosition committed) {
@@ -218,7 +218,7 @@ final class Replicator {
         "group %d: node %d has committed entry %d of term %d, which leader %d lacks"
             .formatted(group.id, nodeId, committed.index(), committed.term(), host.nodeId);
     if (epoch == HistoryEpochs.getEpochOfTerm(group.getTerm())
-        || epoch == log.getEpochAt(committed.index())) {
+        || !log.isPastEndOfItsEpoch(committed)) {
       throw new IllegalStateException(
           description
               + ", and no override has given it up. Stop the group's nodes, and delete the data of"

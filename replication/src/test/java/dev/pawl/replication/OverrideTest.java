@@ -133,6 +133,25 @@ class OverrideTest {
   }
 
   @Test
+  void plainOverrideDoesNotExtendAnAcceptedLossToAReplicaThatWasDeletedSince() {
+    TestCluster cluster = startWithStaleSurvivor();
+    acceptLoss(cluster, 1, 2);
+    cluster.healAndConverge(cluster.getNodes());
+    cluster.network.isolate(cluster.getNode(1));
+    cluster.commitCommands(10);
+    cluster.getNode(3).kill();
+    cluster.getNode(2).getHost().removeGroup(GROUP);
+    cluster.getNode(2).getHost().openGroup(GROUP);
+    cluster.network.heal();
+
+    cluster.proceedWithout(3);
+
+    assertWaits(cluster, 2);
+    acceptLoss(cluster, 2, 3);
+    cluster.commitCommands(3);
+  }
+
+  @Test
   void electionWithoutAVoterStartsAnEpochEvenIfEveryPollHadCompleted() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     cluster.network.hold(it -> !it.isPoll());
@@ -270,6 +289,36 @@ class OverrideTest {
     cluster.acceptDataLoss(1, 4);
 
     cluster.waitUntil("all are normal", () -> cluster.hasConverged(CATALOG, cluster.getNodes()));
+  }
+
+  /** The survivor's unreplicated entries of the old epoch reach past node 3's commit index. */
+  @Test
+  void replicaThatCommittedOverTheSurvivorsUnreplicatedEntriesIsReplaced() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode survivor = cluster.getNode(1);
+    TestNode returning = cluster.getNode(3);
+    cluster.network.isolate(survivor);
+    for (int i = 0; i < 10; i++) {
+      cluster.submit(GROUP, HashChainMachine::write);
+      cluster.runFor(20);
+    }
+    survivor.kill();
+    cluster.commitCommands(1);
+    cluster.runFor(1_000);
+    cluster.network.heal();
+    cluster.network.isolate(returning);
+    returning.setPaused(true);
+    cluster.getNode(2).loseDisk(GROUP);
+    survivor.start();
+    cluster.runFor(1_000);
+    assertThat(survivor.getStatus(GROUP).lastIndex())
+        .isGreaterThanOrEqualTo(returning.getStatus(GROUP).commitIndex());
+    cluster.getChecker(GROUP).allowLoss(cluster.applyOverride(List.of(3), List.of(2, 3)));
+    cluster.commitCommands(1);
+
+    returning.setPaused(false);
+
+    cluster.healAndConverge(cluster.getNodes());
   }
 
   /** The voters return with old disks, which carry no flag, after an override that lost nothing. */

@@ -106,7 +106,6 @@ public final class OverrideService {
             request.survivingGroupIds());
     store.save(
         request,
-        nodeId,
         () -> {
           catalogHost.applyOverride(override);
           loops.gather(

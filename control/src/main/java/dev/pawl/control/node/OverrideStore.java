@@ -7,6 +7,8 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.Storage;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What this node remembers of the operator's overrides, whether or not one of its groups needed
@@ -17,11 +19,11 @@ public final class OverrideStore {
   private static final int FORMAT_VERSION = 2;
 
   private record Stored(
-      long historyEpoch, int idFloor, long acceptedLossEpoch, boolean isDataGivenUp) {}
+      long historyEpoch, int idFloor, long acceptedLossEpoch, List<Integer> givenUpNodeIds) {}
 
   private final Storage storage;
   private final GroupLog log;
-  private Stored stored = new Stored(0, 0, 0, false);
+  private Stored stored = new Stored(0, 0, 0, List.of());
 
   public OverrideStore(Storage storage) {
     this.storage = storage;
@@ -48,19 +50,21 @@ public final class OverrideStore {
     return stored.acceptedLossEpoch();
   }
 
-  /** Returns whether an operator has accepted the loss of this node's earlier data. */
-  public boolean isDataGivenUp() {
-    return stored.isDataGivenUp();
+  /** Returns the nodes whose earlier data an operator has given up. */
+  List<Integer> getGivenUpNodeIds() {
+    return stored.givenUpNodeIds();
   }
 
-  void save(ApplyOverride override, int nodeId, Runnable onDurable) {
+  void save(ApplyOverride override, Runnable onDurable) {
     long acceptedLossEpoch = override.lostNodeIds().isEmpty() ? 0 : override.historyEpoch();
     stored =
         new Stored(
             Math.max(override.historyEpoch(), stored.historyEpoch()),
             Math.max(override.idFloor(), stored.idFloor()),
             Math.max(acceptedLossEpoch, stored.acceptedLossEpoch()),
-            override.lostNodeIds().contains(nodeId) || stored.isDataGivenUp());
+            Stream.concat(stored.givenUpNodeIds().stream(), override.lostNodeIds().stream())
+                .distinct()
+                .toList());
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, stored);
     log.saveHardState(writer.toByteArray());

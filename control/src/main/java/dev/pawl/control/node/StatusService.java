@@ -176,7 +176,8 @@ public final class StatusService {
         highestEpoch,
         Math.max(overrides.getIdFloor(), catalogCopy.getCatalog().getCounters().getHighestId()),
         hasQuarantinedData,
-        identities.findRegisteredAddress());
+        identities.findRegisteredAddress(),
+        overrides.getGivenUpNodeIds());
   }
 
   private List<Integer> getNodeIds() {

@@ -168,7 +168,9 @@ final class ControlLoop implements NodeLoop {
             catalogCopy,
             this::getReplicaStatuses,
             partitionLoops,
+            peers,
             timers,
+            environment::hasQuarantinedData,
             this::onRecovered)
         .schedulePoll();
   }
@@ -300,12 +302,9 @@ final class ControlLoop implements NodeLoop {
     }
   }
 
-  /**
-   * A cluster that was created during this boot has replaced none of the node's earlier data. After
-   * an accepted loss, that data may be the only copy of what was lost.
-   */
+  /** A cluster that was created during this boot has replaced none of the node's earlier data. */
   private void onRecovered() {
-    if (!identities.isInitialBoot() && !overrides.isDataGivenUp()) {
+    if (!identities.isInitialBoot()) {
       environment.onRecovered();
     }
   }

@@ -26,6 +26,6 @@ public interface NodeEnvironment extends PeerDirectory {
     return false;
   }
 
-  /** Called once on loop 0, when every replica of a restarted node has caught up with its peers. */
+  /** Called once on loop 0, when peers have replaced the data that was in the quarantine. */
   default void onRecovered() {}
 }

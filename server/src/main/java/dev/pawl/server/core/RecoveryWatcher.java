@@ -4,23 +4,33 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.PartitionLoops;
 import dev.pawl.control.node.Reconciler;
+import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reports once, on the control loop, that every replica of this node has caught up with peers. */
+/**
+ * Reports once, on the control loop, that peers have replaced this node's quarantined data: every
+ * replica has caught up, and no operator has accepted the loss of that data.
+ */
 final class RecoveryWatcher {
   private static final long POLL_INTERVAL_MILLIS = 2_000;
+  private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
   private final int nodeId;
   private final CatalogCopy catalogCopy;
   private final Supplier<List<ReplicaStatus>> controlStatuses;
   private final PartitionLoops loops;
+  private final PeerMessenger peers;
   private final Timers timers;
+  private final BooleanSupplier hasQuarantinedData;
   private final Runnable onRecovered;
 
   RecoveryWatcher(
@@ -28,13 +38,17 @@ final class RecoveryWatcher {
       CatalogCopy catalogCopy,
       Supplier<List<ReplicaStatus>> controlStatuses,
       PartitionLoops loops,
+      PeerMessenger peers,
       Timers timers,
+      BooleanSupplier hasQuarantinedData,
       Runnable onRecovered) {
     this.nodeId = nodeId;
     this.catalogCopy = catalogCopy;
     this.controlStatuses = controlStatuses;
     this.loops = loops;
+    this.peers = peers;
     this.timers = timers;
+    this.hasQuarantinedData = hasQuarantinedData;
     this.onRecovered = onRecovered;
   }
 
@@ -44,6 +58,9 @@ final class RecoveryWatcher {
   }
 
   private void onStatuses(List<List<ReplicaStatus>> statusesByLoop) {
+    if (!hasQuarantinedData.getAsBoolean()) {
+      return;
+    }
     Set<Integer> normalGroupIds =
         Stream.concat(controlStatuses.get().stream(), statusesByLoop.stream().flatMap(List::stream))
             .filter(status -> !status.isRecovering())
@@ -55,9 +72,29 @@ final class RecoveryWatcher {
         && catalog.getAssignments().stream()
             .filter(assignment -> assignment.getHostIds().contains(nodeId))
             .allMatch(assignment -> normalGroupIds.contains(assignment.groupId()))) {
-      onRecovered.run();
+      reportUnlessGivenUp(catalog.getAssignment(Frames.CATALOG_GROUP).target());
     } else {
       schedulePoll();
     }
+  }
+
+  /**
+   * After an accepted loss, the quarantined data may be the only copy of what was lost. This node
+   * may have been down during that override, so it asks the catalog's voters too.
+   */
+  private void reportUnlessGivenUp(List<Integer> voterIds) {
+    List<Integer> nodeIds = Stream.concat(Stream.of(nodeId), voterIds.stream()).distinct().toList();
+    peers.callAll(
+        nodeIds,
+        new GetNodeStatus(),
+        CALL_TIMEOUT_MILLIS,
+        statuses -> {
+          if (statuses.size() < nodeIds.size()) {
+            schedulePoll();
+          } else if (statuses.values().stream()
+              .noneMatch(it -> it.givenUpNodeIds().contains(nodeId))) {
+            onRecovered.run();
+          }
+        });
   }
 }

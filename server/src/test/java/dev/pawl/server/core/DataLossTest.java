@@ -65,16 +65,34 @@ class DataLossTest {
   void quarantinedDataIsKeptWhileGroupsWaitAndAfterTheLossIsAccepted() {
     createCluster(3, 2);
     wipeAndStart(List.of(1, 2));
+    cluster.findProcess(1).hasQuarantinedData = true;
     cluster.events.runFor(30_000);
     assertThat(cluster.findProcess(1).hasRecovered).isFalse();
 
     runPrintedCommand(3);
     cluster.kill(1);
-    cluster.start(1);
+    startWithQuarantinedData(1);
     cluster.waitUntilHealthy();
     cluster.events.runFor(10_000);
 
     assertThat(cluster.findProcess(1).hasRecovered).isFalse();
+  }
+
+  @Test
+  void quarantinedDataIsKeptOnNodesThatWereDownWhenTheirLossWasAccepted() {
+    createCluster(3, 2);
+    List.of(1, 2).forEach(cluster::wipe);
+    cluster.events.runFor(3_000);
+    cluster.callNode(3, new ProceedWithout(List.of(1, 2), true));
+    cluster.events.runFor(3_000);
+    cluster.kill(3);
+
+    List.of(1, 2, 3).forEach(this::startWithQuarantinedData);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(10_000);
+
+    assertThat(Stream.of(1, 2, 3).filter(id -> cluster.findProcess(id).hasRecovered))
+        .containsExactly(3);
   }
 
   @Test
@@ -239,6 +257,11 @@ class DataLossTest {
     lostIds.forEach(cluster::wipe);
     lostIds.forEach(cluster::start);
     IntStream.of(stoppedIds).forEach(cluster::start);
+  }
+
+  private void startWithQuarantinedData(int nodeId) {
+    cluster.start(nodeId);
+    cluster.findProcess(nodeId).hasQuarantinedData = true;
   }
 
   private ClusterStatus waitForLoss() {

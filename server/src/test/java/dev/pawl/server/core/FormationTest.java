@@ -171,6 +171,7 @@ class FormationTest {
     cluster.kill(2);
     cluster.wipe(3);
     cluster.start(3);
+    List.of(1, 3).forEach(nodeId -> cluster.findProcess(nodeId).hasQuarantinedData = true);
     cluster.events.runFor(10_000);
     assertThat(cluster.findProcess(3).hasRecovered).isFalse();
 

@@ -28,6 +28,7 @@ final class TestProcess implements NodeEnvironment {
   final Node node;
   final Set<Integer> contactedPeerIds = new TreeSet<>();
   int revocationCount;
+  boolean hasQuarantinedData;
   boolean hasRecovered;
 
   private final TestCluster cluster;
@@ -101,6 +102,11 @@ final class TestProcess implements NodeEnvironment {
   @Override
   public void onTokensRevoked() {
     revocationCount++;
+  }
+
+  @Override
+  public boolean hasQuarantinedData() {
+    return hasQuarantinedData;
   }
 
   @Override
