@@ -56,6 +56,47 @@ class TimeTest {
     assertThat(fixture.readOutputs()).containsExactly("timer1");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {500, 600, 3_000, 10_000})
+  void stallsInCloseSuccessionDelayATimerByBoundedTime(long stallMillis) {
+    fixture.send(1, "k", "timer 1 100");
+
+    repeatStalls(stallMillis, 10_000);
+    assertThat(fixture.readOutputs()).isEmpty();
+    repeatStalls(stallMillis, 40_000);
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @Test
+  void repeatedHoldsOfAStreamDelayATimerByBoundedTime() {
+    fixture.send(1, "k", "timer 1 100");
+    for (int round = 1; round <= 15; round++) {
+      fixture.changeCatalog(catalog -> catalog.setHeld(1, true));
+      fixture.advanceMillis(2_000);
+      fixture.changeCatalog(catalog -> catalog.setHeld(1, false));
+      fixture.advanceMillis(1_000);
+      if (round == 5) {
+        assertThat(fixture.readOutputs()).isEmpty();
+      }
+    }
+
+    assertThat(fixture.readOutputs()).containsExactly("timer1");
+  }
+
+  @Test
+  void outageAfterManyStallsStillDelaysTheTimersThatCameDueInIt() {
+    fixture.send(1, "silent", "timer 2 100");
+    for (int round = 0; round < 20; round++) {
+      repeatStalls(600, 6_000);
+      fixture.send(1, "reporting", "timer 1 7000");
+      fixture.pauseMillis(8_000);
+      fixture.advanceMillis(7_500);
+      fixture.send(1, "reporting", "timer 1 7000");
+    }
+
+    assertThat(fixture.readOutputs()).containsExactly("timer2");
+  }
+
   @Test
   void idlePartitionFiresOnTime() {
     fixture.send(1, "k", "timer 1 60000");
@@ -103,6 +144,12 @@ class TimeTest {
             .map(Output::timeMillis)
             .toList();
     assertThat(times).isSorted().doesNotHaveDuplicates().endsWith(fixture.epochMillis);
+  }
+
+  private void repeatStalls(long stallMillis, long totalMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < totalMillis; elapsedMillis += stallMillis) {
+      fixture.pauseMillis(stallMillis);
+    }
   }
 
   private void recordTimeAnHourAhead() {

@@ -151,7 +151,8 @@ class EntrySizeTest implements CatalogMachine.Listener {
 
   /** Its name has the size of 10,000 versions. */
   private static ModuleDefinition createLargeModule() {
-    return new ModuleDefinition(1, "m".repeat(LARGE_NAME_BYTES), List.of());
+    var version = new ModuleDefinition.Version(1, "sha256", 1, 0, 1, 0, 0, 0, false);
+    return new ModuleDefinition(1, "m".repeat(LARGE_NAME_BYTES), List.of(version));
   }
 
   private static <T> T createStub(Class<T> type, InvocationHandler handler) {

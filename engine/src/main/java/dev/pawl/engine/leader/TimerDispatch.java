@@ -44,21 +44,22 @@ final class TimerDispatch {
   }
 
   void dispatchDueWakeups() {
-    if (!canFireTimers()) {
+    long maxDeadlineMillis = updateMaxDeadlineMillis();
+    if (maxDeadlineMillis == Long.MIN_VALUE) {
       return;
     }
     recordSlewedTime();
     if (getWaitMillis() > 0) {
       return;
     }
-    long nowMillis = leader.log().readTimeMillis();
+    long throughMillis = Math.min(leader.log().readTimeMillis(), maxDeadlineMillis);
     for (int count = 0;
-        count < MAX_MODULES_PER_TURN && wakeups.getEarliestMillis() <= nowMillis;
+        count < MAX_MODULES_PER_TURN && wakeups.getEarliestMillis() <= throughMillis;
         count++) {
       ModuleWakeups due = wakeups.takeEarliest();
       ActiveStream stream = leader.loop().directory().find(due.getStreamId());
       if (stream != null) {
-        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeups(due, nowMillis));
+        leader.waiting().add(WaitingWork.Kind.TIMERS, stream, new DueWakeups(due, throughMillis));
       }
     }
   }
@@ -70,16 +71,28 @@ final class TimerDispatch {
     } else if (waitMillis <= 0) {
       waitMillis = leader.canRunCallbacks() ? 0 : STALLED_RETRY_MILLIS;
     }
-    return Math.max(hold.getEndNanos(), getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis));
+    long dueNanos = getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    return wakeups.getEarliestMillis() <= hold.getReleasedThroughMillis()
+        ? dueNanos
+        : Math.max(hold.getEndNanos(), dueNanos);
   }
 
-  /** Tells the hold whether the partition is available, and returns whether the hold has ended. */
-  private boolean canFireTimers() {
+  /**
+   * Tells the hold whether the partition is available, and returns the latest deadline of a timer
+   * that may fire once it is due, or {@link Long#MIN_VALUE} if none may.
+   */
+  private long updateMaxDeadlineMillis() {
     if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
-      return false;
+      return Long.MIN_VALUE;
     }
     hold.onAvailable(getNowNanos(), leader.loop().clock().getEpochMillis());
-    return wakeups.hasTimers() && getNowNanos() >= hold.getEndNanos();
+    if (!wakeups.hasTimers()) {
+      return Long.MIN_VALUE;
+    } else if (getNowNanos() >= hold.getEndNanos()) {
+      return Long.MAX_VALUE;
+    }
+    hold.advancePeriod(leader.log().estimateTimeMillis());
+    return hold.getReleasedThroughMillis();
   }
 
   /** While recorded time is ahead of the wall clock, a new leader continues from the last entry. */
@@ -112,6 +125,9 @@ final class TimerDispatch {
 
     private long resumeNanos = Long.MIN_VALUE;
 
+    /** Bounds the sum of the holds after refusals, so that repeated ones starve no timer. */
+    private long remainingHoldNanos = TimerHold.PERIOD_NANOS;
+
     DueWakeups(ModuleWakeups due, long throughMillis) {
       this.due = due;
       this.throughMillis = throughMillis;
@@ -120,7 +136,7 @@ final class TimerDispatch {
     @Override
     public Progress run() {
       ActiveStream stream = leader.loop().directory().find(due.getStreamId());
-      if (stream != null && (!hasStreamResumed(stream) || !canFireTimers())) {
+      if (stream != null && (!hasStreamResumed(stream) || isHeld())) {
         return Progress.BLOCKED;
       }
       ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
@@ -135,6 +151,10 @@ final class TimerDispatch {
       return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
     }
 
+    private boolean isHeld() {
+      return Math.min(due.getEarliestMillis(), throughMillis) > updateMaxDeadlineMillis();
+    }
+
     /** A deploy or a full backlog is an outage of one stream, after which messages go first too. */
     private boolean hasStreamResumed(ActiveStream stream) {
       if (stream.isHeld() || quotas.areTimersPaused(stream.tenant())) {
@@ -142,7 +162,9 @@ final class TimerDispatch {
         return false;
       } else if (refusingSinceNanos != null) {
         long outageMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - refusingSinceNanos);
-        resumeNanos = getNowNanos() + TimerHold.getHoldNanos(outageMillis);
+        long holdNanos = Math.min(TimerHold.getHoldNanos(outageMillis), remainingHoldNanos);
+        remainingHoldNanos -= holdNanos;
+        resumeNanos = getNowNanos() + holdNanos;
         refusingSinceNanos = null;
       }
       return getNowNanos() >= resumeNanos;

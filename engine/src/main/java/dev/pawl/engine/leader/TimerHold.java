@@ -11,8 +11,15 @@ import java.util.concurrent.TimeUnit;
  * <p>Every replica keeps its own, from what it sees, so the delay survives a handover. An outage is
  * any gap between two moments at which the partition was available. Gaps count on the wall clock
  * too, which covers a suspended machine, and a jump of all clocks that makes timers due at once.
+ *
+ * <p>Outages in close succession extend the hold, but not for every timer. The hold's time is
+ * counted in periods of 20 s, and a timer that was due throughout a period is released from it. So
+ * no timer starves while a disk stays slow, and a recent one still waits for the latest outage.
  */
 public final class TimerHold {
+  /** The sum of the holds that one timer waits for before it may be released. */
+  static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private static final long MAX_HOLD_MILLIS = 10_000;
 
   /** Longer than the interval between the turns of an idle loop. */
@@ -25,6 +32,12 @@ public final class TimerHold {
   private long availableEpochMillis;
   private long availableNanos;
   private long endNanos;
+
+  /** By how much the hold was extended since the recorded time {@link #periodStartMillis}. */
+  private long periodHoldNanos = PERIOD_NANOS;
+
+  private long periodStartMillis = Long.MIN_VALUE;
+  private long releasedThroughMillis = Long.MIN_VALUE;
 
   public TimerHold(PartitionState state, long nowNanos) {
     this.state = state;
@@ -75,9 +88,26 @@ public final class TimerHold {
     availableEpochMillis = epochMillis;
   }
 
-  /** Returns the monotonic time before which no timer may fire. */
+  /** Starts the next period at the recorded time {@code timeMillis}, if this one is complete. */
+  void advancePeriod(long timeMillis) {
+    if (periodHoldNanos >= PERIOD_NANOS) {
+      // A period that started during a jump of the clocks, since corrected, releases nothing.
+      if (periodStartMillis < timeMillis) {
+        releasedThroughMillis = periodStartMillis;
+      }
+      periodStartMillis = timeMillis;
+      periodHoldNanos = 0;
+    }
+  }
+
+  /** Returns the monotonic time before which only released timers may fire. */
   long getEndNanos() {
     return endNanos;
+  }
+
+  /** Returns the latest deadline of a timer that may fire during the hold. */
+  long getReleasedThroughMillis() {
+    return releasedThroughMillis;
   }
 
   private long getGapMillis(long nowNanos, long epochMillis) {
@@ -90,7 +120,9 @@ public final class TimerHold {
 
   private void extend(long nowNanos, long outageMillis) {
     if (state.getWakeups().hasTimers()) {
-      endNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
+      long newEndNanos = Math.max(endNanos, nowNanos + getHoldNanos(outageMillis));
+      periodHoldNanos += newEndNanos - Math.max(endNanos, nowNanos);
+      endNanos = newEndNanos;
     }
   }
 }
