@@ -179,8 +179,8 @@ public final class Admin {
   }
 
   /**
-   * Deletes a subscription, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} if it has
-   * uncommitted outputs that no other subscription retains.
+   * Deletes a subscription, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} if it is a
+   * stream's only one and has uncommitted outputs.
    */
   public void deleteSubscription(int streamId, String name) {
     deleteSubscription(streamId, name, /* discardsUnread= */ false);

@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Request;
 import dev.pawl.verify.simulation.History.Clear;
 import dev.pawl.verify.simulation.History.Read;
+import dev.pawl.verify.simulation.History.TimerRefusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -107,7 +108,10 @@ final class Administrator {
         failure -> {
           boolean isTimerOfResetModule =
               letter.callback().equals("timer") && failure.message().contains("was reset");
-          if (!isTimerOfResetModule) {
+          if (isTimerOfResetModule) {
+            history.timerRefusals.add(
+                new TimerRefusal(streamId, letter, environment.getNowNanos()));
+          } else {
             Client.requireExpected(
                 request, failure, ErrorCode.NOT_FOUND, ErrorCode.CALLBACK_TRAPPED);
           }

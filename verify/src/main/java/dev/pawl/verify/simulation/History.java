@@ -88,6 +88,10 @@ final class History {
     }
   }
 
+  /** A timer's dead letter that did not run because its module's state was reset. */
+  record TimerRefusal(int streamId, DeadLetter letter, long receivedAtNanos) {}
+
+  final List<TimerRefusal> timerRefusals = new ArrayList<>();
   final List<Message> messages = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, Delivery>> deliveriesByPartition = new TreeMap<>();
   final List<Page> pages = new ArrayList<>();

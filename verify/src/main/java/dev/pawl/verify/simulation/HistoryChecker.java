@@ -8,6 +8,7 @@ import dev.pawl.verify.simulation.History.Clear;
 import dev.pawl.verify.simulation.History.Delivery;
 import dev.pawl.verify.simulation.History.Deployment;
 import dev.pawl.verify.simulation.History.Page;
+import dev.pawl.verify.simulation.History.TimerRefusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,6 +66,19 @@ final class HistoryChecker {
           .addInstance(instance, steps, history.getReads(instance));
     }
     checkersByModule.values().forEach(VersionChecker::checkReplacements);
+    history.timerRefusals.forEach(this::checkTimerRefusal);
+  }
+
+  private void checkTimerRefusal(TimerRefusal refusal) {
+    InstanceId instance =
+        new InstanceId(refusal.streamId(), refusal.letter().module(), refusal.letter().key());
+    Invariant.TIMERS_FIRE_ONCE.require(
+        getDeployments(instance).stream()
+            .filter(Deployment::resetsState)
+            .filter(reset -> reset.number() > refusal.letter().moduleVersion())
+            .anyMatch(reset -> reset.interval().startNanos() <= refusal.receivedAtNanos()),
+        "%s was refused for a reset of its module, but none followed its version",
+        refusal.letter());
   }
 
   /** Returns, by output sequence, the first time at which a client knew it to be committed. */
