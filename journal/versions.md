@@ -34,6 +34,9 @@ leave a good version, and `--force` after a plain rollback would aim at another 
 
 **Instances that a withdrawn layout created stay on it.** No `on_upgrade` touched them, but their state has the new form, which the restored binary would misread.
 
+**An instance that is left behind runs the last version of its layout.** At first it stayed on the version that it had. An enumeration of all sequences of up to
+five commands showed that an idle instance then ran a binary that had been replaced, or even rolled back, before its layout was withdrawn, while a busy one did not.
+
 **Counting the instances that a rollback leaves behind.**
 
 | Option | Verdict |

@@ -83,6 +83,19 @@ class VersionsTest {
   }
 
   @Test
+  void idleInstanceOfWithdrawnLayoutDoesNotRunAReplacedBinary() {
+    deployUpgrade("append b");
+    deployWithoutUpgrade();
+    List.of("hot", "idle").forEach(this::readInstance);
+    rollBack(2, false);
+    assertThat(readInstance("hot")).isEqualTo("ab on 4");
+    rollBack(1, false);
+
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("ab on 4");
+    assertThat(countLeftBehind()).isEqualTo(2);
+  }
+
+  @Test
   void rollbackEndsTheCountOfFailedConversions() {
     deployUpgrade("trap no");
     readInstance("hot");

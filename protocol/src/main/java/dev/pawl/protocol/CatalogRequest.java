@@ -112,7 +112,9 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   }
 
   /**
-   * Returns to an earlier version's binary, as a new version. A repeat changes nothing.
+   * Returns to an earlier version's binary, as a new version. A repeat changes nothing. Unless
+   * {@code isForced}, an instance that a later layout converted or created stays on the last
+   * version of that layout.
    *
    * @param version the version to return to, or 0 to undo the last deploy
    * @param isForced whether instances that have a later layout return too, with their state

@@ -85,10 +85,10 @@ final class UpgradePlan {
 
   private Step planStep(Origin origin) {
     int layout = getLayout(origin.version());
-    Optional<Version> adopter =
-        lineage.contains(layout)
-            ? findNewest(version -> version.layout() == layout)
-            : findForcedRollback(layout);
+    Optional<Version> forced =
+        lineage.contains(layout) ? Optional.empty() : findForcedRollback(layout);
+    // Also in a withdrawn layout, an idle instance must not run a binary that was replaced.
+    Optional<Version> adopter = forced.or(() -> findNewest(version -> version.layout() == layout));
     if (adopter.isPresent() && adopter.get().number() != origin.version()) {
       return new Adopt(adopter.get().number());
     }

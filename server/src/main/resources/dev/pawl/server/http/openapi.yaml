@@ -258,6 +258,7 @@ paths:
     post:
       operationId: rollBackModule
       summary: Returns to an earlier version's binary, as a new version. A repeat changes nothing.
+      description: Without `force`, an instance that a later layout converted or created stays on the last version of that layout.
       parameters:
         - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy." }
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }

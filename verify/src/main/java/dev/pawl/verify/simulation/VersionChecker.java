@@ -136,8 +136,18 @@ final class VersionChecker {
     return version < current
         && !hasReset(version, current)
         && layout != getLayout(current)
+        && hasNewestBinaryOfLayout(version, current)
         && doAllUpgradesTrap(key, layout, current, current)
         && !isForcedOff(layout, current);
+  }
+
+  private boolean hasNewestBinaryOfLayout(int version, int current) {
+    Deployment newest =
+        deployments.subList(0, current).stream()
+            .filter(deployment -> deployment.layout() == getLayout(version))
+            .toList()
+            .getLast();
+    return newest.version().equals(getDeployment(version).version());
   }
 
   private boolean doAllUpgradesTrap(String key, int aboveLayout, int throughLayout, int current) {
