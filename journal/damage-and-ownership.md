@@ -24,7 +24,8 @@ The scrubber has a cost. It turns latent damage into an empty replica at once, a
 group then waits for the operator. Deferring the rebuild until the peers are normal would keep such a group serving until something reads the damaged block. That is not built.
 
 A read error counts as damage only in the scrubber and in a replay. Elsewhere it still stops the node, because an error that all nodes share, such as a wrong
-alignment, must not empty all replicas.
+alignment, must not empty all replicas. The scrubber first took a single failed read for damage, so one timeout of a network disk emptied a healthy replica; it
+now reads three times.
 
 ## Ownership
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.simulated.SimulatedDisk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,6 +128,46 @@ class DamageTest {
     assertThat(node.getDisk().getStorage().getMetrics().scrubbedBytes())
         .isBetween(3 * (20L << 20), 4 * (20L << 20));
     assertThat(node.getDamagedFileCount()).isZero();
+  }
+
+  @Test
+  void scrubberReportsNoFileWhoseReadErrorIsTransient() {
+    node.listFiles("data", "").forEach(file -> node.getDisk().failNextReads(file, 2));
+
+    node.runFor(SCRUB_DURATION);
+
+    assertThat(node.getDamagedFileCount()).isZero();
+    checkNothingIsLostInARestart();
+  }
+
+  @Test
+  void unreadableRunEmptiesOnlyItsGroup() {
+    Path run = node.listFiles("data/state", ".run").getFirst();
+    node.getDisk().failNextReads(run, Integer.MAX_VALUE);
+
+    node.runFor(SCRUB_DURATION);
+
+    node.restart();
+    checkOnlyFirstGroupIsEmpty();
+  }
+
+  @Test
+  void nodeStartsWithUnreadableHistoryAndUnreadableSpareRun() throws IOException {
+    node.getLog(1).release(ENTRY_COUNT);
+    node.getLog(2).release(3);
+    node.appendEntries(3, 1, 2000, PAYLOAD_BYTES);
+    node.getLog(3).release(2000);
+    node.runFor(Duration.ofSeconds(1));
+    node.kill();
+    Path history = node.listFiles("data/wal", ".wal").get(1);
+    node.getDisk().failNextReads(history, Integer.MAX_VALUE);
+    Path spare = SimulatedDisk.DIRECTORY.resolve("data/state/000000000099.run");
+    node.getDisk().createPlatform().files().createFile(spare);
+    node.getDisk().failNextReads(spare, Integer.MAX_VALUE);
+
+    assertThat(node.readRows(1)).isEqualTo(FIRST_ROWS);
+    assertThat(node.visitHistory(1, ENTRY_COUNT, 0).damage).contains("Input/output error");
+    assertThat(node.readHistory(2, 3)).hasSize(3);
   }
 
   @Test

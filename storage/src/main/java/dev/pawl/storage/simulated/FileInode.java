@@ -2,6 +2,7 @@ package dev.pawl.storage.simulated;
 
 import static dev.pawl.storage.simulated.Pages.PAGE_BYTES;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,6 +22,7 @@ final class FileInode implements Inode {
   private final Queue<Change> unsyncedChanges = new ArrayDeque<>();
   private long changeCount;
   private long modifiedMillis;
+  private int failingReadCount;
 
   FileInode(long modifiedMillis) {
     this(new Pages(), modifiedMillis);
@@ -68,6 +70,18 @@ final class FileInode implements Inode {
 
   int read(long offset, byte[] target, int length) {
     return current.read(offset, target, length);
+  }
+
+  void failNextReads(int count) {
+    failingReadCount = count;
+  }
+
+  /** Throws if the next read of a process must fail. */
+  void checkReadable() throws IOException {
+    if (failingReadCount > 0) {
+      failingReadCount--;
+      throw new IOException("Input/output error in a simulated read");
+    }
   }
 
   void write(ByteBuffer bytes, long offset, long nowMillis) {

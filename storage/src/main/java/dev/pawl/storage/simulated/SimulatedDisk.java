@@ -177,6 +177,11 @@ public final class SimulatedDisk {
     device.failNextSync();
   }
 
+  /** Makes the next {@code count} reads of a file fail, unless the power is cut first. */
+  public void failNextReads(Path path, int count) {
+    getFile(path).failNextReads(count);
+  }
+
   /** Lets this process complete {@code count} more changes and syncs, and fails all later ones. */
   public void failAfterChanges(long count) {
     device.failAfterChanges(count);

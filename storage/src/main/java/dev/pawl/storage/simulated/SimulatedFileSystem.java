@@ -143,6 +143,7 @@ final class SimulatedFileSystem implements FileSystem {
     @Override
     public int read(long offset, byte[] target, int length) throws IOException {
       device.perform(Operation.READ, threads);
+      inode.checkReadable();
       return inode.read(offset, target, length);
     }
 

@@ -101,8 +101,7 @@ public final class StateStore implements AutoCloseable {
       // Recovery reports it.
     }
     for (Path run : RunFiles.listPaths(files, path)) {
-      byte[] label = FileOperations.readFile(files, run, FileOwner.LABEL_BYTES);
-      FileOwner owner = FileOwner.findInLabel(label);
+      FileOwner owner = findRunOwner(files, run);
       if (owner != null) {
         check.addFile(run, owner);
       }
@@ -215,6 +214,15 @@ public final class StateStore implements AutoCloseable {
   public void close() {
     scrubber.close();
     threads.close();
+  }
+
+  private static @Nullable FileOwner findRunOwner(FileSystem files, Path run) {
+    try {
+      return FileOwner.findInLabel(FileOperations.readFile(files, run, FileOwner.LABEL_BYTES));
+    } catch (IOException damage) {
+      // The file may be a spare. Otherwise recovery or the scrubber reports it.
+      return null;
+    }
   }
 
   private void addRecoveredGroup(int groupId, Committer.GroupState state) {

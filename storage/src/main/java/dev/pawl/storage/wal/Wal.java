@@ -2,13 +2,14 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
-import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.ForeignDataException;
 import dev.pawl.storage.disk.OwnerCheck;
 import dev.pawl.storage.disk.Scrubber;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
+import dev.pawl.storage.disk.UnsupportedFormatException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,8 +79,10 @@ public final class Wal implements Closeable {
     for (long number : directory.listSegmentNumbers().reversed()) {
       try {
         check.addFile(directory.getSegmentPath(number), directory.readHeader(number).owner());
-      } catch (DamagedDataException damage) {
-        // Recovery or the scrubber reports it.
+      } catch (ForeignDataException | UnsupportedFormatException refusal) {
+        throw refusal;
+      } catch (IOException damage) {
+        // Recovery reports a segment of the log, and the scrubber reports history.
       }
     }
   }
