@@ -111,7 +111,8 @@ public final class Call<R extends Record> {
   }
 
   private synchronized void onBegun(ChangeId issued) {
-    changeId = issued;
+    // A partition's generator is not cryptographic, and all tenants' results share one key space.
+    changeId = issued.withNonce(issued.nonce() ^ environment.getRandom().nextLong());
     environment.schedule(this::attempt, 0);
   }
 

@@ -60,6 +60,10 @@ final class FakeCluster implements AutoCloseable {
   static final long START_MILLIS = 1_000;
   static final String TOKEN = "secret";
   static final int PARTITION_COUNT = 6;
+
+  /** A client must not rely on the nonce of the leader, which other tenants may predict. */
+  private static final long ISSUED_NONCE = 1;
+
   static final Partitioner PARTITIONER = new Partitioner(1, 2, PARTITION_COUNT);
 
   private static final int NODE_COUNT = 3;
@@ -304,7 +308,7 @@ final class FakeCluster implements AutoCloseable {
       }
       return new Welcome(nodeId, clusterId, Principal.OPERATOR);
     } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
-      return new ChangeId(random.nextLong(), 0, 0, 0);
+      return new ChangeId(ISSUED_NONCE, 0, 0, 0);
     } else if (request instanceof Ping) {
       return new Done();
     } else if (request instanceof GetRouting) {

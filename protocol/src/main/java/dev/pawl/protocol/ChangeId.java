@@ -12,6 +12,10 @@ package dev.pawl.protocol;
  * @param lastObjectId likewise, for tenants, modules and subscriptions
  */
 public record ChangeId(long nonce, long position, int lastStreamId, int lastObjectId) {
+  public ChangeId withNonce(long newNonce) {
+    return new ChangeId(newNonce, position, lastStreamId, lastObjectId);
+  }
+
   /** Returns the refusal of a change whose first result the group may have forgotten. */
   public static Failure createExpiredFailure() {
     return Failure.of(

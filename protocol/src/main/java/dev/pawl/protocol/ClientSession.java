@@ -1,8 +1,15 @@
 package dev.pawl.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node's side of an authenticated client connection, as an event loop sees it. */
 public interface ClientSession {
   Principal getPrincipal();
+
+  /** Returns the id of the catalog's token, or null for a peer and for {@code operator-token}. */
+  default @Nullable String findTokenId() {
+    return null;
+  }
 
   /** Queues a frame, without blocking, and takes ownership of it. Ignored once closed. */
   void send(byte[] frame);

@@ -52,6 +52,7 @@ public final class CatalogCopy {
   private volatile boolean isCurrent;
   private long trustedFromVersion = Long.MAX_VALUE;
   private long currentFromVersion = Long.MAX_VALUE;
+  private long minTrustedVersion;
   private long replicaVersion;
   private boolean isLoaded;
   private Sync next = new Sync();
@@ -155,6 +156,13 @@ public final class CatalogCopy {
     updateTrust();
   }
 
+  /** Keeps a copy that is not trusted yet from becoming so before it has {@code version}. */
+  void deferTrustUntil(long version) {
+    if (!isTrusted) {
+      minTrustedVersion = Math.max(minTrustedVersion, version);
+    }
+  }
+
   void onDetour(Route route) {
     leaderLink.setDetour(route);
     syncIfNeeded();
@@ -185,7 +193,6 @@ public final class CatalogCopy {
 
   private void adopt(Catalog newer, List<Mutation> mutations) {
     catalog = newer;
-
     onChanged.accept(mutations);
     updateTrust();
     List<Waiter> satisfied =
@@ -196,7 +203,9 @@ public final class CatalogCopy {
 
   private void updateTrust() {
     isCurrent = catalog.getVersion() >= currentFromVersion;
-    isTrusted = isCurrent || catalog.getVersion() >= trustedFromVersion;
+    isTrusted =
+        catalog.getVersion() >= minTrustedVersion
+            && (isCurrent || catalog.getVersion() >= trustedFromVersion);
     peers.setCatalogVersion(isTrusted() ? catalog.getVersion() : 0);
   }
 

@@ -32,6 +32,7 @@ public final class CatalogSource {
   }
 
   public void awaitCatalog(Responder responder, long version) {
+    catalogCopy.deferTrustUntil(version);
     catalogCopy.awaitVersion(
         version,
         AWAIT_TIMEOUT_MILLIS,

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * waited for. It cannot lead a partition without the version, which {@link RevisionBarrier} has put
  * in every log. It fetches the version as soon as it has a peer, and after a restart it accepts no
  * token before that.
+ *
+ * <p>Nor is a node waited for whose copy is not trusted yet, such as one that is rebuilding or
+ * cannot join. It accepts no token, and once asked for the version it trusts no older one.
  */
 final class NodeBarrier {
   private static final long POLL_INTERVAL_MILLIS = 100;
@@ -115,8 +118,11 @@ final class NodeBarrier {
     private void onStatus(int nodeId, CopyStatus status) {
       silentIds.remove(nodeId);
       answeredIds.add(nodeId);
-      if (status.version() >= request.version() && remainingIds.remove(nodeId)) {
-        confirmedIds.add(nodeId);
+      boolean hasVersion = status.version() >= request.version();
+      if ((hasVersion || !status.isTrusted()) && remainingIds.remove(nodeId)) {
+        if (hasVersion) {
+          confirmedIds.add(nodeId);
+        }
         if (remainingIds.isEmpty()) {
           finish();
         }

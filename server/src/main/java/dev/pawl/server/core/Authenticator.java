@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks tokens against the operator's and the catalog's. Thread-safe. */
 final class Authenticator {
-  private static final Authentication OPERATOR = new Authentication(Principal.OPERATOR, "operator");
-
   private final String operatorSha256;
   private final CatalogCopy catalogCopy;
   private final Executor controlExecutor;
@@ -43,7 +41,7 @@ final class Authenticator {
   }
 
   boolean isValid(Authentication authentication) {
-    return authentication.equals(OPERATOR)
+    return authentication.equals(Authentication.OPERATOR)
         || catalogCopy.getCatalog().findToken(authentication.tokenId()) != null;
   }
 
@@ -65,7 +63,7 @@ final class Authenticator {
   /** Only hashes are compared, so the time that it takes reveals nothing of a secret. */
   private @Nullable Authentication findAuthentication(String sha256) {
     if (sha256.equals(operatorSha256)) {
-      return OPERATOR;
+      return Authentication.OPERATOR;
     }
     if (!catalogCopy.isTrusted()) {
       // The copy may be from before the token's revocation.

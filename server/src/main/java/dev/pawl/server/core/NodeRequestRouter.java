@@ -25,6 +25,7 @@ import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 
@@ -60,6 +61,11 @@ final class NodeRequestRouter {
 
   void onRequest(Responder responder, NodeRequest<?> request) {
     Principal principal = responder.getPrincipal();
+    if (request instanceof AwaitCatalog
+        || request instanceof ReadCatalog
+        || request instanceof ReadCatalogBinary) {
+      requirePeer(responder);
+    }
     switch (request) {
       case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
       case Ping _ -> responder.reply(new Done());
@@ -67,7 +73,8 @@ final class NodeRequestRouter {
         identities.requireRegisteredAddress();
         responder.reply(identities.createRouting(catalogCopy.getInitializedCatalog()));
       }
-      case ProposeNodeAddress proposal -> responder.reply(addressProposals.propose(proposal));
+      case ProposeNodeAddress proposal ->
+          runIfTokenIsCurrent(responder, () -> responder.reply(addressProposals.propose(proposal)));
       case FindStream(String tenant, String stream) ->
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
@@ -80,8 +87,48 @@ final class NodeRequestRouter {
       case InitCluster init -> formation.onInit(responder, init);
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);
       case GetClusterStatus _ -> statusService.getClusterStatus(responder);
-      case ProceedWithout override -> overrideService.proceedWithout(responder, override);
+      case ProceedWithout override ->
+          runIfTokenIsCurrent(responder, () -> overrideService.proceedWithout(responder, override));
       case ApplyOverride override -> overrideService.applyOverride(responder, override);
+    }
+  }
+
+  /**
+   * Guards a request that changes the cluster without the catalog's leader. This node may be cut
+   * off and have missed a revocation, so that leader must first confirm a token of the catalog.
+   */
+  private void runIfTokenIsCurrent(Responder responder, Runnable action) {
+    String tokenId = responder.session().findTokenId();
+    if (tokenId == null) {
+      action.run();
+      return;
+    }
+    catalogCopy.sync(
+        isCaughtUp -> {
+          try {
+            requireCurrentToken(tokenId, isCaughtUp);
+            action.run();
+          } catch (PawlException e) {
+            responder.fail(e.toFailure());
+          }
+        });
+  }
+
+  private void requireCurrentToken(String tokenId, boolean isCaughtUp) {
+    if (catalogCopy.getCatalog().findToken(tokenId) == null) {
+      throw new PawlException(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+    } else if (!isCaughtUp) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot check the token, because the catalog's leader does not answer; use the"
+              + " operator-token of the node's configuration");
+    }
+  }
+
+  private static void requirePeer(Responder responder) {
+    if (!responder.isFromPeer()) {
+      throw new PawlException(
+          ErrorCode.PERMISSION_DENIED, "only another node may read a node's copy of the catalog");
     }
   }
 }

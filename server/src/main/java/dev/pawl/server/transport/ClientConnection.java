@@ -66,6 +66,11 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   }
 
   @Override
+  public @Nullable String findTokenId() {
+    return authentication.equals(Authentication.OPERATOR) ? null : authentication.tokenId();
+  }
+
+  @Override
   public void send(byte[] frame) {
     if (Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
       channel.eventLoop().execute(() -> sendCatalogAnswer(frame));

@@ -57,6 +57,7 @@ final class InboundHandshake implements Connection.Listener {
     connection.writeHandshakeFrame(local.frame());
     PeerGreeting remote = PeerGreeting.decode(frame);
     local.requireCompatible(remote);
+    transport.requireNoRegisteredConnection(remote);
     nextStep =
         proof -> {
           String secret = transport.getConfig().clusterSecret();

@@ -1,6 +1,7 @@
 package dev.pawl.server.transport;
 
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.server.config.Address;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,13 +14,15 @@ final class InboundPeer implements Connection.Listener {
   private final Transport transport;
   private final Connection connection;
   private final int nodeId;
+  private final Address address;
   private final ReadWindow readWindow;
   private boolean hasEnded;
 
-  InboundPeer(Transport transport, Connection connection, int nodeId) {
+  InboundPeer(Transport transport, Connection connection, int nodeId, Address address) {
     this.transport = transport;
     this.connection = connection;
     this.nodeId = nodeId;
+    this.address = address;
     Channel channel = connection.getChannel();
     readWindow =
         new ReadWindow(
@@ -27,6 +30,11 @@ final class InboundPeer implements Connection.Listener {
             transport.getLoops(),
             channel.eventLoop(),
             this::updateReading);
+  }
+
+  /** Returns the address that the peer is configured with. */
+  Address getAddress() {
+    return address;
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 200;
+  private static final String ADDRESS_CHANGED = "its address has changed";
 
   private enum State {
     IDLE,
@@ -58,9 +59,16 @@ final class Peer {
     frames.addPeerFrame(loopIndex, clusterId, frame);
   }
 
-  /** Any thread may call it. The address applies to the next connection. */
-  void setAddress(Address address) {
-    this.address = address;
+  Address getAddress() {
+    return address;
+  }
+
+  /** Any thread may call it. A process that still runs at the old address gets no more frames. */
+  void setAddress(Address newAddress) {
+    if (!newAddress.equals(address)) {
+      address = newAddress;
+      disconnect(ADDRESS_CHANGED);
+    }
   }
 
   /** Any thread may call it. */
@@ -78,7 +86,8 @@ final class Peer {
       frames.writeTo(Objects.requireNonNull(connection).getChannel());
     } else if (state == State.IDLE && frames.getQueuedBytes() > 0) {
       state = State.CONNECTING;
-      transport.connect(address, ioThread, this::onConnected, this::onFailure);
+      Address target = address;
+      transport.connect(target, ioThread, opened -> onConnected(opened, target), this::onFailure);
     }
     long maxQueuedBytes = transport.getConfig().maxQueuedBytes();
     if (frames.getQueuedBytes() > maxQueuedBytes && connection != null) {
@@ -86,11 +95,15 @@ final class Peer {
     }
   }
 
-  private void onConnected(Connection newConnection) {
+  private void onConnected(Connection newConnection, Address target) {
     connection = newConnection;
     Handshake handshake = new Handshake(newConnection);
     newConnection.setListener(handshake);
-    newConnection.writeHandshakeFrame(handshake.local.frame());
+    if (target.equals(address)) {
+      newConnection.writeHandshakeFrame(handshake.local.frame());
+    } else {
+      newConnection.abort(ADDRESS_CHANGED);
+    }
   }
 
   private void onFailure(String reason) {

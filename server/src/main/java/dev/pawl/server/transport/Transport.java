@@ -146,10 +146,27 @@ public final class Transport implements AutoCloseable {
     clients.remove(client);
   }
 
+  /**
+   * Refuses a process at another address while the node is connected from its registered one.
+   * Without such a connection it is accepted, because this node may have missed a move.
+   */
+  void requireNoRegisteredConnection(PeerGreeting greeting) {
+    Peer peer = peers.get(greeting.nodeId());
+    InboundPeer current = inboundPeers.get(greeting.nodeId());
+    if (peer != null
+        && current != null
+        && current.getAddress().equals(peer.getAddress())
+        && !current.getAddress().equals(greeting.address())) {
+      throw new IllegalStateException(
+          "node %d runs at %s, so the process at %s must be stopped"
+              .formatted(greeting.nodeId(), current.getAddress(), greeting.address()));
+    }
+  }
+
   void acceptPeer(PeerGreeting greeting, Connection connection) {
     // A node with an empty disk has no catalog yet, and learns the sender's address here.
     getOrAddPeer(greeting.nodeId(), greeting.address());
-    InboundPeer peer = new InboundPeer(this, connection, greeting.nodeId());
+    InboundPeer peer = new InboundPeer(this, connection, greeting.nodeId(), greeting.address());
     connection.getReader().expectPeerFrames(MAX_PEER_FRAME_BYTES);
     connection.completeHandshake(peer);
     InboundPeer previous = inboundPeers.put(greeting.nodeId(), peer);

@@ -21,10 +21,16 @@ import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
+import dev.pawl.protocol.NodeRequest.ReadCatalog;
+import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.Partitioner;
@@ -265,6 +271,58 @@ class EnforcementTest {
     assertThat(cluster.callNode(leaderId, new ListNodes()).nodes()).hasSize(4);
     cluster.isolate(List.of(leaderId));
     assertFails(ErrorCode.NOT_LEADER, "lead", () -> cluster.callNode(leaderId, new ListNodes()));
+  }
+
+  @Test
+  void isolatedNodeServesNoOverrideAndNoCatalogToARevokedToken() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    CreateToken request = cluster.createTokenRequest(null, Principal.Role.ADMIN);
+    cluster.callNode(leaderId, request);
+    Authentication session = authenticate(nodeId, request.secret());
+    ProceedWithout override = new ProceedWithout(leaderId, false);
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "is up", () -> cluster.callNode(nodeId, session, override));
+    cluster.isolate(List.of(nodeId));
+    cluster.callNode(leaderId, new RevokeToken(session.tokenId()));
+
+    for (NodeRequest<?> refused : List.of(override, new ProposeNodeAddress(leaderId, "other:1"))) {
+      assertFails(
+          ErrorCode.UNAVAILABLE,
+          "operator-token",
+          () -> cluster.callNode(nodeId, session, refused));
+    }
+    for (NodeRequest<?> refused :
+        List.of(new AwaitCatalog(0), new ReadCatalog(0, 0), new ReadCatalogBinary(0, ""))) {
+      assertFails(
+          ErrorCode.PERMISSION_DENIED, "node", () -> cluster.callNode(nodeId, session, refused));
+    }
+    assertThat(cluster.callNode(nodeId, new GetNodeStatus()).highestHistoryEpoch()).isZero();
+    cluster.callNode(nodeId, override);
+    assertThat(cluster.callNode(nodeId, new GetNodeStatus()).highestHistoryEpoch()).isPositive();
+
+    cluster.heal();
+    assertFails(
+        ErrorCode.UNAUTHENTICATED,
+        "revoked",
+        () -> {
+          cluster.waitUntilHealthy();
+          cluster.callNode(nodeId, session, override);
+        });
+  }
+
+  @Test
+  void revocationSucceedsBesideANodeThatAnswersButCannotJoin() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    cluster.wipe(nodeId);
+    cluster.start(nodeId, TestCluster.LOOP_COUNT + 1);
+    cluster.events.runFor(3_000);
+
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+
+    assertFails(
+        ErrorCode.UNAVAILABLE, "caught up", () -> authenticate(nodeId, tokenRequest.secret()));
   }
 
   private void assertChangesAreInForceOn(int nodeId) {

@@ -11,6 +11,7 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
@@ -167,7 +168,7 @@ final class TestCluster {
 
   CompletableFuture<byte[]> submitFrame(int nodeId, Principal principal, byte[] frame) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    findProcess(nodeId).node.onClientFrame(new Session(principal, answer), frame);
+    findProcess(nodeId).node.onClientFrame(new Session(principal, null, answer), frame);
     return answer;
   }
 
@@ -181,6 +182,14 @@ final class TestCluster {
 
   <R extends Record> R callNode(int nodeId, Request<R> request) {
     return await(submit(nodeId, Principal.OPERATOR, request));
+  }
+
+  /** Calls a node on a connection that was opened with a token of the catalog. */
+  <R extends Record> R callNode(int nodeId, Authentication token, NodeRequest<R> request) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    Session session = new Session(token.principal(), token.tokenId(), answer);
+    findProcess(nodeId).node.onClientFrame(session, Frames.encodeCall(1, Frames.NO_GROUP, request));
+    return await(decodeAnswer(answer, request));
   }
 
   <R extends Record> R callCatalog(CatalogRequest<R> request) {
@@ -242,7 +251,8 @@ final class TestCluster {
             PawlException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
-  private record Session(Principal getPrincipal, CompletableFuture<byte[]> answer)
+  private record Session(
+      Principal getPrincipal, String findTokenId, CompletableFuture<byte[]> answer)
       implements ClientSession {
     @Override
     public void send(byte[] frame) {

@@ -98,6 +98,38 @@ class PeerLinkTest {
   }
 
   @Test
+  void newAddressEndsTheConnectionToTheOldOne() throws Exception {
+    TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode old = startNode(2, SECRET, null, LOOP_COUNT);
+    TestNode moved = startNode(2, SECRET, null, LOOP_COUNT);
+    sendFrame(sender, old);
+    takeNext(old.peerFrames);
+
+    sender.transport.setPeerAddress(2, moved.address);
+
+    assertThat(takeNext(sender.disconnectedNodeIds)).isEqualTo(2);
+    sender.transport.createPeerTransport(0).send(2, FRAME);
+    assertThat(takeNext(moved.peerFrames).frame()).isEqualTo(FRAME);
+    assertThat(old.peerFrames).isEmpty();
+  }
+
+  @Test
+  void processAtAnOldAddressDoesNotSupersedeTheRegisteredOne() throws Exception {
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    TestNode old = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode moved = startNode(1, SECRET, null, LOOP_COUNT);
+    receiver.transport.setPeerAddress(1, moved.address);
+    sendFrame(moved, receiver);
+    takeNext(receiver.peerFrames);
+
+    sendFrame(old, receiver);
+
+    assertThat(takeNext(old.disconnectedNodeIds)).isEqualTo(2);
+    assertThat(receiver.peerFrames).isEmpty();
+    assertThat(receiver.disconnectedNodeIds).isEmpty();
+  }
+
+  @Test
   void reportsRefusedConnection() throws Exception {
     TestNode sender = startNode(1, SECRET, null, LOOP_COUNT);
     sender.transport.setPeerAddress(2, findFreeAddress());
