@@ -1,11 +1,9 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
-import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
@@ -35,11 +33,11 @@ import java.util.stream.IntStream;
  */
 public final class PawlClient implements AutoCloseable {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration CATALOG_LEADER_TIMEOUT = Duration.ofMillis(500);
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the client is closed");
 
   private final Duration timeout;
   private final Router router;
+  private final StreamFinder streamFinder;
   private final ClusterBinding binding = new ClusterBinding();
   private final SourceEpochs sourceEpochs = new SourceEpochs(this);
   private final Scheduler scheduler = new Scheduler();
@@ -48,6 +46,7 @@ public final class PawlClient implements AutoCloseable {
 
   private PawlClient(ClientOptions options, boolean requiresCluster) {
     timeout = options.timeout();
+    streamFinder = new StreamFinder(this, timeout);
     router =
         new Router(
             options,
@@ -130,25 +129,9 @@ public final class PawlClient implements AutoCloseable {
     return getRouting();
   }
 
-  /** Looks a stream up. This works while the catalog has no leader, from a node's own copy. */
+  /** Looks a stream up. This also works while the catalog has no leader, if a partition has one. */
   public StreamDefinition findStream(String tenant, String stream) {
-    DescribeStream describe = new DescribeStream(tenant, stream);
-    try {
-      return await(call(Frames.CATALOG_GROUP, describe, CATALOG_LEADER_TIMEOUT));
-    } catch (PawlException e) {
-      if (!Retries.isRetriable(e.getCode())) {
-        throw e;
-      }
-    }
-    try {
-      return await(callAnyNode(new FindStream(tenant, stream)));
-    } catch (PawlException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-    }
-    // A node's copy may be stale, so only the leader can say that the stream does not exist.
-    return await(call(Frames.CATALOG_GROUP, describe));
+    return streamFinder.findStream(tenant, stream);
   }
 
   /**

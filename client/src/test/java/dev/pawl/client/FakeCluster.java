@@ -17,6 +17,7 @@ import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
@@ -84,7 +85,7 @@ final class FakeCluster implements AutoCloseable {
   /** Sequences whose messages are applied, but get no answer. */
   final Set<Long> unansweredSequences = ConcurrentHashMap.newKeySet();
 
-  /** Their reads of outputs fail as unavailable. */
+  /** Their reads fail as unavailable. */
   final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
 
   final AtomicInteger sendFrameCount = new AtomicInteger();
@@ -94,6 +95,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** Answers requests that have no built-in answer; null closes the connection instead. */
   volatile Function<Request<?>, Record> script;
+
+  /** Answers the requests that resolve a stream's name. */
+  volatile Function<Request<?>, Record> lookupScript = request -> createStream(1);
 
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
@@ -122,6 +126,10 @@ final class FakeCluster implements AutoCloseable {
     for (int id = 1; id <= NODE_COUNT; id++) {
       addNode(socketFactory);
     }
+  }
+
+  static StreamDefinition createStream(int streamId) {
+    return new StreamDefinition(streamId, 1, "tenant", "stream", false, List.of(), List.of());
   }
 
   ClientOptions getOptions() {
@@ -318,7 +326,9 @@ final class FakeCluster implements AutoCloseable {
           nodes.stream().map(node -> new Routing.NodeAddress(node.id, node.getAddress())).toList(),
           Collections.nCopies(PARTITION_COUNT + 1, List.of(1, 2, 3)));
     } else if (request instanceof DescribeStream || request instanceof FindStream) {
-      return new StreamDefinition(1, 1, "tenant", "stream", false, List.of(), List.of());
+      return lookupScript.apply(request);
+    } else if (request instanceof CheckStream && unreadablePartitions.contains(group)) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
     } else if (request instanceof OpenSource open) {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);

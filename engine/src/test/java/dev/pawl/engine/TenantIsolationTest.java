@@ -9,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -226,6 +227,14 @@ class TenantIsolationTest {
     fixture.principal = new Principal(1, Role.SEND);
     assertThat(fixture.getError(new GetInstance(1, "m", "k")))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void senderCanCheckOnlyItsOwnTenantsStream() {
+    fixture.principal = new Principal(1, Role.SEND);
+    fixture.call(new CheckStream(1));
+    fixture.principal = new Principal(2, Role.SEND);
+    assertThat(fixture.getError(new CheckStream(1))).isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test

@@ -204,6 +204,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record LogLine(long timeMillis, String module, String key, String text) {}
 
+  /** Fails with {@link ErrorCode#NOT_FOUND} if the stream's removal is in force here. */
+  @Operation(
+      roles = {SEND, READ},
+      effect = NONE)
+  record CheckStream(int streamId) implements PartitionRequest<Done> {}
+
   /** Reports what one stream, or each of {@link #ALL_STREAMS}, holds in this partition. */
   @Operation(roles = READ, effect = NONE)
   record GetUsage(int streamId) implements PartitionRequest<Usage> {}

@@ -9,6 +9,7 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
@@ -26,6 +27,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request.Done;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -131,6 +133,10 @@ final class RequestRouter {
           deadLetters.resubmitDeadLetter(call, authorize(call, request.streamId()), request);
       case ReadLogs request ->
           call.replyAfterCommit(logs.listLines(authorize(call, request.streamId()).id()));
+      case CheckStream request -> {
+        authorize(call, request.streamId());
+        call.replyAfterConfirmation(new Done());
+      }
       case GetUsage request -> {
         authorizeScope(call, request.streamId());
         usage.getUsage(call, request.streamId());
