@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +63,8 @@ final class Api {
     routes =
         List.of(
             Route.of("POST", STREAM + "/messages", bindClient(SendEndpoint::sendMessages))
-                .withInputs(BODY, IDEMPOTENCY_KEY),
+                .withInputs(BODY, IDEMPOTENCY_KEY)
+                .allowRepeatIf(exchange -> exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)),
             Route.of(
                 "GET",
                 STREAM + "/outputs",
@@ -73,7 +75,8 @@ final class Api {
                     "PUT",
                     STREAM + "/subscriptions/{subscription}/cursor",
                     bindClient(OutputEndpoints::commitCursor))
-                .withInputs(BODY),
+                .withInputs(BODY)
+                .allowRepeat(),
             Route.of(
                 "GET",
                 MODULE + "/instances",
@@ -81,12 +84,17 @@ final class Api {
                 "page_token"),
             Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance)),
             Route.of(
-                "DELETE", INSTANCE, bindAdmin(InstanceEndpoints::deleteInstance), "if_generation"),
+                    "DELETE",
+                    INSTANCE,
+                    bindAdmin(InstanceEndpoints::deleteInstance),
+                    "if_generation")
+                .allowRepeatIf(hasParameter("if_generation")),
             Route.of(
-                "POST",
-                INSTANCE + "/reset",
-                bindAdmin(InstanceEndpoints::resetInstance),
-                "if_generation"),
+                    "POST",
+                    INSTANCE + "/reset",
+                    bindAdmin(InstanceEndpoints::resetInstance),
+                    "if_generation")
+                .allowRepeatIf(hasParameter("if_generation")),
             Route.of(
                 "GET",
                 STREAM + "/dead-letters",
@@ -98,23 +106,28 @@ final class Api {
             Route.of("GET", "/v1/caller", this::getCaller),
             Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants)),
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant)),
-            Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)),
+            Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
             Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant)),
             Route.of("GET", TENANT + "/quotas", bindAdmin(QuotaEndpoints::getQuotas)),
             Route.of("PATCH", TENANT + "/quotas", bindAdmin(QuotaEndpoints::changeQuotas))
-                .withInputs(BODY),
+                .withInputs(BODY)
+                .allowRepeat(),
             Route.of("POST", TENANT + "/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
-            Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken)),
+            Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
+                .allowRepeat(),
             Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
             Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
             Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state")
-                .withInputs(BODY),
+                .withInputs(BODY)
+                .allowRepeatIf(
+                    exchange -> !"true".equals(exchange.findQueryParameter("reset_state"))),
             Route.of(
-                "POST",
-                MODULE + "/rollback",
-                bindAdmin(CatalogEndpoints::rollBackModule),
-                "version",
-                "force"),
+                    "POST",
+                    MODULE + "/rollback",
+                    bindAdmin(CatalogEndpoints::rollBackModule),
+                    "version",
+                    "force")
+                .allowRepeatIf(hasParameter("version")),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
             Route.of("GET", "/healthz", this::checkHealth),
             Route.of("GET", "/readyz", this::checkReadiness),
@@ -132,17 +145,23 @@ final class Api {
   }
 
   void handle(Exchange exchange) throws IOException {
+    handle(exchange, routes);
+  }
+
+  static void handle(Exchange exchange, List<Route> routes) throws IOException {
     try {
-      dispatch(exchange);
-    } catch (PawlException e) {
-      reportFailure(exchange, e.toFailure());
+      dispatch(exchange, routes);
     } catch (RuntimeException e) {
-      LOG.error("An HTTP request failed unexpectedly", e);
-      reportFailure(exchange, Failure.of(ErrorCode.INTERNAL, "the node's log has the cause"));
+      // No handler has run, so the request had no effect.
+      reportFailure(exchange, e, /* isRepeatable= */ true);
     }
   }
 
-  private void dispatch(Exchange exchange) throws IOException {
+  private static Predicate<Exchange> hasParameter(String name) {
+    return exchange -> exchange.findQueryParameter(name) != null;
+  }
+
+  private static void dispatch(Exchange exchange, List<Route> routes) throws IOException {
     List<String> path = exchange.parsePath();
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
@@ -175,7 +194,11 @@ final class Api {
     route.requireKnownInputs(exchange);
     String precondition = route.findPrecondition(exchange);
     if (precondition == null) {
-      route.handler().handle(exchange);
+      try {
+        route.handler().handle(exchange);
+      } catch (RuntimeException e) {
+        reportFailure(exchange, e, route.isRepeatable().test(exchange));
+      }
       return;
     }
     exchange.respond(
@@ -187,8 +210,16 @@ final class Api {
                     .formatted(precondition))));
   }
 
-  private static void reportFailure(Exchange exchange, Failure failure) throws IOException {
-    ObjectNode problem = Problems.describeFailure(failure);
+  private static void reportFailure(Exchange exchange, RuntimeException error, boolean isRepeatable)
+      throws IOException {
+    Failure failure;
+    if (error instanceof PawlException expected) {
+      failure = expected.toFailure();
+    } else {
+      LOG.error("An HTTP request failed unexpectedly", error);
+      failure = Failure.of(ErrorCode.INTERNAL, "the node's log has the cause");
+    }
+    ObjectNode problem = Problems.describeFailure(failure, isRepeatable);
     if (exchange.isStreaming()) {
       exchange.writeEvents("event: problem\ndata: " + problem + "\n\n");
     } else {

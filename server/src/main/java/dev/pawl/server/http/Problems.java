@@ -10,6 +10,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** Presents failures as problem details (RFC 9457), with the {@link ErrorCode} as {@code code}. */
 final class Problems {
+  /** Generic clients and proxies repeat a request after 409, 429 and 5xx, but not after 424. */
+  static final HttpResponseStatus UNREPEATABLE_STATUS = HttpResponseStatus.FAILED_DEPENDENCY;
+
   private static final int RETRY_AFTER_SECONDS = 1;
 
   private Problems() {}
@@ -18,8 +21,12 @@ final class Problems {
     return new PawlException(ErrorCode.INVALID_ARGUMENT, message);
   }
 
-  static ObjectNode describeFailure(Failure failure) {
-    return describeProblem(getStatus(failure.code()), failure.code().name(), failure.message());
+  static ObjectNode describeFailure(Failure failure, boolean isRepeatable) {
+    ErrorCode code = failure.code();
+    boolean mayHaveEffect = code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL;
+    HttpResponseStatus status =
+        mayHaveEffect && !isRepeatable ? UNREPEATABLE_STATUS : getStatus(code);
+    return describeProblem(status, code.name(), failure.message());
   }
 
   static ObjectNode describeProblem(HttpResponseStatus status, String code, String detail) {
@@ -65,7 +72,7 @@ final class Problems {
       case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
       case NOT_LEADER, UNAVAILABLE, NOT_INITIALIZED, CLUSTER_MISMATCH ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
-      // Not 503, which proxies and HTTP libraries take as permission to repeat the request.
+      // Not 503, which says that the request had no effect.
       case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
     };
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param segments literals, and parameters in braces
  * @param queryParameters the names that the handler accepts
  * @param inputs the other optional parts of a request that the handler reads
+ * @param isRepeatable whether a second copy of a request that has taken effect does no harm
  */
 record Route(
     String method,
     List<String> segments,
     Set<String> queryParameters,
     Set<Input> inputs,
+    Predicate<Exchange> isRepeatable,
     Handler handler) {
   enum Input {
     BODY,
@@ -35,13 +38,27 @@ record Route(
   private static final List<String> WRITE_PRECONDITIONS =
       List.of("If-Match", "If-Unmodified-Since", "If-None-Match");
 
+  /** Only a read is repeatable, unless the route says otherwise. */
   static Route of(String method, String template, Handler handler, String... queryParameters) {
     return new Route(
-        method, List.of(template.split("/", -1)), Set.of(queryParameters), Set.of(), handler);
+        method,
+        List.of(template.split("/", -1)),
+        Set.of(queryParameters),
+        Set.of(),
+        _ -> method.equals("GET"),
+        handler);
   }
 
   Route withInputs(Input... inputs) {
-    return new Route(method, segments, queryParameters, Set.of(inputs), handler);
+    return new Route(method, segments, queryParameters, Set.of(inputs), isRepeatable, handler);
+  }
+
+  Route allowRepeat() {
+    return allowRepeatIf(_ -> true);
+  }
+
+  Route allowRepeatIf(Predicate<Exchange> condition) {
+    return new Route(method, segments, queryParameters, inputs, condition, handler);
   }
 
   /** Throws if a request has a query parameter, key or body that the handler would ignore. */

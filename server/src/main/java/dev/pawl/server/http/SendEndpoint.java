@@ -52,10 +52,7 @@ final class SendEndpoint {
     return key;
   }
 
-  /**
-   * A problem's code says what effect the request had, and its status whether to repeat it. Generic
-   * clients and proxies repeat requests after 409, 429 and 5xx, but not after 424.
-   */
+  /** A problem's code says what effect the request had, and its status whether to repeat it. */
   static FullHttpResponse createResponse(List<SendResult> results, boolean isIdempotent) {
     ObjectNode counts =
         Responses.createObject()
@@ -71,7 +68,7 @@ final class SendEndpoint {
     boolean mayHaveEffect = rejectedIndexes.size() < results.size();
     HttpResponseStatus status =
         mayHaveEffect && !isIdempotent
-            ? HttpResponseStatus.FAILED_DEPENDENCY
+            ? Problems.UNREPEATABLE_STATUS
             : Problems.getStatus(cause.code());
     String detail = "message at index " + firstIndex + ": " + cause.message();
     ObjectNode problem =

@@ -87,6 +87,7 @@ paths:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/reset:
     parameters:
@@ -101,6 +102,7 @@ paths:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/dead-letters:
     parameters:
@@ -172,6 +174,7 @@ paths:
       summary: Removes a tenant with its streams, instances, outputs and tokens.
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/quotas:
     parameters:
@@ -202,6 +205,7 @@ paths:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tokens/{id}:
     parameters:
@@ -243,12 +247,14 @@ paths:
           application/wasm: { schema: {} }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: removeModule
       summary: Removes a module and its instances.
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/rollback:
     parameters:
@@ -264,6 +270,7 @@ paths:
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /healthz:
     get:
@@ -276,7 +283,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeeds if the node has a catalog, and each of its replicas has caught up and knows a leader.
+      summary: Succeeds if the node has caught up with the catalog, and each of its replicas has caught up and knows a leader.
       security: []
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
@@ -322,6 +329,12 @@ components:
       description: A failure
       headers:
         Retry-After: { description: "Seconds, with status 429 and 503.", schema: { type: integer } }
+      content:
+        application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+    UnknownOutcome:
+      description: >-
+        The change may take effect, and a repeat could do harm, so check its result first. A request that is safe to repeat gets status 504
+        instead: a reset or delete with if_generation, a deploy without reset_state, and a rollback with version.
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
   schemas:

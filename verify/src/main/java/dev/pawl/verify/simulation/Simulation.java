@@ -140,8 +140,7 @@ public final class Simulation {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
       churn.checkAnswers();
     }
-    waitUntil(() -> !administrator.hasPendingCall(), () -> "a change of an instance is pending");
-    demandProgress(workload);
+    demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
   }
 
@@ -196,7 +195,7 @@ public final class Simulation {
     }
   }
 
-  private void demandProgress(Workload workload) {
+  private void demandProgress(Workload workload, Administrator administrator) {
     long healedAtNanos = environment.getNowNanos();
     waitUntil(() -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
     operator.checkNodes(callAndWait(Frames.CATALOG_GROUP, new ListNodes()));
@@ -210,6 +209,7 @@ public final class Simulation {
           () -> source.findPendingMessage().isEmpty(),
           () -> "pending: " + source.findPendingMessage().orElseThrow());
     }
+    waitUntil(() -> !administrator.hasPendingCall(), () -> "a change of an instance is pending");
     environment.runFor(QUIET_PERIOD_MILLIS);
     FinalAudit audit = new FinalAudit(workload);
     audit.readInstances();
