@@ -53,6 +53,12 @@ A request has three steps in turn instead of two: the stream's lookup, the claim
 not profiled. Sending the messages during the claim would let a refused batch apply, so nothing was changed. An earlier attempt, at a load average of 19 to 53,
 gave 181 to 710 thousand and no usable ratio.
 
+## Changes with an unknown outcome
+
+Every unknown outcome of a change was 504, which `curl --retry` repeats, and the gateway gives each request a new change id. An idempotency key for changes would be exact,
+but only for clients that send one, and change ids come from the leader. So a route now declares when it is safe to repeat, and all others answer 424, as sends do. The default is
+"not safe", so that a new route cannot forget it. `INTERNAL` gets the same treatment, since the gateway can fail after the change has applied.
+
 ## Slow batches after a restart
 
 **Problem.** In [the third audit](audit.md#runs), HTTP senders completed at most 3 batches a second for 20 s after a restart of most nodes, while the Java sources kept their rate.

@@ -24,6 +24,16 @@ A replica that was itself down sees no gap in its turns, and the first version l
 All timers wait, not only those that came due in the outage: one that is due 100 ms later races the same retry. A new leader adds 1 s, since a follower cannot see the time
 before its election timeout. A held stream and a full backlog are outages of one stream, and get the same rule in the task that is blocked by them.
 
+### A bound on repeated outages
+
+Each stall of 500 ms extended the hold, so a disk that stayed slow starved every timer: a test with 50 s of such stalls fired nothing.
+
+| Option | Why not |
+|---|---|
+| End the hold 30 s after it began | A short stall just before a long outage would use up the bound, and the outage would raise false alerts again |
+| Stop extending after a sum of holds, until timers have fired | Timers would get one turn for each such sum, and a real outage at that moment would get no hold |
+| Release the timers that were due throughout 20 s of holds | Chosen. Old timers fire as fast as the loop allows, and recent ones still wait for the latest outage. It takes three numbers, and none for each timer |
+
 ## Recorded time after a correction
 
 | Option | Why not |
