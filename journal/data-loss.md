@@ -72,3 +72,9 @@ A review found three more faults that the simulations had not reached.
 - **Divergence was judged by index.** A crashed leader's unreplicated entries can reach past the index that a returning node had committed. The leader then stopped its own node, although the override had given that entry up. It now compares the term first.
 - **`damaged-N/` was deleted on a node that was down during the override**, since only running nodes stored it. Before it deletes that directory, a node now asks the catalog's voters which nodes were given up.
 - **A plain override revived an accepted loss** of the last 60 s for a replica that had been deleted in between. An accepted loss no longer applies to a replica that is deleted after it, whatever overrides follow.
+
+## A late `proceed-without`
+
+The command works while the catalog has no leader, so no group can remember a change id for it. A copy that waited in a paused node's socket would have accepted a second
+loss that the operator never saw. Binding it to the highest history epoch does not help, because the paused node missed that epoch and the others lost it. The node now
+drops the request if its client has disconnected by the time that all statuses are in. A proxy that holds the connection open would still deliver one.

@@ -119,6 +119,11 @@ public final class OverrideService {
 
   private void sendOverride(
       Responder responder, ProceedWithout request, Map<Integer, NodeStatus> statuses) {
+    // A request that waited in a paused node would accept a loss that the operator has not seen.
+    if (!responder.session().isOpen()) {
+      LOG.warn("Ignored {}, because its client has disconnected", request);
+      return;
+    }
     for (int namedId : request.nodeIds()) {
       if (statuses.containsKey(namedId) && !request.acceptsDataLoss()) {
         responder.fail(ErrorCode.INVALID_ARGUMENT, "node " + namedId + " is up");

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.Frames;
 import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -245,6 +246,18 @@ class DataLossTest {
 
     assertFails(ErrorCode.OUTCOME_UNKNOWN, "nodes [2]", () -> cluster.await(answer));
     assertThat(cluster.callNode(2, new GetNodeStatus()).highestHistoryEpoch()).isZero();
+  }
+
+  @Test
+  void delayedOverrideIsDroppedOnceItsClientHasGone() {
+    createCluster(3, 2);
+    wipeAndStart(List.of(1, 2));
+    byte[] frame = Frames.encodeCall(1, Frames.NO_GROUP, new ProceedWithout(List.of(1, 2), true));
+
+    cluster.submitFrame(3, Principal.OPERATOR, frame).cancel(false);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callNode(3, new GetNodeStatus()).highestHistoryEpoch()).isZero();
   }
 
   private void createCluster(int nodeCount, int partitionCount) {

@@ -251,17 +251,18 @@ final class TestCluster {
             PawlException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
+  /** The client of one call. Cancelling {@code answer} closes its connection. */
   private record Session(
       Principal getPrincipal, String findTokenId, CompletableFuture<byte[]> answer)
       implements ClientSession {
     @Override
     public void send(byte[] frame) {
-      assertThat(answer.complete(frame)).as("the call has one answer").isTrue();
+      assertThat(answer.complete(frame) || !isOpen()).as("the call has one answer").isTrue();
     }
 
     @Override
     public boolean isOpen() {
-      return true;
+      return !answer.isCancelled();
     }
   }
 }
