@@ -24,6 +24,10 @@ enum Fault {
     return EnumSet.complementOf(EnumSet.of(PAUSE_OWNER));
   }
 
+  boolean damagesFiles() {
+    return this == TEAR_WAL_TAIL || this == FLIP_WAL_BITS || this == FLIP_STATE_BITS;
+  }
+
   /** Returns the name on the command line. */
   @Override
   public String toString() {

@@ -1,5 +1,7 @@
 package dev.pawl.verify.faults;
 
+import java.util.EnumSet;
+import java.util.Set;
 import static dev.pawl.verify.faults.Workload.MODULE;
 import static dev.pawl.verify.faults.Workload.STREAM;
 
@@ -109,7 +111,7 @@ final class FaultRun {
     try {
       runTasks(tasks);
       reader.readToEnd();
-      checkInstances(workload);
+      checkInstances(workload, cluster == null ? EnumSet.allOf(Fault.class) : options.faults());
       if (violations.getCount() == 0) {
         workload.client().getAdmin().removeTenant(workload.tenant());
       }
@@ -158,7 +160,16 @@ final class FaultRun {
     }
   }
 
-  private void checkInstances(Workload workload) {
+  /** A replica that was rebuilt has no earlier history, and damaged history is not repaired. */
+  private static boolean explainsLostHistory(Set<Fault> faults, ErrorCode code) {
+    return switch (code) {
+      case HISTORY_EXPIRED -> !faults.isEmpty();
+      case HISTORY_DAMAGED -> faults.stream().anyMatch(Fault::damagesFiles);
+      default -> false;
+    };
+  }
+
+  private void checkInstances(Workload workload, Set<Fault> possibleFaults) {
     Admin admin = workload.client().getAdmin();
     String tenant = workload.tenant();
     Map<String, GuestState> statesByKey = new HashMap<>();
@@ -176,9 +187,7 @@ final class FaultRun {
       try {
         replay = admin.replayInstance(tenant, STREAM, MODULE, key);
       } catch (PawlException e) {
-        // A replica that was rebuilt from a snapshot has no earlier history, and damaged history is
-        // not repaired.
-        if (e.getCode() == ErrorCode.HISTORY_EXPIRED || e.getCode() == ErrorCode.HISTORY_DAMAGED) {
+        if (explainsLostHistory(possibleFaults, e.getCode())) {
           continue;
         }
         throw e;
