@@ -105,6 +105,17 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also reports the latency of the keys that have no replica on this node.")
   private @Nullable Integer faultyNodeId;
 
+  @Option(
+      names = "--generator-threads",
+      paramLabel = "N",
+      description = "Threads that send, each with its own producer (default: as the rate needs).")
+  private int generatorThreadCount = BenchmarkOptions.AUTOMATIC;
+
+  @Option(
+      names = "--all-partitions",
+      description = "Every producer sends to every partition, instead of owning whole partitions.")
+  private boolean sendsToAllPartitions;
+
   @Option(names = "--json", description = "Prints the result as JSON.")
   private boolean printsJson;
 
@@ -144,7 +155,9 @@ public final class BenchCommand implements Callable<Integer> {
           requireNonNullElse(warmUp, BenchmarkOptions.getDefaultWarmUp(timedDuration)),
           fault,
           faultyNodeId,
-          group.getClientCount());
+          group.getClientCount(),
+          generatorThreadCount,
+          sendsToAllPartitions);
     } catch (IllegalArgumentException e) {
       throw createUsageError(String.valueOf(e.getMessage()));
     }

@@ -19,9 +19,6 @@ public final class Benchmark {
   /** Low, so that the JIT compiler has warmed up before a trial nears the capacity. */
   private static final long FIRST_TRIAL_MESSAGES_PER_SECOND = 50_000;
 
-  private static final int MAX_CONFIRMATION_COUNT = 4;
-  private static final double CONFIRMATION_BACKOFF = 0.85;
-
   private final BenchmarkOptions options;
   private final TargetCluster cluster;
   private final ClientGroup group;
@@ -92,9 +89,11 @@ public final class Benchmark {
     long rate = isSearch ? findMaxRate(session) : options.messagesPerSecond();
     Measurements measurements = measure(session, rate);
     for (int count = 1;
-        isSearch && count < MAX_CONFIRMATION_COUNT && !measurements.traffic().meetsLimits();
+        isSearch
+            && count < RateSearch.MAX_CONFIRMATION_COUNT
+            && !measurements.traffic().meetsLimits();
         count++) {
-      rate = Math.round(rate * CONFIRMATION_BACKOFF);
+      rate = Math.round(rate * RateSearch.CONFIRMATION_BACKOFF);
       measurements = measure(session, rate);
     }
     reportProgress("verifying all states and outputs");

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param duration the timed part
  * @param warmUp the untimed part before it, at the same rate
  * @param faultyNodeId if set, the keys with no replica on this node are also measured separately
+ * @param generatorThreadCount of each client, or {@link #AUTOMATIC}
+ * @param sendsToAllPartitions whether each producer has keys of every partition
  */
 public record BenchmarkOptions(
     WorkloadKind workload,
@@ -26,10 +28,16 @@ public record BenchmarkOptions(
     Duration warmUp,
     @Nullable Fault fault,
     @Nullable Integer faultyNodeId,
-    int clientCount) {
+    int clientCount,
+    int generatorThreadCount,
+    boolean sendsToAllPartitions) {
   /** The rate that stands for a search for the highest rate that meets the latency limits. */
   public static final long MAX_RATE = -1;
 
+  /** The thread count that stands for as many as the rate needs. */
+  public static final int AUTOMATIC = 0;
+
+  private static final int MAX_GENERATOR_THREAD_COUNT = 64;
   static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final long MAX_MESSAGES_PER_SECOND = 1_000_000_000;
   static final Duration MAX_DURATION = Duration.ofHours(8);
@@ -41,6 +49,7 @@ public record BenchmarkOptions(
     checkRange("rate", isSearch ? 1 : messagesPerSecond, 1, MAX_MESSAGES_PER_SECOND);
     checkRange("duration in seconds", duration.toSeconds(), 1, MAX_DURATION.toSeconds());
     checkRange("warm-up in seconds", warmUp.toSeconds(), 0, MAX_DURATION.toSeconds());
+    checkRange("generator thread count", generatorThreadCount, 0, MAX_GENERATOR_THREAD_COUNT);
     trialRates.forEach(rate -> checkRange("trial rate", rate, 1, MAX_MESSAGES_PER_SECOND));
     if ((isSearch || !trialRates.isEmpty()) && (fault != null || workload == WorkloadKind.BURST)) {
       throw new IllegalArgumentException(

@@ -36,16 +36,19 @@ final class KeyPlacement {
   }
 
   /**
-   * Returns up to {@code groupCount} non-empty groups of keys, each in random order. A partition's
-   * keys are in one group, so more producers make neither smaller batches nor more sources.
+   * Returns up to {@code groupCount} non-empty groups of keys, each in random order. Unless {@code
+   * spansPartitions}, a partition's keys are in one group, so more producers make neither smaller
+   * batches nor more sources.
    */
-  List<int[]> divideKeys(int groupCount, long seed) {
+  List<int[]> divideKeys(int groupCount, boolean spansPartitions, long seed) {
     var random = new SplittableRandom(seed);
     return IntStream.range(0, groupCount)
         .mapToObj(
             group ->
                 IntStream.range(0, keys.length)
-                    .filter(index -> partitions[index] % groupCount == group)
+                    .filter(
+                        index ->
+                            (spansPartitions ? index : partitions[index]) % groupCount == group)
                     .map(index -> keys[index])
                     .toArray())
         .filter(group -> group.length > 0)

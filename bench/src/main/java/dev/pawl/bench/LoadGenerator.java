@@ -54,7 +54,7 @@ final class LoadGenerator {
    * Sends this generator's share of {@code messagesPerSecond}, and waits for the answers.
    *
    * @param hasOutage whether 30% of the keys hold their messages back until the disturbance starts
-   * @return the number of timed messages that backpressure kept from being sent
+   * @return the number of messages that backpressure kept from being sent
    */
   long run(Timeline timeline, long messagesPerSecond, boolean hasOutage, TrafficRecorder recorder)
       throws InterruptedException {
@@ -69,10 +69,6 @@ final class LoadGenerator {
       long nowNanos = Timeline.getNowNanos();
       if (nowNanos > timeline.endNanos() + MAX_OVERRUN_NANOS) {
         break;
-      }
-      if (nowNanos >= startNanos) {
-        // Overdue warm-up messages are dropped, so that they do not delay the timed ones.
-        messageIndex = Math.max(messageIndex, 0);
       }
       long dueIndex =
           Math.min(endIndex, (long) Math.floor((nowNanos - startNanos) / intervalNanos) + 1);
@@ -92,7 +88,7 @@ final class LoadGenerator {
       }
     }
     sender.flush();
-    return endIndex - Math.max(0, messageIndex);
+    return endIndex - messageIndex;
   }
 
   private void sendNext(long sendTimeNanos, boolean isTimed) {

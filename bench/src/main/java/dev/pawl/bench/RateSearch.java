@@ -3,19 +3,25 @@ package dev.pawl.bench;
 import java.io.IOException;
 
 /** Finds the highest rate that passes a trial: doubles or halves it, then bisects to within 6%. */
-final class RateSearch {
+public final class RateSearch {
+  /** How often the result runs for the whole duration, at a lower rate after each miss. */
+  public static final int MAX_CONFIRMATION_COUNT = 4;
+
+  public static final double CONFIRMATION_BACKOFF = 0.85;
+
   private static final long MIN_MESSAGES_PER_SECOND = 1_000;
   private static final double PRECISION = 1.06;
 
   /** Runs at one rate, and returns whether the latency limits held. */
-  interface Trial {
+  public interface Trial {
     boolean run(long messagesPerSecond) throws IOException, InterruptedException;
   }
 
   private RateSearch() {}
 
   /** Returns the highest rate that passed or, if none did, the lowest that was tried. */
-  static long findMaxRate(long initialRate, Trial trial) throws IOException, InterruptedException {
+  public static long findMaxRate(long initialRate, Trial trial)
+      throws IOException, InterruptedException {
     long passed = 0;
     long failed = Long.MAX_VALUE;
     long rate = initialRate;

@@ -52,13 +52,14 @@ final class ResourceMonitor {
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
   }
 
-  ResourceUsage getUsage() {
+  ResourceUsage getUsage(List<MachineMonitor.Window> windows) {
     return new ResourceUsage(
         previousByNodeId.size(),
         cpuNanos,
         peakResidentBytes,
         diskBytesWritten,
-        readClientCpuNanos() - initialClientCpuNanos);
+        readClientCpuNanos() - initialClientCpuNanos,
+        windows);
   }
 
   /** Leaves out the nodes that are down. */

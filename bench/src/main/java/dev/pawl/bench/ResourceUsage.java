@@ -1,5 +1,7 @@
 package dev.pawl.bench;
 
+import java.util.List;
+
 /**
  * The resources that a timed run took. Server figures are sums over all nodes.
  *
@@ -10,7 +12,8 @@ public record ResourceUsage(
     long serverCpuNanos,
     long serverResidentBytes,
     long diskBytesWritten,
-    long clientCpuNanos) {
+    long clientCpuNanos,
+    List<MachineMonitor.Window> windows) {
 
   /** Combines the views of two clients, both of which measured all servers. */
   ResourceUsage merge(ResourceUsage other) {
@@ -19,6 +22,7 @@ public record ResourceUsage(
         Math.max(serverCpuNanos, other.serverCpuNanos),
         Math.max(serverResidentBytes, other.serverResidentBytes),
         Math.max(diskBytesWritten, other.diskBytesWritten),
-        clientCpuNanos + other.clientCpuNanos);
+        clientCpuNanos + other.clientCpuNanos,
+        windows);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,9 @@ public final class ResultFormat {
         result.checkedWindowCount(),
         result.slowTenantCount(),
         result.checkedTenantCount());
+    if (!result.meetsLimits()) {
+      addRow(rows, "slowest window", "%s", describeSlowestWindow(result));
+    }
     addVerification(
         rows,
         result.verified(),
@@ -90,6 +94,17 @@ public final class ResultFormat {
             result.mismatchCount(),
             result.mismatches()));
     return String.join("\n", rows);
+  }
+
+  /** Shows whether a miss coincided with a busy host or a slow disk. */
+  public static String describeSlowestWindow(BenchmarkResult result) {
+    List<Double> latencies = result.windowAckP99Millis();
+    int index = latencies.indexOf(Collections.max(latencies));
+    return "p99 %.1f ms, with %.1f%% steal time and a sync p99 of %.1f ms"
+        .formatted(
+            latencies.get(index),
+            result.windowStealPercent().get(index),
+            result.windowSyncP99Millis().get(index));
   }
 
   static String formatText(HttpBenchmark.Result result) {

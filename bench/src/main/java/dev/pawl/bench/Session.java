@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** The threads and connections of one client, for one preload and any number of timed runs. */
 final class Session implements AutoCloseable {
   private static final int CORES_PER_SENDING_THREAD = 2;
-  private static final int MESSAGES_PER_SECOND_PER_SENDING_THREAD = 400_000;
-  private static final int MAX_SENDING_THREAD_COUNT = 4;
+  private static final int MESSAGES_PER_SECOND_PER_SENDING_THREAD = 200_000;
+  private static final int MAX_SENDING_THREAD_COUNT = 8;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** What one timed run measured. */
@@ -58,13 +58,18 @@ final class Session implements AutoCloseable {
     int threadCount = computeThreadCount(options);
     placement = new KeyPlacement(workload, tenants, client.getRouting().partitioner());
     histories =
-        placement.divideKeys(threadCount, options.seed()).stream().map(SendHistory::new).toList();
+        placement.divideKeys(threadCount, options.sendsToAllPartitions(), options.seed()).stream()
+            .map(SendHistory::new)
+            .toList();
     checker = new Checker(workload, histories);
     outputs = new OutputCollector(client, tenants, checker);
   }
 
   /** Uses no more threads than the rate needs, because each makes its own socket writes. */
   private static int computeThreadCount(BenchmarkOptions options) {
+    if (options.generatorThreadCount() != BenchmarkOptions.AUTOMATIC) {
+      return options.generatorThreadCount();
+    }
     long highestRate =
         options.messagesPerSecond() == BenchmarkOptions.MAX_RATE
             ? Long.MAX_VALUE
@@ -118,6 +123,9 @@ final class Session implements AutoCloseable {
     CompletableFuture<?> collecting = startTask(() -> outputs.collect(total, sending::isDone));
     CompletableFuture<?> fault = startTask(() -> injectFault(timeline));
 
+    var machines = new MachineMonitor(client);
+    CompletableFuture<?> observing = startTask(() -> machines.observeWindows(timeline));
+
     Timeline.sleepUntil(timeline.startNanos());
     var monitor = new ResourceMonitor(client, cluster.local());
     long nextSampleNanos = timeline.startNanos() + SAMPLE_INTERVAL_NANOS;
@@ -129,7 +137,8 @@ final class Session implements AutoCloseable {
       }
     }
     monitor.sample();
-    ResourceUsage usage = monitor.getUsage();
+    PawlClient.await(observing);
+    ResourceUsage usage = monitor.getUsage(machines.getWindows());
 
     PawlClient.await(sending);
     PawlClient.await(collecting);

@@ -85,14 +85,18 @@ record Timeline(
     return (int) Math.ceilDiv(getDurationNanos(), WINDOW_NANOS);
   }
 
+  /** Returns the start of a window or, for the window count, the end of the last. */
+  long getWindowStartNanos(int windowIndex) {
+    return Math.min(startNanos + windowIndex * WINDOW_NANOS, endNanos);
+  }
+
   int getWindowIndex(long sendTimeNanos) {
     return (int) ((sendTimeNanos - startNanos) / WINDOW_NANOS);
   }
 
   /** Returns whether a window overlaps the disturbance or the 5 s of recovery after it. */
   boolean isWindowDisturbed(int windowIndex) {
-    long windowStartNanos = startNanos + windowIndex * WINDOW_NANOS;
-    return disturbanceStartNanos < Math.min(windowStartNanos + WINDOW_NANOS, endNanos)
-        && windowStartNanos < disturbanceEndNanos + RECOVERY_NANOS;
+    return disturbanceStartNanos < getWindowStartNanos(windowIndex + 1)
+        && getWindowStartNanos(windowIndex) < disturbanceEndNanos + RECOVERY_NANOS;
   }
 }

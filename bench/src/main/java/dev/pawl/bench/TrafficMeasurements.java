@@ -27,7 +27,7 @@ public record TrafficMeasurements(
     int slowTenantCount,
     long drainNanos) {
   static final long ACK_P99_LIMIT_MILLIS = 50;
-  static final long OUTPUT_P99_LIMIT_MILLIS = 250;
+  public static final long OUTPUT_P99_LIMIT_MILLIS = 250;
 
   /**
    * The messages whose intended send time is in one 10-second interval.

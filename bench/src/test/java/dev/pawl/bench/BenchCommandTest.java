@@ -67,6 +67,7 @@ class BenchCommandTest {
   @ParameterizedTest
   @CsvSource({
     "--workload fanout, 900, ack_p99_millis",
+    "--workload zipf --all-partitions --generator-threads 3, 300, window_sync_p99_millis/0",
     "--workload burst, 300, backlog_drain_seconds",
     "--workload fleet --fault hostile-tenant, 300, ack_p99_during_fault_millis",
     "--workload rewrite --fault kill, 300, ack_p99_during_fault_millis"
@@ -80,7 +81,7 @@ class BenchCommandTest {
                 + " --seed 1 --keys 300 --rate 1000 --duration 2s --data-dir "
                 + cluster.getDirectory());
     assertThat(result.required("verified_instance_count").asInt()).isEqualTo(instanceCount);
-    assertThat(result.required(field).asDouble()).isPositive();
+    assertThat(result.requiredAt("/" + field).asDouble()).isPositive();
     try (PawlClient client = cluster.connect()) {
       assertThat(client.getAdmin().listTenants()).isEmpty();
       assertThat(client.getAdmin().listSubscriptions(PartitionRequest.ALL_STREAMS)).isEmpty();

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.bench.Session.Measurements;
 import dev.pawl.bench.workload.WorkloadKind;
+import dev.pawl.protocol.DurationBuckets;
+import dev.pawl.protocol.NodeRequest.MachineCounters;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +34,8 @@ class MeasurementTest {
     var measurements =
         new Measurements(
             recorder.createMeasurements(0),
-            new ResourceUsage(3, 30 * MILLIS, 1, 6_000_000, 3 * MILLIS));
+            new ResourceUsage(
+                3, 30 * MILLIS, 1, 6_000_000, 3 * MILLIS, List.of(MachineMonitor.Window.NONE)));
     return ResultFormat.JSON.readValue(
         ResultFormat.JSON.writeValueAsBytes(measurements), Measurements.class);
   }
@@ -89,6 +93,21 @@ class MeasurementTest {
   }
 
   @Test
+  void windowShowsStealTimeAndSlowSyncsSinceItsStart() {
+    long[] counts = new long[DurationBuckets.COUNT];
+    counts[DurationBuckets.getIndex(900_000)] = 50;
+    var start = new MachineCounters(1_000, 500, Arrays.stream(counts).boxed().toList());
+    counts[DurationBuckets.getIndex(300)] = 980;
+    counts[DurationBuckets.getIndex(40_000)] = 20;
+    var end = new MachineCounters(3_000, 650, Arrays.stream(counts).boxed().toList());
+
+    MachineMonitor.Window window = MachineMonitor.Window.between(start, end);
+
+    assertThat(window.stealPercent()).isEqualTo(7.5);
+    assertThat(window.syncP99Millis()).isBetween(40.0, 45.0);
+  }
+
+  @Test
   void clientsMergeTheirHistograms() throws IOException {
     var verification = new Verification(50, 3_200, 5, 0, List.of());
     BenchmarkResult result =
@@ -103,7 +122,9 @@ class MeasurementTest {
                 Duration.ZERO,
                 null,
                 null,
-                2),
+                2,
+                0,
+                false),
             2,
             100,
             writeAndReadMeasurements(100, 30).merge(writeAndReadMeasurements(5_900, 2)),

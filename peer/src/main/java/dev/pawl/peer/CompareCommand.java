@@ -56,7 +56,8 @@ final class CompareCommand implements Callable<Integer> {
       names = "--systems",
       paramLabel = "NAME",
       split = ",",
-      description = "The runs of a round (default: pawl,fastest,fsync).")
+      description =
+          "The runs of a round (default: pawl,pawl_all_partitions,fastest,fsync,same_job).")
   private List<SystemKind> systems = List.of(SystemKind.values());
 
   @Option(
@@ -64,6 +65,9 @@ final class CompareCommand implements Callable<Integer> {
       paramLabel = "NAME=VALUE",
       description = "Overrides a Kafka Streams setting, such as streams.commit.interval.ms=10.")
   private Map<String, String> overrides = new HashMap<>();
+
+  @Option(names = "--json", description = "Prints the ratios and every run as one JSON object.")
+  private boolean printsJson;
 
   @Option(names = "--help", usageHelp = true, description = "Prints this help.")
   boolean printsHelp;
@@ -86,8 +90,10 @@ final class CompareCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the minimum values are --rounds 1, --keys 2, --duration 1s and --warm-up 0s");
     }
-    Settings fastest = Settings.load(false, overrides);
-    Settings fsync = Settings.load(true, overrides);
+    // Both systems get the same generator resources.
+    int threadCount =
+        Settings.load(SystemKind.FASTEST, overrides)
+            .getCount("run.generator.threads", Integer.MAX_VALUE);
     var table = new ComparisonTable();
     for (int round = 1; round <= roundCount; round++) {
       long seed = ThreadLocalRandom.current().nextLong(1L << 48);
@@ -96,26 +102,31 @@ final class CompareCommand implements Callable<Integer> {
         runProgram("sync");
         System.err.printf("round %d, seed %d: %s%n", round, seed, system.getLabel());
         RunResult result =
-            switch (system) {
-              case PAWL -> runPawl(seed);
-              case FASTEST -> runKafkaStreams(fastest, seed);
-              case FSYNC -> runKafkaStreams(fsync, seed);
-            };
-        System.out.println(system.getLabel() + ": " + result.formatText());
+            system.isPawl() ? runPawl(system, threadCount, seed) : runKafkaStreams(system, seed);
+        (printsJson ? System.err : System.out)
+            .println(system.getLabel() + ": " + result.formatText());
         table.addRun(system, result);
       }
     }
-    System.out.println("\n" + table.formatMarkdown());
+    System.out.println(
+        printsJson
+            ? ResultFormat.JSON.writeValueAsString(table.createReport())
+            : "\n" + table.formatMarkdown());
     return ExitCode.OK;
   }
 
-  private RunResult runKafkaStreams(Settings settings, long seed)
+  private RunResult runKafkaStreams(SystemKind system, long seed)
       throws IOException, InterruptedException {
     return KafkaStreamsBenchmark.run(
-        settings, WorkloadKind.ZIPF.createWorkload(seed, keyCount, 1), warmUp, duration);
+        system,
+        Settings.load(system, overrides),
+        WorkloadKind.ZIPF.createWorkload(seed, keyCount, 1),
+        warmUp,
+        duration);
   }
 
-  private RunResult runPawl(long seed) throws IOException, InterruptedException {
+  private RunResult runPawl(SystemKind system, int threadCount, long seed)
+      throws IOException, InterruptedException {
     String json =
         runProgram(
             requireNonNull(System.getProperty("pawl.launcher"), "property pawl.launcher"),
@@ -123,6 +134,8 @@ final class CompareCommand implements Callable<Integer> {
             "--workload=zipf",
             "--nodes=3",
             "--json",
+            "--generator-threads=" + threadCount,
+            "--all-partitions=" + (system == SystemKind.PAWL_ALL_PARTITIONS),
             "--seed=" + seed,
             "--keys=" + keyCount,
             "--rate=" + pawlRate,

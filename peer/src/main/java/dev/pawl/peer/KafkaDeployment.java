@@ -10,6 +10,7 @@ import dev.pawl.server.ProcessCounters;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.local.Ports;
 import dev.pawl.storage.local.LocalPlatform;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -31,18 +32,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /**
- * Three brokers, each also a KRaft controller, and the Streams application: four processes on
- * loopback, with their data in a temporary directory. One thread uses it.
+ * Three brokers, each also a KRaft controller, and the instances of the Streams application:
+ * processes on loopback, with their data in a temporary directory. One thread uses it.
  */
 final class KafkaDeployment implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
-  private static final short BROKER_COUNT = 3;
+  private static final int MAX_INSTANCE_COUNT = 8;
+  static final short BROKER_COUNT = 3;
 
   private final Settings settings;
   private final int partitionCount;
   private final int firstPort = Ports.findFreeRange(2 * BROKER_COUNT);
   private final Path directory = Files.createTempDirectory("pawl-peer-");
-  private final Path statesFile = directory.resolve("states");
   private final List<KafkaProcess> processes = new CopyOnWriteArrayList<>();
   private final Thread shutdownHook = new Thread(this::destroy);
   private final Admin admin;
@@ -74,7 +75,11 @@ final class KafkaDeployment implements AutoCloseable {
             .map(name -> new NewTopic(name, partitionCount, BROKER_COUNT))
             .toList();
     await(admin.createTopics(topics).all());
-    startApplication();
+    for (int index = 0;
+        index < settings.getCount("run.streams.instances", MAX_INSTANCE_COUNT);
+        index++) {
+      startApplication(index);
+    }
   }
 
   String getBootstrapServers() {
@@ -105,16 +110,23 @@ final class KafkaDeployment implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the application's store, in the format of {@link ZipfApplication}. */
+  /** Returns the application's active stores, in the format of {@link ZipfApplication}. */
   byte[] fetchStates() throws IOException {
-    OutputStream commands = processes.getLast().process().getOutputStream();
-    commands.write('\n');
-    commands.flush();
-    waitUntil("the application to write its states", () -> Files.exists(statesFile));
-    return Files.readAllBytes(statesFile);
+    var states = new ByteArrayOutputStream();
+    for (int index = 0; index < processes.size() - BROKER_COUNT; index++) {
+      OutputStream commands = processes.get(BROKER_COUNT + index).process().getOutputStream();
+      commands.write('\n');
+      commands.flush();
+      Path file = getStatesFile(index);
+      waitUntil("the application to write its states", () -> Files.exists(file));
+      Files.copy(file, states);
+    }
+    return states.toByteArray();
   }
 
-  /** Reads the operating system's counters of each broker, and last of the application. */
+  /**
+   * Reads the operating system's counters of each broker, and then of the application's instances.
+   */
   List<ProcessUsage> readUsage() {
     return processes.stream()
         .map(child -> ProcessCounters.readUsage(child.process().toHandle()))
@@ -163,8 +175,8 @@ final class KafkaDeployment implements AutoCloseable {
         KafkaProcess.start(brokerDirectory, jvmOptions, BrokerMain.class, properties, clusterId));
   }
 
-  private void startApplication() throws IOException {
-    Path applicationDirectory = directory.resolve("application");
+  private void startApplication(int index) throws IOException {
+    Path applicationDirectory = directory.resolve("application-" + index);
     Properties properties = settings.getSection("streams");
     properties.setProperty("application.id", APPLICATION_ID);
     properties.setProperty("bootstrap.servers", getBootstrapServers());
@@ -176,7 +188,11 @@ final class KafkaDeployment implements AutoCloseable {
             ZipfApplication.class,
             properties,
             settings.getText("run.cache.enabled"),
-            statesFile.toString()));
+            getStatesFile(index).toString()));
+  }
+
+  private Path getStatesFile(int instanceIndex) {
+    return directory.resolve("states-" + instanceIndex);
   }
 
   private String getBrokerAddress(int brokerId) {

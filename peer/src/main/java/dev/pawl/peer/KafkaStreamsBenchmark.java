@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.pawl.bench.Checker;
 import dev.pawl.bench.Latencies;
+import dev.pawl.bench.RateSearch;
+import dev.pawl.bench.TrafficMeasurements;
 import dev.pawl.bench.Verification;
 import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
@@ -26,7 +28,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * One run of Kafka Streams on a new deployment: preload, measure the throughput at saturation,
- * measure the latency at half of that, and verify. The calling thread follows the commits.
+ * measure the latency at half of that or search for the highest rate within a limit, and verify.
+ * The calling thread follows the commits.
  */
 final class KafkaStreamsBenchmark implements AutoCloseable {
   /** The checker numbers its histories with bytes. */
@@ -35,6 +38,7 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_HALF_LOAD_DURATION = Duration.ofSeconds(10);
   private static final Duration MIN_PERIOD = Duration.ofSeconds(5);
+  private static final Duration TRIAL_WARM_UP = Duration.ofSeconds(1);
   private static final int MAX_PERIOD_COUNT = 10;
   private static final Executor THREAD_PER_TASK = task -> Thread.ofPlatform().daemon().start(task);
 
@@ -52,7 +56,8 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
   }
 
   /** Throws if any state or output differs from the model's. */
-  static RunResult run(Settings settings, Workload workload, Duration warmUp, Duration duration)
+  static RunResult run(
+      SystemKind system, Settings settings, Workload workload, Duration warmUp, Duration duration)
       throws IOException, InterruptedException {
     int partitionCount = settings.getCount("run.partitions", MAX_PARTITION_COUNT);
     int generatorCount = settings.getCount("run.generator.threads", partitionCount);
@@ -61,7 +66,7 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
       deployment.start();
       try (var benchmark = new KafkaStreamsBenchmark(deployment, workload, partitionCount)) {
         benchmark.createGenerators(generatorCount, settings.getSection("generator"));
-        return benchmark.measureAndVerify(maxLag, warmUp, duration);
+        return benchmark.measureAndVerify(system, maxLag, warmUp, duration);
       }
     }
   }
@@ -80,7 +85,8 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
     groups.forEach(group -> generators.add(new InputGenerator(group, properties)));
   }
 
-  private RunResult measureAndVerify(int maxLag, Duration warmUp, Duration duration)
+  private RunResult measureAndVerify(
+      SystemKind system, int maxLag, Duration warmUp, Duration duration)
       throws IOException, InterruptedException {
     waitForCommits(startGenerators(InputGenerator::preload));
     Phase saturated = measure(new Schedule.MaxRate(partitions, maxLag), warmUp, duration);
@@ -88,11 +94,39 @@ final class KafkaStreamsBenchmark implements AutoCloseable {
       throw new IOException(
           "no message was both sent and committed in %d s".formatted(duration.toSeconds()));
     }
+    if (system.hasLatencyLimit()) {
+      Phase limited = measureWithinLimit((long) saturated.getMessagesPerSecond(), maxLag, duration);
+      return limited.createResult(limited.latencies(), !meetsLimit(limited), verify());
+    }
     var halfRate = new Schedule.FixedRate(partitions, maxLag, saturated.getMessagesPerSecond() / 2);
     Duration halfLoadDuration =
         Collections.min(List.of(duration.dividedBy(4), MAX_HALF_LOAD_DURATION));
     Phase halfLoaded = measure(halfRate, warmUp.dividedBy(10), halfLoadDuration);
-    return saturated.createResult(halfLoaded.latencies(), verify());
+    return saturated.createResult(halfLoaded.latencies(), false, verify());
+  }
+
+  /** Searches as {@code pawl bench --rate max} does: short trials, and then whole runs. */
+  private Phase measureWithinLimit(long saturatedRate, int maxLag, Duration duration)
+      throws IOException, InterruptedException {
+    long rate =
+        RateSearch.findMaxRate(
+            saturatedRate / 2, trialRate -> meetsLimit(measureAt(trialRate, maxLag, MIN_PERIOD)));
+    Phase phase = measureAt(rate, maxLag, duration);
+    for (int count = 1; count < RateSearch.MAX_CONFIRMATION_COUNT && !meetsLimit(phase); count++) {
+      rate = Math.round(rate * RateSearch.CONFIRMATION_BACKOFF);
+      phase = measureAt(rate, maxLag, duration);
+    }
+    return phase;
+  }
+
+  private Phase measureAt(long rate, int maxLag, Duration duration)
+      throws IOException, InterruptedException {
+    return measure(
+        new Schedule.FixedRate(partitions, maxLag, (double) rate), TRIAL_WARM_UP, duration);
+  }
+
+  private static boolean meetsLimit(Phase phase) {
+    return phase.latencies().getPercentileMillis(99) <= TrafficMeasurements.OUTPUT_P99_LIMIT_MILLIS;
   }
 
   /** Returns once every message of the phase is committed and every output is read. */

@@ -19,14 +19,15 @@ record Phase(List<UsageSample> samples, Latencies latencies) {
     return getMessageCount() * 1e9 / getIncrease(UsageSample::timeNanos);
   }
 
-  RunResult createResult(Latencies halfLoadLatencies, Verification verification) {
+  RunResult createResult(
+      Latencies reportedLatencies, boolean missesLimits, Verification verification) {
     String details =
-        ("application %.2f us, output p50 %,.0f ms; at saturation: output p99 %,.0f ms,"
+        ("application %.2f us, output p50 %,.0f ms; at that rate: output p99 %,.0f ms,"
                 + " lag %,d to %,d, commits by period %s thousand/s,"
                 + " busiest generator thread %.0f%%")
             .formatted(
                 getIncreasePerMessage(UsageSample::applicationCpuNanos) / 1e3,
-                halfLoadLatencies.getPercentileMillis(50),
+                reportedLatencies.getPercentileMillis(50),
                 latencies.getPercentileMillis(99),
                 samples.getFirst().getLag(),
                 samples.getLast().getLag(),
@@ -37,8 +38,8 @@ record Phase(List<UsageSample> samples, Latencies latencies) {
         getIncreasePerMessage(UsageSample::serverCpuNanos) / 1e3,
         getIncreasePerMessage(UsageSample::clientCpuNanos) / 1e3,
         getIncreasePerMessage(UsageSample::diskBytesWritten),
-        halfLoadLatencies.getPercentileMillis(99),
-        false,
+        reportedLatencies.getPercentileMillis(99),
+        missesLimits,
         verification.instanceCount(),
         verification.outputCount(),
         details);

@@ -1,12 +1,14 @@
 package dev.pawl.peer;
 
 import dev.pawl.bench.BenchmarkResult;
+import dev.pawl.bench.ResultFormat;
 
 /**
  * The figures of one verified run of either system.
  *
- * @param outputP99Millis from the intended send time; for Kafka Streams, at half its maximum rate
- * @param missesLimits whether Pawl missed its latency limits; Kafka Streams has none
+ * @param outputP99Millis from the intended send time; for a system with no latency limit, at half
+ *     its maximum rate
+ * @param missesLimits whether it has latency limits, and missed them
  * @param details the figures that only this system has, as text
  */
 record RunResult(
@@ -31,14 +33,15 @@ record RunResult(
         result.verifiedInstanceCount(),
         result.verifiedOutputCount(),
         ("%,d/s offered, acknowledgement p50 %.1f ms and p99 %.1f ms, limits %s"
-                + " (%d of %d windows slow)")
+                + " (%d of %d windows slow; the slowest: %s)")
             .formatted(
                 result.offeredPerSecond(),
                 result.ackP50Millis(),
                 result.ackP99Millis(),
                 result.meetsLimits() ? "met" : "NOT MET",
                 result.slowWindowCount(),
-                result.checkedWindowCount()));
+                result.checkedWindowCount(),
+                ResultFormat.describeSlowestWindow(result)));
   }
 
   String formatText() {

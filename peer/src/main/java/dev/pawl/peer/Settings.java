@@ -20,11 +20,10 @@ final class Settings {
 
   private Settings() {}
 
-  static Settings load(boolean usesFsync, Map<String, String> overrides) throws IOException {
+  static Settings load(SystemKind system, Map<String, String> overrides) throws IOException {
     var settings = new Settings();
-    settings.addResource("fastest.properties");
-    if (usesFsync) {
-      settings.addResource("fsync.properties");
+    for (String name : system.getSettingNames()) {
+      settings.addResource(name + ".properties");
     }
     overrides.forEach(settings::override);
     return settings;

@@ -37,7 +37,7 @@ record UsageSample(
         partitions.stream().mapToLong(InputPartition::getSentCount).sum(),
         Arrays.stream(committedCounts).sum(),
         servers.stream().mapToLong(ProcessUsage::cpuNanos).sum(),
-        servers.getLast().cpuNanos(),
+        servers.stream().skip(KafkaDeployment.BROKER_COUNT).mapToLong(ProcessUsage::cpuNanos).sum(),
         servers.stream().mapToLong(ProcessUsage::diskBytesWritten).sum(),
         ProcessCounters.readUsage(ProcessHandle.current()).cpuNanos(),
         cpuNanosByThreadId);

@@ -2,6 +2,7 @@ package dev.pawl.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.bench.ResultFormat;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTableTest {
@@ -25,7 +26,11 @@ class ComparisonTableTest {
             "| Kafka Streams, no fsync | 150 (100) | 12.00 (14.00) | 12 (14) at half load |",
             "| Pawl against Kafka Streams, no fsync | 4.00x (1.50x) throughput"
                 + " | 3.00x (2.00x) efficiency | |",
-            "Pawl missed its latency limits in 1 of 3 runs.");
+            "Pawl, fsync: missed the latency limits in 1 of 3 runs.");
+    assertThat(ResultFormat.JSON.valueToTree(table.createReport()).toString())
+        .startsWith(
+            "{\"throughput_ratio\":4.0,\"efficiency_ratio\":3.0,\"meets_limits\":false,"
+                + "\"all_partitions_meets_limits\":false,\"verified\":true,\"runs\":{\"pawl\":[{\"messages_per_second\":900.0");
   }
 
   @Test

@@ -17,7 +17,7 @@ class KafkaStreamsBenchmarkTest {
   void verifiesEveryStateAndOutput() throws Exception {
     Settings settings =
         Settings.load(
-            true,
+            SystemKind.FSYNC,
             Map.ofEntries(
                 entry("run.partitions", "3"),
                 entry("run.generator.threads", "2"),
@@ -34,7 +34,11 @@ class KafkaStreamsBenchmarkTest {
 
     RunResult result =
         KafkaStreamsBenchmark.run(
-            settings, new ZipfWorkload(7, KEY_COUNT, 1), Duration.ZERO, Duration.ofSeconds(12));
+            SystemKind.FSYNC,
+            settings,
+            new ZipfWorkload(7, KEY_COUNT, 1),
+            Duration.ZERO,
+            Duration.ofSeconds(12));
 
     assertThat(result.verifiedStateCount()).isEqualTo(KEY_COUNT);
     assertThat(result.verifiedOutputCount()).isPositive();

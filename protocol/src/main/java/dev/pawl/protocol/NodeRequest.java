@@ -60,6 +60,18 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   @Operation(roles = READ, isClusterWide = true, effect = NONE)
   record GetClusterStatus() implements NodeRequest<ClusterStatus> {}
 
+  /** Reads the counters that show whether this node's machine is slowing it. */
+  @Operation(roles = READ, isClusterWide = true, effect = NONE)
+  record GetMachineCounters() implements NodeRequest<MachineCounters> {}
+
+  /**
+   * Totals that only rise while the node runs.
+   *
+   * @param cpuTicks the time of all of the machine's processors, {@code stealTicks} included
+   * @param syncCounts the WAL's commits by duration, in {@link DurationBuckets}
+   */
+  record MachineCounters(long cpuTicks, long stealTicks, List<Long> syncCounts) {}
+
   /** Reads this node's counters of the tenants that the token may read. */
   @Operation(roles = READ, effect = NONE)
   record GetTraffic() implements NodeRequest<Traffic> {}

@@ -5,6 +5,7 @@ import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.GuestRuntime;
@@ -216,6 +217,11 @@ final class NodeServer implements AutoCloseable {
     @Override
     public ProcessUsage getProcessUsage() {
       return ProcessCounters.readUsage(ProcessHandle.current());
+    }
+
+    @Override
+    public MachineCounters getMachineCounters() {
+      return ProcessCounters.readMachine(storage.getMetrics().fsyncCountsByDuration());
     }
 
     @Override

@@ -1,10 +1,14 @@
 package dev.pawl.server;
 
+import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +18,8 @@ public final class ProcessCounters {
   private static final Pattern RESIDENT_KIB = Pattern.compile("(?m)^VmRSS:\\s*([0-9]+)");
   private static final Pattern WRITTEN_BYTES = Pattern.compile("(?m)^write_bytes:\\s*([0-9]+)");
 
+  private static final int STEAL_INDEX = 7;
+
   private ProcessCounters() {}
 
   public static ProcessUsage readUsage(ProcessHandle process) {
@@ -22,6 +28,21 @@ public final class ProcessCounters {
         process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
         readCounter(directory.resolve("status"), RESIDENT_KIB) * 1024,
         readCounter(directory.resolve("io"), WRITTEN_BYTES));
+  }
+
+  /** The first line of /proc/stat has the times of all processors, up to the steal time. */
+  static MachineCounters readMachine(List<Long> syncCounts) {
+    try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      long[] ticks =
+          Arrays.stream(Objects.requireNonNull(reader.readLine()).split(" +"))
+              .skip(1)
+              .limit(STEAL_INDEX + 1)
+              .mapToLong(Long::parseLong)
+              .toArray();
+      return new MachineCounters(Arrays.stream(ticks).sum(), ticks[STEAL_INDEX], syncCounts);
+    } catch (IOException _) {
+      return new MachineCounters(0, 0, syncCounts);
+    }
   }
 
   private static long readCounter(Path file, Pattern pattern) {

@@ -1,9 +1,9 @@
 package dev.pawl.server;
 
-import dev.pawl.protocol.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Request;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
@@ -59,7 +59,8 @@ class RecordSchemaTest {
   private String describeMembers(Class<?> type) {
     StringJoiner members = new StringJoiner(", ");
     if (type.isEnum()) {
-      Arrays.stream(type.getEnumConstants()).forEach(value -> members.add(((Enum<?>) value).name()));
+      Arrays.stream(type.getEnumConstants())
+          .forEach(value -> members.add(((Enum<?>) value).name()));
       return members.toString();
     }
     for (RecordComponent component : type.getRecordComponents()) {

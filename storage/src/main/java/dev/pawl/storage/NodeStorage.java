@@ -172,7 +172,8 @@ public final class NodeStorage implements Closeable {
         store.getSizeBytes(),
         context.volume().getFreeBytes(),
         wal.getScrubbedBytes() + store.getScrubbedBytes(),
-        context.damageCounter().getCount());
+        context.damageCounter().getCount(),
+        walMetrics.getCommitCountsByDuration());
   }
 
   /** Completes the syncs requested so far, stops all threads and unlocks the directory. */

@@ -1,5 +1,7 @@
 package dev.pawl.storage;
 
+import java.util.List;
+
 /**
  * A sample of one node's storage. Counts and written bytes are totals since the storage opened.
  *
@@ -8,6 +10,7 @@ package dev.pawl.storage;
  * @param storeWrittenBytes the output of batches, merges and snapshot installs
  * @param scrubbedBytes what the scrubber has read
  * @param damagedFileCount the damaged files that recovery, reads and the scrubber have found
+ * @param fsyncCountsByDuration in {@link dev.pawl.protocol.DurationBuckets}
  */
 public record StorageMetrics(
     long fsyncCount,
@@ -19,4 +22,5 @@ public record StorageMetrics(
     long storeSizeBytes,
     long freeBytes,
     long scrubbedBytes,
-    long damagedFileCount) {}
+    long damagedFileCount,
+    List<Long> fsyncCountsByDuration) {}

@@ -134,6 +134,7 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(
+            environment,
             identities,
             new AddressProposals(identities, formation),
             catalogCopy,

@@ -2,8 +2,10 @@ package dev.pawl.server.core;
 
 import dev.pawl.control.node.PeerDirectory;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.sandbox.GuestRuntime;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /** What a {@link Node} needs of the process around it. No method may block. */
@@ -17,6 +19,11 @@ public interface NodeEnvironment extends PeerDirectory {
 
   /** Called on loop 0. */
   ProcessUsage getProcessUsage();
+
+  /** A simulated node has no machine. */
+  default MachineCounters getMachineCounters() {
+    return new MachineCounters(0, 0, List.of());
+  }
 
   /** Requires that every session that fails {@link Node#isValid} be closed. Called on loop 0. */
   void onTokensRevoked();

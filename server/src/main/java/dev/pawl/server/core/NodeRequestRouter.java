@@ -15,6 +15,7 @@ import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetMachineCounters;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.GetTraffic;
@@ -31,6 +32,7 @@ import dev.pawl.protocol.Request.Done;
 
 /** Passes each authorized {@link NodeRequest} to the part that serves it. Control loop only. */
 final class NodeRequestRouter {
+  private final NodeEnvironment environment;
   private final IdentityStore identities;
   private final AddressProposals addressProposals;
   private final CatalogCopy catalogCopy;
@@ -41,6 +43,7 @@ final class NodeRequestRouter {
   private final TrafficReader trafficReader;
 
   NodeRequestRouter(
+      NodeEnvironment environment,
       IdentityStore identities,
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
@@ -49,6 +52,7 @@ final class NodeRequestRouter {
       StatusService statusService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
+    this.environment = environment;
     this.identities = identities;
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
@@ -79,6 +83,7 @@ final class NodeRequestRouter {
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
                   .definition());
+      case GetMachineCounters _ -> responder.reply(environment.getMachineCounters());
       case GetTraffic _ ->
           responder.reply(trafficReader.readTraffic(catalogCopy.getCatalog(), principal));
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);

@@ -1,7 +1,11 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.DurationBuckets;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** Counters of the WAL's I/O, which any thread may read. */
 public final class WalMetrics {
@@ -10,6 +14,7 @@ public final class WalMetrics {
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNanos = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLongArray commitCountsByDuration = new AtomicLongArray(DurationBuckets.COUNT);
   private final Clock clock;
   private volatile long ioStartNanos = IDLE;
 
@@ -23,6 +28,10 @@ public final class WalMetrics {
 
   public long getCommitNanos() {
     return commitNanos.get();
+  }
+
+  public List<Long> getCommitCountsByDuration() {
+    return IntStream.range(0, DurationBuckets.COUNT).mapToObj(commitCountsByDuration::get).toList();
   }
 
   public long getWrittenBytes() {
@@ -45,7 +54,9 @@ public final class WalMetrics {
 
   void onCommitFinished() {
     commitCount.incrementAndGet();
-    commitNanos.addAndGet(getPendingNanos());
+    long durationNanos = getPendingNanos();
+    commitNanos.addAndGet(durationNanos);
+    commitCountsByDuration.incrementAndGet(DurationBuckets.getIndex(durationNanos / 1_000));
     onIoFinished();
   }
 

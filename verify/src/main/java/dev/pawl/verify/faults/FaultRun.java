@@ -1,7 +1,5 @@
 package dev.pawl.verify.faults;
 
-import java.util.EnumSet;
-import java.util.Set;
 import static dev.pawl.verify.faults.Workload.MODULE;
 import static dev.pawl.verify.faults.Workload.STREAM;
 
@@ -22,9 +20,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;

@@ -1,0 +1,86 @@
+package dev.pawl.bench;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.DurationBuckets;
+import dev.pawl.protocol.NodeRequest.GetMachineCounters;
+import dev.pawl.protocol.NodeRequest.MachineCounters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Records, for each window, what the machines did to the nodes: stolen CPU time and slow syncs. */
+public final class MachineMonitor {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** The figures of the node for which each is worst. */
+  public record Window(double stealPercent, double syncP99Millis) {
+    static final Window NONE = new Window(0, 0);
+
+    /** A node that restarted in between has lower sync counts, and is left out. */
+    static Window between(MachineCounters start, MachineCounters end) {
+      long[] syncCounts =
+          IntStream.range(0, DurationBuckets.COUNT)
+              .mapToLong(index -> end.syncCounts().get(index) - start.syncCounts().get(index))
+              .toArray();
+      if (IntStream.range(0, syncCounts.length).anyMatch(index -> syncCounts[index] < 0)) {
+        return NONE;
+      }
+      long ticks = Math.max(1, end.cpuTicks() - start.cpuTicks());
+      return new Window(
+          Math.round(1000.0 * (end.stealTicks() - start.stealTicks()) / ticks) / 10.0,
+          DurationBuckets.getPercentileMicros(syncCounts, 99) / 1e3);
+    }
+
+    Window max(Window other) {
+      return new Window(
+          Math.max(stealPercent, other.stealPercent), Math.max(syncP99Millis, other.syncP99Millis));
+    }
+  }
+
+  private final PawlClient client;
+  private final List<Window> windows = new ArrayList<>();
+
+  MachineMonitor(PawlClient client) {
+    this.client = client;
+  }
+
+  /** Returns at the end of the timed part. */
+  void observeWindows(Timeline timeline) throws InterruptedException {
+    Timeline.sleepUntil(timeline.startNanos());
+    Map<Integer, MachineCounters> previous = readNodes();
+    for (int index = 1; index <= timeline.getWindowCount(); index++) {
+      Timeline.sleepUntil(timeline.getWindowStartNanos(index));
+      Map<Integer, MachineCounters> current = readNodes();
+      Window window = Window.NONE;
+      for (Map.Entry<Integer, MachineCounters> node : current.entrySet()) {
+        MachineCounters start = previous.get(node.getKey());
+        window = start == null ? window : window.max(Window.between(start, node.getValue()));
+      }
+      windows.add(window);
+      previous = current;
+    }
+  }
+
+  List<Window> getWindows() {
+    return windows;
+  }
+
+  /** Leaves out the nodes that do not answer. */
+  private Map<Integer, MachineCounters> readNodes() {
+    Map<Integer, MachineCounters> countersByNodeId = new ConcurrentHashMap<>();
+    client.getRouting().nodes().stream()
+        .map(
+            node ->
+                client
+                    .callNode(node.nodeId(), new GetMachineCounters(), TIMEOUT)
+                    .thenAccept(counters -> countersByNodeId.put(node.nodeId(), counters))
+                    .exceptionally(_ -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return countersByNodeId;
+  }
+}
