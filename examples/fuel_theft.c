@@ -10,15 +10,15 @@
 #define THRESHOLD_LITERS 10
 #define MAX_LEVEL_DECILITERS 20000
 
-/* Upper bounds on normal use: 50 liters per 100 km, and 4 liters per hour when idling. */
-#define METERS_PER_DECILITER 200
+/* Normal use is at most a deciliter per odometer unit (50 liters per 100 km), and 4 liters per hour. */
 #define IDLE_SECONDS_PER_DECILITER 90
 
 typedef struct {
   int16_t expected_deciliters;
-  uint16_t odometer; /* In units of METERS_PER_DECILITER. It wraps, so only differences are used. */
+  uint16_t odometer;
   int16_t change_liters : 13; /* The smallest difference of the last change_count readings. */
-  uint16_t change_count : 3;
+  uint16_t change_count : 2;
+  uint16_t has_odometer_jump : 1; /* Those readings follow a distance that their time cannot explain. */
 } Track;
 
 #include "timeline.h"
@@ -49,15 +49,32 @@ static bool is_valid_level(const State *state, uint32_t time, int32_t level) {
   return level <= MAX_LEVEL_DECILITERS;
 }
 
+/*
+ * Returns whether the spare track is ahead in time but not in distance. Its time was then wrong, and
+ * its level is older than the live track's, so the report of `time` must not resume it.
+ */
+static bool is_spare_track_stale(const State *state, uint32_t time) {
+  const Timeline *timeline = &state->timeline;
+  return timeline->spare_seconds > timeline->live_seconds && time > timeline->spare_seconds &&
+         time - timeline->live_seconds <= MAX_RESEND_AGE_SECONDS && state->live.expected_deciliters > 0 &&
+         (int16_t)(state->spare.odometer - state->live.odometer) <= 0;
+}
+
 /* Lowers the expected level by the most that the vehicle can have used since the last report. */
 static void subtract_normal_use(Step step, const Report *report) {
   Track *track = step.track;
-  uint16_t odometer = (uint16_t)(report->odometer_meters / METERS_PER_DECILITER);
+  uint16_t odometer = get_odometer(report);
   uint16_t driven = step.is_backward ? track->odometer - odometer : odometer - track->odometer;
   track->odometer = odometer;
   /* An odometer that was reset, rolled over or spiked shows more than the maximum speed allows. */
-  uint64_t max_driven = 1 + (uint64_t)step.elapsed_seconds * MAX_SPEED_KPH * 1000 / (3600 * METERS_PER_DECILITER);
-  if (driven > max_driven) driven = (uint16_t)max_driven;
+  uint32_t max_driven = get_max_distance(step.elapsed_seconds);
+  if (driven > max_driven) {
+    /* So does a correct one after a time that was ahead. Unlike a spike, it does not go back. */
+    bool is_forward = (int16_t)driven > 0 && driven <= report->odometer_meters / ODOMETER_UNIT_METERS;
+    bool has_loss = track->change_count > 0 && track->change_liters < 0;
+    track->has_odometer_jump = is_forward && !has_loss;
+    driven = (uint16_t)max_driven;
+  }
 
   uint32_t end_time = report->device_time_seconds + (step.is_backward ? step.elapsed_seconds : 0);
   uint32_t start_time = end_time - step.elapsed_seconds;
@@ -66,7 +83,7 @@ static void subtract_normal_use(Step step, const Report *report) {
   track->expected_deciliters = expected > 0 ? expected : 0;
 }
 
-/* Returns the change in liters that `level` confirms, or 0. */
+/* Returns the change in liters that `level` confirms, or 0 if there is none or distance may explain it. */
 static int32_t apply_level(Track *track, int32_t level, bool is_parked) {
   int32_t difference = level - track->expected_deciliters;
   int32_t liters = difference / 10;
@@ -74,6 +91,7 @@ static int32_t apply_level(Track *track, int32_t level, bool is_parked) {
     /* A moving average follows the noise. A siphon is slow, so losses add up while parked. */
     if (difference > 0 || !is_parked) track->expected_deciliters += difference / 4;
     track->change_count = 0;
+    track->has_odometer_jump = false;
     return 0;
   }
   if ((liters < 0) != (track->change_liters < 0)) track->change_count = 0;
@@ -83,14 +101,20 @@ static int32_t apply_level(Track *track, int32_t level, bool is_parked) {
   if (++track->change_count < CONFIRMATION_COUNT) return 0;
   track->change_count = 0;
   track->expected_deciliters += track->change_liters * 10;
-  return track->change_liters;
+  int32_t change_liters = track->has_odometer_jump ? 0 : track->change_liters;
+  track->has_odometer_jump = false;
+  return change_liters;
 }
 
 void detect(State *state, const Report *report, Text *alert) {
   uint32_t time = report->device_time_seconds;
   int32_t level = get_median_level(report);
   if (!is_valid_level(state, time, level)) return;
-  Step step = place_report(&state->timeline, &state->live, &state->spare, time);
+  if (is_spare_track_stale(state, time)) save_live_track(&state->timeline, &state->live, &state->spare);
+  /* An old report with more fuel than the tank has now is from before a theft. */
+  int32_t expected = state->live.expected_deciliters;
+  bool has_more_fuel = expected > 0 && level - expected >= THRESHOLD_LITERS * 10;
+  Step step = place_report(&state->timeline, &state->live, &state->spare, report, has_more_fuel);
   if (!step.track) return;
   if (step.elapsed_seconds == 0) *step.track = (Track){0};
   subtract_normal_use(step, report);
@@ -103,7 +127,7 @@ void detect(State *state, const Report *report, Text *alert) {
 
   /* The other track may be about to confirm the same theft, so it starts again. */
   if (step.is_backward) {
-    state->live = (Track){0};
+    state->live = (Track){.odometer = state->live.odometer};
   } else {
     state->spare = (Track){0};
     close_gap(&state->timeline);

@@ -14,6 +14,7 @@
 typedef struct {
   bool is_off_route;
   uint8_t change_count; /* Consecutive reports that disagree with is_off_route. */
+  uint16_t odometer;
 } Track;
 
 #include "timeline.h"
@@ -22,6 +23,7 @@ struct State {
   Timeline timeline;
   Track live;
   Track spare;
+  uint32_t gap_end_seconds; /* The live track has seen the reports from this time on. */
 };
 
 _Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
@@ -74,21 +76,28 @@ void detect(State *state, const Report *report, Text *alert) {
   if (report->waypoint_count > MAX_WAYPOINT_COUNT) PAWL_ABORT("waypoint_count is greater than 6");
   if (!is_valid(&report->position)) return;
   uint32_t time = report->device_time_seconds;
-  Step step = place_report(&state->timeline, &state->live, &state->spare, time);
+  Timeline *timeline = &state->timeline;
+  if (precedes_live_track(timeline, &state->live, report) && time >= state->gap_end_seconds) return;
+  Step step = place_report(timeline, &state->live, &state->spare, report, false);
   Track *track = step.track;
   if (!track) return;
+  if (step.elapsed_seconds > MAX_REPORT_INTERVAL_SECONDS && timeline->spare_seconds == time - step.elapsed_seconds) {
+    state->gap_end_seconds = time;
+  }
   if (step.is_backward && step.elapsed_seconds == 0) {
     /* The live track reports a deviation that lasts beyond the end of the gap. */
     *track = (Track){.is_off_route = track->is_off_route || track->change_count > 0};
   }
+  track->odometer = get_odometer(report);
 
   uint32_t meters = report->waypoint_count > 0 ? get_route_distance_meters(report) : 0;
   bool is_off_route = meters > (track->is_off_route ? RETURN_METERS : LEAVE_METERS);
   track->change_count = is_off_route == track->is_off_route ? 0 : track->change_count + 1;
   if (track->change_count < CONFIRMATION_COUNT) return;
-  *track = (Track){.is_off_route = is_off_route};
+  track->is_off_route = is_off_route;
+  track->change_count = 0;
   if (!is_off_route) return;
   format_alert(alert, "route_deviation", time, "distance_meters", meters);
   /* If this report's time is wrong, the spare track takes over, and must not alert again. */
-  if (!has_backlog(&state->timeline)) state->spare = *track;
+  if (!has_backlog(timeline)) state->spare = *track;
 }

@@ -24,6 +24,10 @@
 /* An old row that fits nowhere is a repetition up to this age. */
 #define MAX_REPETITION_AGE_SECONDS 600
 
+/* State is followed by a ring of the hashes of this many timed rows, which grows a block at a time. */
+#define MAX_HASH_COUNT 4096
+#define HASHES_PER_BLOCK 32
+
 #define NEARBY_METERS 1000
 
 /* A backlog is expected for a step whose duration is between these. */
@@ -51,6 +55,7 @@ typedef struct {
   Fix newest;
   Segment last_step; /* Takes a row that is slightly late. */
   Segment last_gap;  /* Takes a backlog. */
+  uint64_t hash_count;
 } State;
 
 static double get_meters(Fix from, Fix to) {
@@ -118,8 +123,40 @@ static bool is_next_fix(const State *state, Fix fix, bool has_time) {
   return (age_seconds == 0 || age_seconds > MAX_REPETITION_AGE_SECONDS) && meters <= NEARBY_METERS;
 }
 
+static uint32_t hash_fix(Fix fix) {
+  uint64_t words[sizeof fix / sizeof(uint64_t)];
+  __builtin_memcpy(words, &fix, sizeof fix);
+  uint64_t hash = 0;
+  for (unsigned index = 0; index < sizeof words / sizeof *words; index++) {
+    hash = __builtin_rotateleft64((hash ^ words[index]) * 0x9e3779b97f4a7c15ull, 32);
+  }
+  return (uint32_t)hash;
+}
+
+static bool contains_hash(uint32_t hash) {
+  uint32_t block[HASHES_PER_BLOCK];
+  for (int32_t offset = sizeof(State); offset < pawl_state_size(); offset += sizeof block) {
+    pawl_state_read(block, offset, sizeof block);
+    for (int index = 0; index < HASHES_PER_BLOCK; index++) {
+      if (block[index] == hash) return true;
+    }
+  }
+  return false;
+}
+
+static void add_hash(State *state, uint32_t hash) {
+  int32_t offset = sizeof(State) + state->hash_count++ % MAX_HASH_COUNT * sizeof hash;
+  if (offset >= pawl_state_size()) pawl_state_resize(offset + HASHES_PER_BLOCK * sizeof hash);
+  pawl_state_write(offset, &hash, sizeof hash);
+}
+
 /* Applies a valid position. Returns the remark for its output, which is empty if it was used. */
 static const char *apply_fix(State *state, Fix fix, bool has_time) {
+  if (has_time) {
+    uint32_t hash = hash_fix(fix);
+    if (fix.time_seconds < state->newest.time_seconds && contains_hash(hash)) return " (repeated or late)";
+    add_hash(state, hash);
+  }
   if (!state->has_position) {
     state->has_position = true;
     state->oldest = state->newest = fix;
@@ -155,7 +192,7 @@ void on_message(void) {
   row[row_size] = 0;
 
   State state;
-  pawl_state_resize(sizeof state);
+  if (pawl_state_size() < (int32_t)sizeof state) pawl_state_resize(sizeof state);
   pawl_state_read(&state, 0, sizeof state);
   state.row_count++;
   Fix fix;

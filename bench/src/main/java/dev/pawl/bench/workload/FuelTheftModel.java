@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class FuelTheftModel implements DetectorModel {
   private static final int THRESHOLD_LITERS = 10;
   private static final int MAX_LEVEL_DECILITERS = 20_000;
-  private static final int METERS_PER_DECILITER = 200;
   private static final int IDLE_SECONDS_PER_DECILITER = 90;
   private static final int CHANGE_BITS = 13;
 
-  private record Track(int expectedDeciliters, int odometer, int changeLiters, int changeCount) {
-    static final Track EMPTY = new Track(0, 0, 0, 0);
+  private record Track(
+      int expectedDeciliters,
+      int odometer,
+      int changeLiters,
+      int changeCount,
+      boolean hasOdometerJump)
+      implements TimelineModel.Track {
+    static final Track EMPTY = new Track(0, 0, 0, 0, false);
   }
 
   private final int[] samples = new int[TelemetryReport.FUEL_SAMPLE_COUNT];
@@ -30,7 +35,15 @@ final class FuelTheftModel implements DetectorModel {
         level == 0
             ? time > timeline.liveSeconds + TimelineModel.MAX_REPORT_INTERVAL_SECONDS
             : level <= MAX_LEVEL_DECILITERS;
-    if (!isValid || !timeline.placeReport(time)) {
+    if (!isValid) {
+      return null;
+    }
+    if (isSpareTrackStale(time)) {
+      timeline.saveLiveTrack();
+    }
+    int expected = timeline.live.expectedDeciliters;
+    boolean hasMoreFuel = expected > 0 && level - expected >= THRESHOLD_LITERS * 10;
+    if (!timeline.placeReport(time, TimelineModel.getOdometer(report), hasMoreFuel)) {
       return null;
     }
     int changeLiters =
@@ -39,7 +52,7 @@ final class FuelTheftModel implements DetectorModel {
       return null;
     }
     if (timeline.isBackward) {
-      timeline.live = Track.EMPTY;
+      timeline.live = new Track(0, timeline.live.odometer, 0, 0, false);
     } else {
       timeline.spare = Track.EMPTY;
       timeline.closeGap();
@@ -47,20 +60,32 @@ final class FuelTheftModel implements DetectorModel {
     return DetectorModel.formatAlert("fuel_theft", time, "missing_liters", -changeLiters);
   }
 
+  private boolean isSpareTrackStale(long time) {
+    return timeline.spareSeconds > timeline.liveSeconds
+        && time > timeline.spareSeconds
+        && time - timeline.liveSeconds <= TimelineModel.MAX_RESEND_AGE_SECONDS
+        && timeline.live.expectedDeciliters > 0
+        && (short) (timeline.spare.odometer - timeline.live.odometer) <= 0;
+  }
+
   /** Updates the report's track, and returns the change that {@code level} confirms, or 0. */
   private int applyLevel(byte[] report, int level) {
     Track track = timeline.elapsedSeconds == 0 ? Track.EMPTY : timeline.getTrack();
-    int odometer =
-        (int) (getUnsignedInt(report, TelemetryReport.ODOMETER_OFFSET) / METERS_PER_DECILITER);
-    int expected =
-        (int)
-            Math.max(0, track.expectedDeciliters - getNormalUse(report, odometer - track.odometer));
+    int odometer = TimelineModel.getOdometer(report);
+    int driven =
+        (timeline.isBackward ? track.odometer - odometer : odometer - track.odometer) & 0xffff;
+    boolean hasOdometerJump = track.hasOdometerJump;
+    if (driven > TimelineModel.getMaxDistance(timeline.elapsedSeconds)) {
+      boolean hasLoss = track.changeCount > 0 && track.changeLiters < 0;
+      hasOdometerJump = (short) driven > 0 && driven <= odometer && !hasLoss;
+    }
+    int expected = (int) Math.max(0, track.expectedDeciliters - getNormalUse(report, driven));
     int difference = level - expected;
     int liters = difference / 10;
     if (Math.abs(liters) < THRESHOLD_LITERS) {
       int speedKph = GuestMath.getUnsignedShort(report, TelemetryReport.SPEED_OFFSET);
       expected += difference > 0 || speedKph >= MIN_DRIVING_SPEED_KPH ? difference / 4 : 0;
-      timeline.setTrack(new Track(expected, odometer, track.changeLiters, 0));
+      timeline.setTrack(new Track(expected, odometer, track.changeLiters, 0, false));
       return 0;
     }
     int count = (liters < 0) == (track.changeLiters < 0) ? track.changeCount + 1 : 1;
@@ -73,17 +98,16 @@ final class FuelTheftModel implements DetectorModel {
             expected + confirmedLiters * 10,
             odometer,
             liters,
-            count % TimelineModel.CONFIRMATION_COUNT));
-    return confirmedLiters;
+            count % TimelineModel.CONFIRMATION_COUNT,
+            hasOdometerJump && confirmedLiters == 0));
+    return hasOdometerJump ? 0 : confirmedLiters;
   }
 
-  private long getNormalUse(byte[] report, int odometerChange) {
+  private long getNormalUse(byte[] report, int driven) {
     long seconds = timeline.elapsedSeconds;
-    long driven = (timeline.isBackward ? -odometerChange : odometerChange) & 0xffff;
-    long maxDriven = 1 + seconds * MAX_SPEED_KPH * 1000 / (3600 * METERS_PER_DECILITER);
     long endTime =
         getUnsignedInt(report, TelemetryReport.TIME_OFFSET) + (timeline.isBackward ? seconds : 0);
-    return Math.min(driven, maxDriven)
+    return Math.min(driven, TimelineModel.getMaxDistance(seconds))
         + endTime / IDLE_SECONDS_PER_DECILITER
         - (endTime - seconds) / IDLE_SECONDS_PER_DECILITER;
   }
@@ -103,7 +127,8 @@ final class FuelTheftModel implements DetectorModel {
     for (Track track : List.of(timeline.live, timeline.spare)) {
       state.putShort((short) track.expectedDeciliters).putShort((short) track.odometer);
       int changeBits = track.changeLiters & ((1 << CHANGE_BITS) - 1);
-      state.putShort((short) (changeBits | track.changeCount << CHANGE_BITS));
+      int jumpBit = track.hasOdometerJump ? 0x8000 : 0;
+      state.putShort((short) (changeBits | track.changeCount << CHANGE_BITS | jumpBit));
     }
   }
 }

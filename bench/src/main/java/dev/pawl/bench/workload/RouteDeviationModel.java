@@ -12,26 +12,37 @@ final class RouteDeviationModel implements DetectorModel {
   private static final int RETURN_METERS = 100;
   private static final double METERS_PER_MICRODEGREE = 111195.0 * 1e-6;
 
-  private record Track(boolean isOffRoute, int changeCount) {}
+  private record Track(boolean isOffRoute, int changeCount, int odometer)
+      implements TimelineModel.Track {}
 
-  private final TimelineModel<Track> timeline = new TimelineModel<>(new Track(false, 0));
+  private final TimelineModel<Track> timeline = new TimelineModel<>(new Track(false, 0, 0));
+  private long gapEndSeconds;
 
   @Override
   public @Nullable String detect(byte[] report) {
     long time = GuestMath.getUnsignedInt(report, TelemetryReport.TIME_OFFSET);
-    if (!hasValidPosition(report) || !timeline.placeReport(time)) {
+    int odometer = TimelineModel.getOdometer(report);
+    if (!hasValidPosition(report)
+        || (timeline.precedesLiveTrack(time, odometer) && time >= gapEndSeconds)
+        || !timeline.placeReport(time, odometer, false)) {
       return null;
+    }
+    if (timeline.elapsedSeconds > TimelineModel.MAX_REPORT_INTERVAL_SECONDS
+        && timeline.spareSeconds == time - timeline.elapsedSeconds) {
+      gapEndSeconds = time;
     }
     Track track = timeline.getTrack();
     if (timeline.isBackward && timeline.elapsedSeconds == 0) {
-      track = new Track(track.isOffRoute || track.changeCount > 0, 0);
+      track = new Track(track.isOffRoute || track.changeCount > 0, 0, odometer);
     }
     long meters = getRouteDistanceMeters(report);
     boolean isOffRoute = meters > (track.isOffRoute ? RETURN_METERS : LEAVE_METERS);
     int changeCount = isOffRoute == track.isOffRoute ? 0 : track.changeCount + 1;
     boolean isConfirmed = changeCount == TimelineModel.CONFIRMATION_COUNT;
     timeline.setTrack(
-        isConfirmed ? new Track(isOffRoute, 0) : new Track(track.isOffRoute, changeCount));
+        isConfirmed
+            ? new Track(isOffRoute, 0, odometer)
+            : new Track(track.isOffRoute, changeCount, odometer));
     if (!isConfirmed || !isOffRoute) {
       return null;
     }
@@ -87,6 +98,8 @@ final class RouteDeviationModel implements DetectorModel {
     timeline.writeState(state);
     for (Track track : List.of(timeline.live, timeline.spare)) {
       state.put((byte) (track.isOffRoute ? 1 : 0)).put((byte) track.changeCount);
+      state.putShort((short) track.odometer);
     }
+    state.putInt((int) gapEndSeconds);
   }
 }

@@ -3,15 +3,23 @@ package dev.pawl.bench.workload;
 import java.nio.ByteBuffer;
 
 /** The model of {@code examples/timeline.h}, for tracks of the immutable type {@code T}. */
-final class TimelineModel<T> {
+final class TimelineModel<T extends TimelineModel.Track> {
   static final int MAX_REPORT_INTERVAL_SECONDS = 15;
   static final int CONFIRMATION_COUNT = 3;
+  static final int MAX_RESEND_AGE_SECONDS = 3 * 86_400;
 
   private static final int MAX_REPETITION_AGE_SECONDS = 600;
+  private static final int ODOMETER_UNIT_METERS = 200;
+
+  /** What the timeline reads of a detector's track. */
+  interface Track {
+    int odometer();
+  }
 
   T live;
   T spare;
   long liveSeconds;
+  long spareSeconds;
 
   /** Whether the last report that {@link #placeReport} accepted belongs to {@link #spare}. */
   boolean isBackward;
@@ -19,7 +27,6 @@ final class TimelineModel<T> {
   /** The time from that report to its track's previous one, or 0 if it started the track. */
   long elapsedSeconds;
 
-  private long spareSeconds;
   private long gapStartSeconds;
 
   TimelineModel(T initialTrack) {
@@ -27,8 +34,27 @@ final class TimelineModel<T> {
     spare = initialTrack;
   }
 
+  /** Returns the odometer of {@code report} in units of 200 m, before it wraps to 16 bits. */
+  static int getOdometer(byte[] report) {
+    return (int)
+        (GuestMath.getUnsignedInt(report, TelemetryReport.ODOMETER_OFFSET) / ODOMETER_UNIT_METERS);
+  }
+
+  static long getMaxDistance(long seconds) {
+    return 1 + seconds * DetectorModel.MAX_SPEED_KPH * 1000 / (3600 * ODOMETER_UNIT_METERS);
+  }
+
+  boolean precedesLiveTrack(long time, int odometer) {
+    long age = liveSeconds - time;
+    short distance = (short) (live.odometer() - odometer);
+    return age > 0
+        && age <= MAX_RESEND_AGE_SECONDS
+        && distance > 0
+        && distance <= getMaxDistance(age);
+  }
+
   /** Returns false if the report of {@code time} belongs to no track. */
-  boolean placeReport(long time) {
+  boolean placeReport(long time, int odometer, boolean differsFromLive) {
     if (spareSeconds > liveSeconds
         && time >= spareSeconds
         && spareSeconds - liveSeconds <= MAX_REPORT_INTERVAL_SECONDS) {
@@ -40,6 +66,8 @@ final class TimelineModel<T> {
     boolean hasBacklog = hasBacklog();
     long sinceSpare = time - spareSeconds;
     long gapEnd = hasBacklog ? spareSeconds : liveSeconds;
+    long age = liveSeconds - time;
+    short distance = (short) (odometer - live.odometer());
     isBackward = false;
     elapsedSeconds = time - liveSeconds;
     if (!hasBacklog
@@ -52,14 +80,22 @@ final class TimelineModel<T> {
       elapsedSeconds = sinceSpare;
     } else if (elapsedSeconds > MAX_REPORT_INTERVAL_SECONDS) {
       saveLiveTrack();
+    } else if (age > 0
+        && age <= MAX_REPETITION_AGE_SECONDS
+        && distance > 0
+        && distance <= getMaxDistance(MAX_REPORT_INTERVAL_SECONDS)) {
+      saveLiveTrack();
+      elapsedSeconds = MAX_REPORT_INTERVAL_SECONDS;
     } else if (time > gapStartSeconds && time < gapEnd) {
       spare = hasBacklog ? spare : live;
       spareSeconds = time;
       isBackward = true;
       elapsedSeconds = hasBacklog ? gapEnd - time : 0;
       return true;
-    } else if (elapsedSeconds < 0) {
-      if (-elapsedSeconds <= MAX_REPETITION_AGE_SECONDS
+    } else if (age > 0) {
+      if (age <= MAX_REPETITION_AGE_SECONDS
+          || precedesLiveTrack(time, odometer)
+          || (age <= MAX_RESEND_AGE_SECONDS && distance == 0 && differsFromLive)
           || (hasBacklog && sinceSpare > 0 && sinceSpare <= MAX_REPORT_INTERVAL_SECONDS)) {
         return false;
       }
@@ -92,7 +128,7 @@ final class TimelineModel<T> {
     gapStartSeconds = liveSeconds;
   }
 
-  private void saveLiveTrack() {
+  void saveLiveTrack() {
     spare = live;
     closeGap();
   }

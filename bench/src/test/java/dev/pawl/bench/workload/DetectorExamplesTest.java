@@ -36,6 +36,7 @@ class DetectorExamplesTest {
     FAR_FUTURE_RUN((trip, first) -> trip.shiftTime(first, 10, 5 * YEAR_SECONDS)),
     HOURS_AHEAD((trip, first) -> trip.shiftTime(first, 1, 7 * 3_600)),
     MINUTES_AHEAD((trip, first) -> trip.shiftTime(first, 1, 1_203)),
+    MINUTES_BEHIND((trip, first) -> trip.shiftTime(first, 1, -203)),
     MAXIMUM_TIME((trip, first) -> trip.mapInt(first, 1, TIME_OFFSET, _ -> -1)),
     ZERO_TIME((trip, first) -> trip.mapInt(first, 3, TIME_OFFSET, _ -> 0)),
     FAR_PAST_RUN((trip, first) -> trip.shiftTime(first, 10, -20 * YEAR_SECONDS)),
@@ -130,14 +131,87 @@ class DetectorExamplesTest {
   @ParameterizedTest
   @ValueSource(ints = {3_600, 3_603})
   void reachingTheTimeOfAnEarlierGlitchRaisesNoAlert(int secondsAhead) throws Exception {
-    Trip trip = new Trip(REPORTS_PER_HOUR + 50);
-    for (int ordinal = 0; ordinal < trip.reports.size(); ordinal++) {
+    Trip trip = createHighwayTrip(REPORTS_PER_HOUR + 50);
+    assertThat(getAlerts(FUEL_THEFT, trip.shiftTime(20, 1, secondsAhead))).isEmpty();
+  }
+
+  /** Returns a trip at 90 km/h and 32 liters per 100 km. */
+  private static Trip createHighwayTrip(int reportCount) {
+    Trip trip = new Trip(reportCount);
+    for (int ordinal = 0; ordinal < reportCount; ordinal++) {
       int odometerMeters = 125 * ordinal;
-      // 90 km/h at 32 liters per 100 km.
       trip.mapInt(ordinal, 1, ODOMETER_OFFSET, _ -> odometerMeters)
           .setFuel(ordinal, 1, 4_000 - ordinal * 2 / 5);
     }
-    assertThat(getAlerts(FUEL_THEFT, trip.shiftTime(20, 1, secondsAhead))).isEmpty();
+    return trip;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 300, 700})
+  void gapThatSpansTheTimeOfAnEarlierGlitchRaisesNoAlert(int countBeforeGap) throws Exception {
+    for (int glitchCount : new int[] {1, 2, 10}) {
+      for (int countAfterGlitchTime : new int[] {1, 4, 20, 130}) {
+        int gapStart = 20 + glitchCount + countBeforeGap;
+        int gapEnd = 20 + glitchCount + REPORTS_PER_HOUR + countAfterGlitchTime;
+        Trip trip = createHighwayTrip(gapEnd + 20).shiftTime(20, glitchCount, 3_600);
+        assertThat(getAlerts(FUEL_THEFT, trip.remove(gapStart, gapEnd - gapStart)))
+            .as("glitchCount %d, gapEnd %d", glitchCount, gapEnd)
+            .isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void idlingThroughTheTimeOfAnEarlierGlitchRaisesNoAlert() throws Exception {
+    int count = 4 * REPORTS_PER_HOUR + 100;
+    Trip trip = new Trip(count).park(0, count).shiftTime(20, 10, 4 * 3_600);
+    for (int ordinal = 0; ordinal < count; ordinal++) {
+      trip.setFuel(ordinal, 1, 2_000 - ordinal / 20);
+    }
+    assertThat(getAlerts(FUEL_THEFT, trip.remove(40, 4 * REPORTS_PER_HOUR))).isEmpty();
+  }
+
+  @Test
+  void odometerResetDoesNotHideTheft() throws Exception {
+    for (int meters = 1_000_000; meters < 20_000_000; meters += 3_000_000) {
+      int metersBeforeReset = meters;
+      Trip trip = new Trip(50).addIncident(FUEL_THEFT, 20, 30);
+      trip.mapInt(0, 20, ODOMETER_OFFSET, _ -> metersBeforeReset);
+      assertOneAlert(FUEL_THEFT, trip.mapInt(20, 30, ODOMETER_OFFSET, _ -> 0), "alert");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incidentThatIsResentAnHourLaterAlertsOnce(Detector detector) throws Exception {
+    for (int first : new int[] {0, 10}) {
+      Trip trip = new Trip(1_000).addIncident(detector, 30, 10).resend(first, 200, 900);
+      assertOneAlert(detector, trip, formatAlertTime(detector, 30));
+      assertOneAlert(detector, trip.reverse(900, 200), formatAlertTime(detector, 30));
+    }
+  }
+
+  @Test
+  void theftThatIsResentWhileParkedAlertsOnce() throws Exception {
+    Trip trip = new Trip(1_000).addIncident(FUEL_THEFT, 30, 970).park(0, 1_000);
+    assertOneAlert(FUEL_THEFT, trip.resend(10, 200, 900), formatAlertTime(FUEL_THEFT, 30));
+  }
+
+  @Test
+  void theftInLongGapAlertsOnceWhenItsBacklogFollows() throws Exception {
+    for (int first : new int[] {9, 100, 309}) {
+      Trip trip = new Trip(400).addIncident(FUEL_THEFT, first, 400 - first);
+      assertOneAlert(FUEL_THEFT, trip.resend(10, 300, 320).remove(10, 300), "alert");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incidentAlertsBeforeClockThatWasSetBackCatchesUp(Detector detector) throws Exception {
+    for (int seconds : new int[] {-100, -303, -590}) {
+      Trip trip = new Trip(300).addIncident(detector, 205, 5).shiftTime(200, 100, seconds);
+      assertOneAlert(detector, trip, "alert");
+    }
   }
 
   @ParameterizedTest

@@ -89,6 +89,12 @@ final class Trip {
     return this;
   }
 
+  /** Sends {@code count} reports again, before the report at {@code index}. */
+  Trip resend(int first, int count, int index) {
+    reports.addAll(index, List.copyOf(reports.subList(first, first + count)));
+    return this;
+  }
+
   Trip remove(int first, int count) {
     reports.subList(first, first + count).clear();
     return this;

@@ -121,6 +121,26 @@ class VehicleDistanceTest {
   }
 
   @Test
+  void rowsThatAreResentMuchLaterDoNotChangeTheDistance() throws Exception {
+    assertTripMeters(0, rows -> rows.addAll(250, List.copyOf(rows.subList(20, 120))));
+    assertTripMeters(0, rows -> rows.addAll(250, List.copyOf(rows.subList(20, 120).reversed())));
+    assertTripMeters(0, rows -> rows.addAll(List.copyOf(rows)));
+  }
+
+  @Test
+  void recognizesTheLast4096RowsOfAVehicleThatStaysNearby() throws Exception {
+    List<String> payloads = new ArrayList<>();
+    for (int index = 0; index < 5_000; index++) {
+      payloads.add(
+          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":8}"
+              .formatted(1_709_250_000 + 20 * index, 50 + index % 2 * 0.001));
+    }
+    payloads.addAll(List.copyOf(payloads.subList(5_000 - 4_096, 5_000)));
+    List<String> outputs = run(payloads);
+    assertThat(outputs.getLast().split(" ", -1)[2]).isEqualTo(outputs.get(4_999).split(" ", -1)[2]);
+  }
+
+  @Test
   void orderAndRepetitionDoNotChangeTheDistance() throws Exception {
     assertTripMeters(0, rows -> Collections.swap(rows, 100, 101));
     assertTripMeters(0, rows -> rows.addAll(120, List.copyOf(rows.subList(100, 120))));
