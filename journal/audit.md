@@ -209,3 +209,83 @@ Counters in a temporary build showed what the simulator reaches:
 The new fault changes what each seed draws, so the six [planted bugs](simulation.md#aiming-the-faults) that the fewest seeds catch were planted again at `3093b7a`, from their descriptions.
 Of seeds 1 to 80, 33 failed without the term and generation checks, 21 with unconfirmed reads, 18 with a recovering replica's vote, 11 without the term poll,
 8 with a recovering replica's append responses, and 4 without the confirmation of a membership. The other five were not planted again.
+
+## Administrative operations
+
+The audit checked deploys and resets, but no removal, revocation, quota, rollback or subscription. A model that had written none of the system, and had not read the
+simulator, added them from the requirements and the manual.
+
+| Option | Verdict |
+|---|---|
+| One history of the whole catalog | Not built: an unknown change stays pending forever, so the search doubles with each |
+| A fixed script that stops at its first unknown answer | Not built: it would stop exactly where the faults are |
+| Short histories, each in its own tenant, with a linearizability search | Chosen: at most about 150 operations, and a stream's scenario ends after 6 unknown ones |
+
+Half of the calls time out after 2 s, so that faults give unknown and rejected answers, and the others after 25 s, so that they are retried across leader changes.
+`AdministrationCheckTest` has 23 tests, each of which accepts a history with the right answer and rejects it with a wrong one. `AuditRunTest` makes the check of timers fail on a real node.
+
+| Promise | Source | Check |
+|---|---|---|
+| Success means applied once; any error but `OUTCOME_UNKNOWN` means no effect, also later | Operations | `STREAM_CHANGES_ARE_TRUE`, `QUOTA_CHANGES_ARE_TRUE`, `SUBSCRIPTION_CHANGES_ARE_TRUE` |
+| A delayed change leaves a namesake alone | Operations | The first and the third; an unanswered HTTP request may begin at any later time |
+| A stream or module under a reused name has no old state, and the stream no old output | Design | `STREAM_CHANGES_ARE_TRUE` |
+| A repeated deploy or rollback changes nothing. A rollback withdraws `on_upgrade`, returns idle instances unchanged, and leaves converted ones behind unless it is forced | Writing modules | `STREAM_CHANGES_ARE_TRUE`, on each instance's list of callbacks |
+| Concurrent changes of quotas are all kept | Operations | `QUOTA_CHANGES_ARE_TRUE` |
+| A new token and stream work at every node | Operations | `CREATION_IS_IN_FORCE` |
+| A removal, revocation or rate of 0 that succeeded is in force, also on open connections | Operations, Limits | `REMOVAL_IS_IN_FORCE` |
+| A reader gets every output after its cursor, or `CURSOR_EXPIRED` | Sending | `NO_SKIPPED_OUTPUT` |
+| After an outage or a jump of all clocks, messages go before timers; timers keep firing after the correction | Writing modules | `MESSAGES_PRECEDE_TIMERS`; `TIMER_FIRES_ONCE` and `PROGRESS` |
+| A group with two lost disks waits, and loses nothing once one returns | Operations | `EXACTLY_ONCE`; and `cluster status`, read during the fault |
+
+Not covered: `--accept-data-loss`; adding, draining and removing nodes; an `on_upgrade` that traps; a rollback to a named version; two concurrent changes of one module;
+what a node answers by itself to a revoked token; the command line; data of release 0.1.0. These runs also left out the Kafka connectors.
+
+### Runs
+
+Five 4-core VMs with TLS, 60 partitions and 3 loops, and one 8-core VM for the audit. The nodes had `memory-mib=3072`, and the other settings of the earlier runs.
+
+```sh
+bin/audit --address ... --http-url ... --ca-certificate fleet/ca.pem --seconds N --rate 20000
+```
+
+| Schedule | Faults, in order |
+|---|---|
+| A, 345 s | The link from the catalog's leader to one node is cut, and to another in one direction; power loss of that leader; a pause of 12 s; a 3 to 2 split; one node is isolated; one hears no peer; one reaches only one peer; a disk with 20 operations a second; an emptied disk; one clock is 1 h ahead for 8 s; power loss of all; all clocks are 1 h ahead for 15 s; all are isolated; all are paused; power loss of all, and one returns empty |
+| B, 290 s | Node 3 is isolated, so that it lags; nodes 1 and 2 lose power and return empty; 33 s later node 1 gets its disk back; all clocks jump 20 s; five partitions, two of them one-way; three pauses; all disks get 60 operations a second, and all nodes lose power; 3% packet loss; one clock is 60 s behind |
+| C, 290 s | 35 random faults of 2 to 7 s, about 3 s apart: 20 isolations of one node, 5 other partitions, 6 pauses and 4 power losses |
+
+| | Run 5, `e2fe654` | Run 6, `e2fe654` | Run 7, `6987e35` |
+|---|---|---|---|
+| Schedule | A | B, on run 5's cluster | C |
+| Messages confirmed; rejected; unknown | 5,111,077; 278,659; 33,214 | 3,894,108; 262,820; 43,955 | 4,331,138; 76,759; 10,571 |
+| Outputs, the same for both readers | 12,136,110 | 9,201,422 | 10,211,398 |
+| Scenarios: stream; access; quotas; subscriptions | 113; 495; 286; 223 | 81; 342; 209; 154 | 63; 287; 150; 128 |
+| Their changes: definite; rejected; unknown | 12,353; 47; 65 | 8,748; 4; 96 | 6,827; 27; 131 |
+| Their sends and reads | 31,275 | 21,773 | 17,805 |
+| Timers; reports that moved a 6 s timer | 479,177; 69,400 | 360,822; 58,400 | 413,532; 58,400 |
+| Expired cursors of the lagging reader | 16 | 14 | 18 |
+| **Violations** | **1** | **0** | **0** |
+
+In run 6, 17 of the 60 partitions waited while both disks were empty, and `cluster status` named them and the command. They continued by themselves when one disk returned.
+
+### Findings
+
+**A name resolved to a removed stream.** In run 5, a stream was removed and deployed again while node 2 was isolated. 6 s after that deploy had succeeded, an HTTP send
+at node 2 began. It found no catalog leader, took the old stream's id from the node's own copy, and reached a partition once the network had healed. The answer was 404 for a stream
+that existed. Nothing was lost. Every lookup by name had this fault, in the Java client too.
+
+| Option | Verdict |
+|---|---|
+| Never read a node's copy | Rejected: intake by name would stop while the catalog has no leader |
+| A node answers only if it has heard from a peer recently | Rejected: it depends on timing, and two nodes that are cut off together hear each other |
+| Each caller looks the name up again after `NOT_FOUND` | Rejected: a dozen callers, and a missing instance has the same code |
+| A partition confirms the id that a copy gave | Chosen: a removal that succeeded is in force on every partition. It costs one read, and only after the leader has not answered for 500 ms |
+
+`StreamFinderTest` has the regression test, and fails without the fix. The fault appeared once in 113 scenarios, so run 7's 63 are weak evidence by themselves.
+
+**The checker's first model of a forced rollback was wrong.** A run on one machine reported one history in 135. The model gave every state the restored layout at once, and so expected a second
+`on_upgrade` when the withdrawn binary was deployed again. An instance that was idle in between keeps its layout and is not converted twice, which is what the design requires. The model now
+predicts exactly that, a test rejects the second conversion, and the manual says when the state changes its layout.
+
+**HTTP is slow beside one cut link.** A node does not relay its HTTP requests through a peer, so those that need the unreachable node time out. The senders, which draw a node for each batch,
+fell from about 25 batches a second to 3 to 5. No promise covers this.
