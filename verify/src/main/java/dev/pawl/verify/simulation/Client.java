@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class Client {
 
   private final Environment environment;
   private final Cluster cluster;
+  private final Principal principal;
   private final Map<Integer, ClientConnection> connectionsByNode = new TreeMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new HashMap<>();
   private final Map<Long, Pending> pendingByRequestId = new HashMap<>();
@@ -51,6 +53,11 @@ final class Client {
   private boolean isClosed;
 
   Client(Environment environment, Cluster cluster) {
+    this(environment, cluster, Principal.OPERATOR);
+  }
+
+  Client(Environment environment, Cluster cluster, Principal principal) {
+    this.principal = principal;
     this.environment = environment;
     this.cluster = cluster;
   }
@@ -132,12 +139,17 @@ final class Client {
           scheduleRetry(() -> callUntilSuccess(groupId, request, onReply));
         };
     if (request.isChange()) {
-      // One call keeps one change id, so it must outlast every fault.
-      new UnreliableCalls(environment, cluster, this, groupId)
-          .call(request, LONGER_THAN_ANY_RUN_MILLIS, onReply, onFailure);
+      callUntilDecided(groupId, request, onReply, onFailure);
     } else {
       call(groupId, request, onReply, onFailure);
     }
+  }
+
+  /** One call keeps one change id, so its timeout outlasts every fault. */
+  <R extends Record> void callUntilDecided(
+      int groupId, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    new UnreliableCalls(environment, cluster, this, groupId)
+        .call(request, LONGER_THAN_ANY_RUN_MILLIS, onReply, onFailure);
   }
 
   /** Sends a frame whose answer nobody waits for. */
@@ -174,7 +186,9 @@ final class Client {
     connectionsByNode.values().removeIf(connection -> !connection.isOpen());
     return connectionsByNode.computeIfAbsent(
         nodeId,
-        _ -> new ClientConnection(environment, cluster.getNetwork(), process, this::onFrame));
+        _ ->
+            new ClientConnection(
+                environment, cluster.getNetwork(), process, principal, this::onFrame));
   }
 
   private void onFrame(byte[] frame) {

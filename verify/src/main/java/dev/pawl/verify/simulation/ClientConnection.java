@@ -9,16 +9,22 @@ final class ClientConnection implements ClientSession {
   private final Environment environment;
   private final Network network;
   private final NodeProcess process;
+  private final Principal principal;
   private final Consumer<byte[]> onFrame;
   private long lastRequestArrivalNanos;
   private long lastReplyArrivalNanos;
   private boolean isOpen = true;
 
   ClientConnection(
-      Environment environment, Network network, NodeProcess process, Consumer<byte[]> onFrame) {
+      Environment environment,
+      Network network,
+      NodeProcess process,
+      Principal principal,
+      Consumer<byte[]> onFrame) {
     this.environment = environment;
     this.network = network;
     this.process = process;
+    this.principal = principal;
     this.onFrame = onFrame;
   }
 
@@ -43,7 +49,7 @@ final class ClientConnection implements ClientSession {
 
   @Override
   public Principal getPrincipal() {
-    return Principal.OPERATOR;
+    return principal;
   }
 
   @Override

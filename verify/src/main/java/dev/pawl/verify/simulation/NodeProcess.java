@@ -206,7 +206,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
     addressedPeerIds.clear(nodeId);
   }
 
-  /** Simulated clients use only the operator's token, which cannot be revoked. */
+  /** Simulated connections stay open, so a call that began before a revocation runs to its end. */
   @Override
   public void onTokensRevoked() {}
 }

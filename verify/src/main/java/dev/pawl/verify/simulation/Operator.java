@@ -76,6 +76,21 @@ final class Operator {
     if (isChanging) {
       return;
     }
+    if (environment.drawBoolean(0.3)) {
+      isChanging = true;
+      new AddressProbe(environment, cluster, client)
+          .probeNodes(
+              activeNodeIds,
+              () -> {
+                isChanging = false;
+                sendRandomChange();
+              });
+    } else {
+      sendRandomChange();
+    }
+  }
+
+  private void sendRandomChange() {
     removeAllNodes();
     boolean canAdd = lastAddedNodeId < cluster.getMachines().size();
     boolean canShrink = activeNodeIds.size() > Scenario.REPLICA_COUNT;
@@ -188,6 +203,7 @@ final class Operator {
   }
 
   private void onStatus(ClusterStatus status, long startNanos) {
+    AddressProbe.checkAddresses(cluster, status);
     lastStatus = status;
     lastStatusNanos = startNanos;
     if (cluster.getScenario().usesOverride()) {

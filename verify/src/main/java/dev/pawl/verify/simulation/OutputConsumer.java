@@ -74,7 +74,7 @@ final class OutputConsumer {
   private void onPage(ReadOutputs request, long startNanos, OutputPage page) {
     List<Output> outputs =
         page.outputs().stream()
-            .filter(output -> !output.stream().equals(StreamChurn.NAME))
+            .filter(output -> !output.stream().equals(TenantChurn.NAME))
             .toList();
     OutputPage result =
         new OutputPage(

@@ -35,7 +35,7 @@ record Scenario(
     long durationMillis,
     long sendIntervalMillis,
     long adminIntervalMillis,
-    boolean hasStreamChurn,
+    boolean hasTenantChurn,
     boolean hasTightQuotas,
     boolean hasFaultsDuringSetup,
     boolean usesOverride,

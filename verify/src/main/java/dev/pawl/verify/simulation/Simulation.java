@@ -37,7 +37,8 @@ public final class Simulation {
   private static final long QUIET_PERIOD_MILLIS = 2_000;
 
   private static final long INSPECTION_INTERVAL_MILLIS = 25;
-  private static final String SECOND_SUBSCRIPTION = "second";
+  private static final String FIRST_SUBSCRIPTION = "first";
+  static final String SECOND_SUBSCRIPTION = "second";
   private static final Map<String, List<String>> MODULES_BY_STREAM =
       new TreeMap<>(Map.of("pair", List.of("first", "second"), "single", List.of("only")));
 
@@ -130,13 +131,13 @@ public final class Simulation {
     startClients(workload);
     Administrator administrator = new Administrator(workload);
     administrator.start();
-    StreamChurn churn = new StreamChurn(workload);
-    if (scenario.hasStreamChurn()) {
+    TenantChurn churn = new TenantChurn(workload);
+    if (scenario.hasTenantChurn()) {
       churn.start();
     }
     faults.injectFor(scenario.durationMillis());
     workload.stop();
-    if (scenario.hasStreamChurn()) {
+    if (scenario.hasTenantChurn()) {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
       churn.checkAnswers();
     }
@@ -178,7 +179,14 @@ public final class Simulation {
       addConsumers(workload, streamId, SECOND_SUBSCRIPTION);
     }
     for (int streamId : streamIds) {
-      addConsumers(workload, streamId, Subscription.DEFAULT_NAME);
+      if (scenario.hasTenantChurn()) {
+        // Its administrators may delete the default subscription of every stream.
+        callAndWait(
+            Frames.CATALOG_GROUP, new CreateSubscription(streamId, FIRST_SUBSCRIPTION, true));
+        addConsumers(workload, streamId, FIRST_SUBSCRIPTION);
+      } else {
+        addConsumers(workload, streamId, Subscription.DEFAULT_NAME);
+      }
       sources.add(new Source(workload, streamId, true));
       sources.add(new Source(workload, streamId, false));
       new InstanceReader(workload).start();

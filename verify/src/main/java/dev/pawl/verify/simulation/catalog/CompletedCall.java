@@ -3,8 +3,9 @@ package dev.pawl.verify.simulation.catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A command, from its start until its client returned. A call that reported no effect is not
- * recorded, so that any effect of it contradicts a later answer.
+ * A command, from its start until its client returned. A call that was refused for a reason outside
+ * the model, such as a rate limit, is not recorded, so that any effect of it contradicts a later
+ * answer.
  *
  * @param answer null if the outcome is unknown, so that it may take effect at any later time
  */

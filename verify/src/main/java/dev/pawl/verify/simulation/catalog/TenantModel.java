@@ -5,17 +5,20 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * What the catalog holds for one tenant's name, as an immutable tree of paths.
+ * What the catalog holds for one tenant's name and for all streams, as an immutable tree of paths.
  *
  * <pre>
  * /                           the tenant
  * /quota/KIND/                a value that differs from the default
  * /token/ID/
+ * /issued/ID/                 a token of this tenant, even a revoked one
  * /stream/S/
  * /stream/S/id/ID/            once an answer has shown it
  * /stream/S/module/M/         the hash of its current binary
  * /stream/S/module/M/id/      its id, which a reset changes
+ * /stream/S/module/M/undo/    the hash of the binary that a rollback returns to
  * /stream/S/subscription/N/
+ * all/subscription/N/         a subscription to all streams, which outlives the tenant
  * </pre>
  */
 public record TenantModel(SortedMap<String, Entry> entries) {

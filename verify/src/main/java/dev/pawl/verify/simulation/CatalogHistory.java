@@ -1,0 +1,118 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.verify.simulation.CatalogSteps.Step;
+import dev.pawl.verify.simulation.catalog.Command;
+import dev.pawl.verify.simulation.catalog.CompletedCall;
+import dev.pawl.verify.simulation.catalog.LinearizabilityChecker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes calls to the catalog, records their answers, and checks them against the sequential model.
+ */
+final class CatalogHistory {
+  /** The refusals that the model must explain. Any other definite one must have had no effect. */
+  private static final List<ErrorCode> MODELED_CODES =
+      List.of(
+          ErrorCode.NOT_FOUND,
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.INVALID_MODULE,
+          ErrorCode.PERMISSION_DENIED);
+
+  private final Environment environment;
+  private final List<CompletedCall> calls = new ArrayList<>();
+  private long highestVersion;
+
+  CatalogHistory(Environment environment) {
+    this.environment = environment;
+  }
+
+  <R extends Record> void runStep(
+      Caller caller, Step<R> step, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    long startNanos = environment.getNowNanos();
+    caller
+        .client()
+        .callWithRetries(
+            Frames.CATALOG_GROUP,
+            step.request(),
+            reply -> {
+              recordCall(
+                  createCommand(caller, step, reply), startNanos, step.renderer().apply(reply));
+              onReply.accept(reply);
+            },
+            failure -> {
+              if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                recordCall(createCommand(caller, step, null), startNanos, null);
+              } else if (MODELED_CODES.contains(failure.code())) {
+                recordCall(createCommand(caller, step, null), startNanos, failure.code().name());
+              } else {
+                Client.requireExpected(step.request(), failure);
+              }
+              onFailure.accept(failure);
+            });
+  }
+
+  /** Checks that the catalog's version is at least every version that was answered before. */
+  void checkVersion(Client client, Runnable onEnd) {
+    long minVersion = highestVersion;
+    GetCatalogVersion request = new GetCatalogVersion();
+    client.callWithRetries(
+        Frames.CATALOG_GROUP,
+        request,
+        reply -> {
+          Invariant.ANSWERS_ARE_TRUE.require(
+              reply.version() >= minVersion,
+              "the catalog's version is %d, but an earlier answer was %d",
+              reply.version(),
+              minVersion);
+          highestVersion = Math.max(highestVersion, reply.version());
+          onEnd.run();
+        },
+        failure -> {
+          Client.requireExpected(request, failure);
+          onEnd.run();
+        });
+  }
+
+  void checkAnswers() {
+    CompletedCall untrue = LinearizabilityChecker.findUntrueAnswer(calls);
+    if (untrue != null) {
+      throw Invariant.ANSWERS_ARE_TRUE.createViolation(
+          "no order of the calls explains %s%n%s",
+          describeCall(untrue),
+          calls.stream()
+              .filter(call -> call.startNanos() <= untrue.endNanos())
+              .map(CatalogHistory::describeCall)
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  private static <R extends Record> Command createCommand(
+      Caller caller, Step<R> step, @Nullable R reply) {
+    return new Command(
+        step.request() + (caller.tokenId() == null ? "" : " with token " + caller.tokenId()),
+        step.target(),
+        state -> caller.checkScope(step.request(), state),
+        state -> step.effect().apply(state, reply));
+  }
+
+  private void recordCall(Command command, long startNanos, @Nullable String answer) {
+    calls.add(new CompletedCall(command, startNanos, environment.getNowNanos(), answer));
+  }
+
+  private static String describeCall(CompletedCall call) {
+    return "%s to %s: %s -> %s"
+        .formatted(
+            Environment.formatTime(call.startNanos()),
+            Environment.formatTime(call.endNanos()),
+            call.command().description(),
+            call.answer() == null ? "unknown" : call.answer());
+  }
+}
