@@ -37,6 +37,7 @@ final class Operator {
   private boolean isChanging = true;
   private long normalAtNanos = -1;
   private long settledAtNanos = -1;
+  private long changedAtNanos = -1;
   private long lastStatusNanos = -1;
   private @Nullable ClusterStatus lastStatus;
 
@@ -57,9 +58,9 @@ final class Operator {
     return normalAtNanos > timeNanos;
   }
 
-  /** Returns whether, moreover, every partition had a leader and no change was in progress. */
+  /** Returns whether, moreover, every partition had a leader and the last change was complete. */
   boolean hasSettledSince(long timeNanos) {
-    return !isChanging && settledAtNanos > timeNanos;
+    return !isChanging && settledAtNanos > Math.max(timeNanos, changedAtNanos);
   }
 
   /** Returns the last status, if it was requested after {@code timeNanos}. */
@@ -169,7 +170,13 @@ final class Operator {
   private void sendChange(CatalogRequest<Done> request) {
     isChanging = true;
     environment.addTrace("send " + request);
-    client.callUntilSuccess(Frames.CATALOG_GROUP, request, _ -> isChanging = false);
+    client.callUntilSuccess(
+        Frames.CATALOG_GROUP,
+        request,
+        _ -> {
+          isChanging = false;
+          changedAtNanos = environment.getNowNanos();
+        });
   }
 
   /** Too few nodes would remain, so none of them may be removed. */
