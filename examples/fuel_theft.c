@@ -61,10 +61,11 @@ static bool is_spare_track_stale(const State *state, uint32_t time) {
 }
 
 /* Lowers the expected level by the most that the vehicle can have used since the last report. */
-static void subtract_normal_use(Step step, const Report *report) {
+static void subtract_normal_use(Step step, const Report *report, int32_t level) {
   Track *track = step.track;
   uint16_t odometer = get_odometer(report);
   uint16_t driven = step.is_backward ? track->odometer - odometer : odometer - track->odometer;
+  bool was_zero = track->odometer == 0;
   track->odometer = odometer;
   /* An odometer that was reset, rolled over or spiked shows more than the maximum speed allows. */
   uint32_t max_driven = get_max_distance(step.elapsed_seconds);
@@ -72,7 +73,9 @@ static void subtract_normal_use(Step step, const Report *report) {
     /* So does a correct one after a time that was ahead. Unlike a spike, it does not go back. */
     bool is_forward = (int16_t)driven > 0 && driven <= report->odometer_meters / ODOMETER_UNIT_METERS;
     bool has_loss = track->change_count > 0 && track->change_liters < 0;
-    track->has_odometer_jump = is_forward && !has_loss;
+    bool explains_level = track->expected_deciliters - driven - level < THRESHOLD_LITERS * 10;
+    /* A jump from 0 is the end of a sensor dropout, not a distance. */
+    track->has_odometer_jump = is_forward && !was_zero && !has_loss && explains_level;
     driven = (uint16_t)max_driven;
   }
 
@@ -117,10 +120,10 @@ void detect(State *state, const Report *report, Text *alert) {
   Step step = place_report(&state->timeline, &state->live, &state->spare, report, has_more_fuel);
   if (!step.track) return;
   if (step.elapsed_seconds == 0) *step.track = (Track){0};
-  subtract_normal_use(step, report);
 
   /* Backward in time, the empty part of the tank shrinks as the level does forward. */
   if (step.is_backward) level = MAX_LEVEL_DECILITERS - level;
+  subtract_normal_use(step, report, level);
   int32_t change_liters = apply_level(step.track, level, report->speed_kph < MIN_DRIVING_SPEED_KPH);
   if (change_liters >= 0) return;
   format_alert(alert, "fuel_theft", time, "missing_liters", -change_liters);

@@ -77,7 +77,9 @@ final class FuelTheftModel implements DetectorModel {
     boolean hasOdometerJump = track.hasOdometerJump;
     if (driven > TimelineModel.getMaxDistance(timeline.elapsedSeconds)) {
       boolean hasLoss = track.changeCount > 0 && track.changeLiters < 0;
-      hasOdometerJump = (short) driven > 0 && driven <= odometer && !hasLoss;
+      boolean isForward = (short) driven > 0 && driven <= odometer;
+      boolean explainsLevel = track.expectedDeciliters - driven - level < THRESHOLD_LITERS * 10;
+      hasOdometerJump = isForward && track.odometer != 0 && !hasLoss && explainsLevel;
     }
     int expected = (int) Math.max(0, track.expectedDeciliters - getNormalUse(report, driven));
     int difference = level - expected;

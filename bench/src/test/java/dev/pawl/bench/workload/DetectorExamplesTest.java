@@ -162,6 +162,31 @@ class DetectorExamplesTest {
   }
 
   @Test
+  void wrongTimeThenGapAndResendRaiseNoTheftAlert() throws Exception {
+    for (int seed = 0; seed < 1_500; seed++) {
+      var random = new SplittableRandom(seed);
+      int glitchCount = random.nextInt(1, 1 << random.nextInt(1, 9));
+      int seconds = random.nextInt(-4_000, 4_000);
+      int gapStart = 20 + glitchCount + random.nextInt(1 << random.nextInt(9));
+      int gapCount = random.nextInt(1_000);
+      Trip trip = createHighwayTrip(gapStart + gapCount + 400).shiftTime(20, glitchCount, seconds);
+      trip.remove(gapStart, gapCount).resend(random.nextInt(300), 100, gapStart + 380);
+      assertThat(getAlerts(FUEL_THEFT, trip)).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 10, 11, 12, 13})
+  void odometerThatRecoversAtTheStartOfATheftDoesNotHideIt(int first) throws Exception {
+    Trip dropout = new Trip(50).addIncident(FUEL_THEFT, 20, 30);
+    assertOneAlert(FUEL_THEFT, Glitch.ODOMETER_ZERO.addTo(dropout, first), "alert");
+
+    Trip stuck = new Trip(50).addIncident(FUEL_THEFT, 20, 30);
+    int stuckMeters = GuestMath.getInt(stuck.reports.get(first), ODOMETER_OFFSET);
+    assertOneAlert(FUEL_THEFT, stuck.mapInt(first, 10, ODOMETER_OFFSET, _ -> stuckMeters), "alert");
+  }
+
+  @Test
   void idlingThroughTheTimeOfAnEarlierGlitchRaisesNoAlert() throws Exception {
     int count = 4 * REPORTS_PER_HOUR + 100;
     Trip trip = new Trip(count).park(0, count).shiftTime(20, 10, 4 * 3_600);
