@@ -27,6 +27,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   private long fuelUsed;
+  private Trap lastTrap;
 
   @Override
   public GuestModule load(byte[] wasm, ExecutionLevel level) {
@@ -49,8 +50,28 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   @Override
-  public Trap run(
-      GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
+  public Trap getTrap() {
+    return lastTrap;
+  }
+
+  @Override
+  public boolean start(
+      GuestModule module,
+      Callback callback,
+      int argument,
+      long fuelLimit,
+      long sliceFuel,
+      GuestHost host) {
+    lastTrap = runScript(module, callback, argument, host);
+    return true;
+  }
+
+  @Override
+  public boolean resume(long sliceFuel) {
+    throw new IllegalStateException("no callback is suspended");
+  }
+
+  private Trap runScript(GuestModule module, Callback callback, int argument, GuestHost host) {
     if (!module.hasCallback(callback)) {
       return null;
     }

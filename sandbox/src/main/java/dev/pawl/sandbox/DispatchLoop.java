@@ -42,7 +42,7 @@ final class DispatchLoop {
 
   private DispatchLoop() {}
 
-  /** Runs until fuel is exhausted, or the word before {@code machine.pc} needs the interpreter. */
+  /** Runs until the slice ends, or the word before {@code machine.pc} needs the interpreter. */
   @SuppressWarnings({
     "IntLongMath",
     "NarrowCalculation", // i32 results wrap at 32 bits.

@@ -21,6 +21,8 @@ final class Interpreter implements GuestExecutor {
   private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
+  private record Suspension(CompiledModule module, @Nullable GuestHost host) {}
+
   private final Machine machine;
 
   /** For each suspended caller, the index of its call instruction and its frame. */
@@ -28,7 +30,10 @@ final class Interpreter implements GuestExecutor {
 
   private final long[] callerFrames = new long[MAX_CALL_DEPTH];
   private int callDepth;
+  private long fuelLimit;
   private long fuelUsed;
+  private @Nullable Trap trap;
+  private @Nullable Suspension suspension;
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetch alive.
   private long prefetchSink;
@@ -40,20 +45,41 @@ final class Interpreter implements GuestExecutor {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // The same array is already in the cache.
-  public @Nullable Trap run(
-      GuestModule module, Callback callback, int argument, long fuelLimit, GuestHost host) {
+  public boolean start(
+      GuestModule module,
+      Callback callback,
+      int argument,
+      long fuelLimit,
+      long sliceFuel,
+      GuestHost host) {
     CompiledModule compiled = (CompiledModule) module;
     int entry = compiled.getEntry(callback);
     if (entry == ABSENT) {
       fuelUsed = 0;
-      return null;
+      trap = null;
+      suspension = null;
+      return true;
     }
     if (compiled.code() != machine.code) {
       prefetch(compiled);
     }
     reset(compiled);
     setArgument(0, argument);
-    return invoke(compiled, entry, fuelLimit, host);
+    prepareCall(entry, fuelLimit);
+    return runSlice(compiled, host, sliceFuel);
+  }
+
+  @Override
+  public boolean resume(long sliceFuel) {
+    if (suspension == null) {
+      throw new IllegalStateException("no callback is suspended");
+    }
+    return runSlice(suspension.module, suspension.host, sliceFuel);
+  }
+
+  @Override
+  public @Nullable Trap getTrap() {
+    return trap;
   }
 
   @Override
@@ -102,31 +128,53 @@ final class Interpreter implements GuestExecutor {
   /** Runs the function at {@code entry} on the current memory and globals. */
   @Nullable Trap invoke(
       CompiledModule module, int entry, long fuelLimit, @Nullable GuestHost host) {
-    long limitWords = Math.min(fuelLimit / Machine.FUEL_PER_WORD, Machine.MAX_WORDS);
+    prepareCall(entry, fuelLimit);
+    runSlice(module, host, fuelLimit);
+    return trap;
+  }
+
+  private void prepareCall(int entry, long fuelLimit) {
+    this.fuelLimit = fuelLimit;
     machine.pc = entry;
-    machine.horizon = entry + limitWords;
+    machine.horizon = entry;
+    machine.reservedWords = getLimitWords();
     machine.frame = machine.getStackAddress();
     callDepth = 0;
-    Trap trap = null;
+    trap = null;
+    suspension = null;
+  }
+
+  private long getLimitWords() {
+    return Math.min(fuelLimit / Machine.FUEL_PER_WORD, Machine.MAX_WORDS);
+  }
+
+  private boolean runSlice(CompiledModule module, @Nullable GuestHost host, long sliceFuel) {
+    machine.startSlice(sliceFuel);
+    boolean hasEnded = true;
     try {
-      machine.chargeBytes((long) module.globals().length * Long.BYTES);
-      enterFunction(entry);
-      execute(module, host);
+      if (suspension == null) {
+        machine.chargeBytes((long) module.globals().length * Long.BYTES);
+        enterFunction(machine.pc);
+      }
+      hasEnded = execute(module, host);
     } catch (Trap e) {
       trap = e;
     } finally {
       Reference.reachabilityFence(machine); // It owns the off-heap stack.
     }
+    suspension = hasEnded ? null : new Suspension(module, host);
     if (machine.getRemainingWords() < 0) {
       fuelUsed = fuelLimit;
-      return new Trap("out of fuel: the limit is " + fuelLimit + " for one callback");
+      trap = new Trap("out of fuel: the limit is " + fuelLimit + " for one callback");
+    } else {
+      fuelUsed = (getLimitWords() - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
     }
-    fuelUsed = (limitWords - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
-    return trap;
+    return hasEnded;
   }
 
-  private void execute(CompiledModule module, @Nullable GuestHost host) {
-    while (true) {
+  /** Returns true when the callback returns, or false at the end of the slice. */
+  private boolean execute(CompiledModule module, @Nullable GuestHost host) {
+    do {
       DispatchLoop.run(machine);
       machine.charge(0);
       long word = machine.code[machine.pc - 1];
@@ -136,7 +184,7 @@ final class Interpreter implements GuestExecutor {
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
           if (callDepth == 0) {
-            return;
+            return true;
           }
           returnToCaller(word);
         }
@@ -144,7 +192,9 @@ final class Interpreter implements GuestExecutor {
             BulkMemory.execute(machine, module, word);
         default -> executeRare(word);
       }
-    }
+    } while (machine.pc <= machine.horizon);
+    machine.charge(0);
+    return false;
   }
 
   private void executeRare(long word) {
@@ -157,6 +207,8 @@ final class Interpreter implements GuestExecutor {
       machine.mapMemory(
           Integer.toUnsignedLong((int) (b + index)) + Instruction.getImmediate(word), accessBytes);
       machine.pc--; // Retry the access.
+    } else if (Op.isJump(op)) { // It was taken at the end of a slice.
+      machine.jump(machine.pc + Instruction.getDistance(word));
     } else if (op == Op.RARE_NUMERIC) {
       machine.charge(RARE_NUMERIC_WORDS);
       machine.setRegister(getA(word), RareNumerics.evaluate(getD(word), b, c));

@@ -9,7 +9,8 @@ import jdk.internal.misc.Unsafe;
  *
  * <p>Fuel is counted in words of code. {@link #horizon} is the value of {@link #pc} at which it
  * would run out, so straight-line code pays without any instruction, and a jump moves the horizon
- * along with the program counter.
+ * along with the program counter. The horizon covers one slice, and {@link #reservedWords} the
+ * rest.
  */
 final class Machine {
   /** A word of register code replaces two to three WebAssembly instructions. */
@@ -40,6 +41,9 @@ final class Machine {
   int pc;
 
   long horizon;
+
+  /** The callback's fuel beyond the {@link #horizon}. */
+  long reservedWords;
 
   /** The address of register 0 of the current function. */
   long frame;
@@ -73,13 +77,21 @@ final class Machine {
   }
 
   long getRemainingWords() {
-    return horizon - pc;
+    return horizon + reservedWords - pc;
+  }
+
+  /** Sets the horizon to the end of a slice of {@code sliceFuel}, or of the remaining fuel. */
+  void startSlice(long sliceFuel) {
+    long remainingWords = getRemainingWords();
+    long sliceWords = Math.min(sliceFuel / FUEL_PER_WORD, remainingWords);
+    horizon = pc + sliceWords;
+    reservedWords = remainingWords - sliceWords;
   }
 
   /** Charges the fuel of {@code wordCount} instructions, and traps if none is left. */
   void charge(long wordCount) {
     horizon -= wordCount;
-    if (pc > horizon) {
+    if (getRemainingWords() < 0) {
       throw new Trap("out of fuel");
     }
   }

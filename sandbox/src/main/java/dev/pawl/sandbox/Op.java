@@ -188,6 +188,11 @@ final class Op {
     return op <= NO_BIT;
   }
 
+  /** Returns whether the instruction has a jump distance. */
+  static boolean isJump(int op) {
+    return (op >= JUMP_EQ && op <= JUMP_NO_BIT) || op == JUMP || op == MOVE_JUMP;
+  }
+
   /** Returns whether a memory access adds register {@code d} to its address. */
   static boolean isIndexed(int op) {
     return op <= STORE_64;

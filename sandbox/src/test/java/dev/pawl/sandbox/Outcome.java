@@ -1,0 +1,21 @@
+package dev.pawl.sandbox;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** What the engine can observe of one callback. A trap discards the outputs. */
+record Outcome(List<ByteBuffer> outputs, String trapMessage, long fuelUsed) {
+  /** Runs {@code on_timer(0)} to its end, in slices. */
+  static Outcome run(GuestExecutor executor, GuestModule module, long fuelLimit, long sliceFuel) {
+    RecordingHost host = new RecordingHost();
+    boolean hasEnded = executor.start(module, Callback.TIMER, 0, fuelLimit, sliceFuel, host);
+    while (!hasEnded) {
+      hasEnded = executor.resume(sliceFuel);
+    }
+    Trap trap = executor.getTrap();
+    return trap == null
+        ? new Outcome(
+            host.outputs.stream().map(ByteBuffer::wrap).toList(), "", executor.getFuelUsed())
+        : new Outcome(List.of(), trap.getMessage(), executor.getFuelUsed());
+  }
+}
