@@ -59,6 +59,7 @@ public final class Engine implements StateMachine.Factory {
 
   public void setDefinitions(Definitions definitions) {
     loop.scheduler().readClock();
+    forEachLeader(Leader::runArrivedMessages);
     loop.directory().setDefinitions(definitions);
     forEachLeader(Leader::onDefinitionsChanged);
   }

@@ -33,9 +33,11 @@ public final class CallbackContext implements GuestHost {
   private static final long TIMER_FUEL = 2_000;
 
   private final GuestExecutor executor;
-  private final StagedBytes state = new StagedBytes(Limits.MAX_STATE_BYTES);
-  private final StagedBytes timers =
-      new StagedBytes(Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES);
+  private final Slice oldState = new Slice();
+  private final Slice oldTimers = new Slice();
+  private final StagedBytes state = new StagedBytes(oldState, Limits.MAX_STATE_BYTES);
+  private final byte[] timersCopy = new byte[Limits.MAX_TIMERS_PER_INSTANCE * Timers.TIMER_BYTES];
+  private final StagedBytes timers = new StagedBytes(oldTimers, timersCopy.length);
   private final WireWriter typedEffects = new WireWriter();
   private final Slice logLine = new Slice();
   private Invocation invocation = new Invocation();
@@ -53,24 +55,31 @@ public final class CallbackContext implements GuestHost {
   /**
    * Runs a callback on an instance's state and timers.
    *
+   * @param instance an array that ends with the state and then the timers
    * @param effects an empty buffer, which receives the effects of a {@link Checkpoint}
    * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
    */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
   public @Nullable Trap run(
       GuestModule module,
       String moduleName,
       Invocation newInvocation,
-      Slice oldState,
-      Slice oldTimers,
+      byte[] instance,
+      int stateOffset,
+      int timersOffset,
       LogSink newLogSink,
       WireWriter effects) {
-    invocation = newInvocation;
-    logSink = newLogSink;
+    if (invocation != newInvocation || logSink != newLogSink) {
+      invocation = newInvocation;
+      logSink = newLogSink;
+    }
+    oldState.wrap(instance, stateOffset, timersOffset - stateOffset);
+    oldTimers.wrap(instance, timersOffset, instance.length - timersOffset);
     randomCount = 0;
-    discardEffects(oldState, oldTimers);
+    discardEffects();
     Trap trap = runExport(module);
     if (trap != null) {
-      discardEffects(oldState, oldTimers);
+      discardEffects();
       EffectCursor.writeTrap(
           typedEffects, invocation.getInput(), String.valueOf(trap.getMessage()));
       typedEffectCount = 1;
@@ -106,9 +115,9 @@ public final class CallbackContext implements GuestHost {
     return trap;
   }
 
-  private void discardEffects(Slice oldState, Slice oldTimers) {
-    state.reset(oldState);
-    timers.reset(oldTimers);
+  private void discardEffects() {
+    state.reset();
+    timers.reset();
     typedEffects.truncate(0);
     typedEffectCount = 0;
     outputBytes = 0;
@@ -177,7 +186,7 @@ public final class CallbackContext implements GuestHost {
   @Override
   public void writeState(int offset, byte[] memory, int source, int length) {
     checkRange("state_write", offset, length, state.getSize());
-    System.arraycopy(memory, source, state.stage(offset, length), offset, length);
+    state.write(offset, memory, source, length);
   }
 
   @Override
@@ -216,9 +225,9 @@ public final class CallbackContext implements GuestHost {
     if (offset == timers.getSize()) {
       timers.resize(offset + Timers.TIMER_BYTES);
     }
-    byte[] staged = timers.stage(offset, Timers.TIMER_BYTES);
-    Bytes.putInt(staged, offset, id);
-    Bytes.putLong(staged, offset + Integer.BYTES, deadlineMillis);
+    Bytes.putInt(timersCopy, offset, id);
+    Bytes.putLong(timersCopy, offset + Integer.BYTES, deadlineMillis);
+    timers.write(offset, timersCopy, offset, Timers.TIMER_BYTES);
   }
 
   @Override
@@ -226,17 +235,19 @@ public final class CallbackContext implements GuestHost {
     int offset = findTimer(id);
     if (offset < timers.getSize()) {
       int lastOffset = timers.getSize() - Timers.TIMER_BYTES;
-      byte[] staged = timers.stage(0, timers.getSize());
-      System.arraycopy(staged, lastOffset, staged, offset, Timers.TIMER_BYTES);
+      timers.write(offset, timersCopy, lastOffset, Timers.TIMER_BYTES);
       timers.resize(lastOffset);
     }
   }
 
-  /** Returns the offset of the timer with {@code id}, or the size of all timers. */
+  /**
+   * Fills {@link #timersCopy}, and returns the offset of the timer with {@code id}, or the size of
+   * all timers.
+   */
   private int findTimer(int id) {
-    byte[] staged = timers.stage(0, timers.getSize());
+    timers.read(0, timersCopy, 0, timers.getSize());
     int offset = 0;
-    while (offset < timers.getSize() && Bytes.getInt(staged, offset) != id) {
+    while (offset < timers.getSize() && Bytes.getInt(timersCopy, offset) != id) {
       offset += Timers.TIMER_BYTES;
     }
     return offset;

@@ -11,6 +11,7 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.Trap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,10 @@ public final class DetachedInstance {
       Invocation invocation,
       CallbackContext.LogSink logSink) {
     WireWriter effects = new WireWriter();
+    byte[] instance = Arrays.copyOf(state, state.length + timers.length);
+    System.arraycopy(timers, 0, instance, state.length, timers.length);
     Trap trap =
-        context.run(
-            module, moduleName, invocation, Slice.of(state), Slice.of(timers), logSink, effects);
+        context.run(module, moduleName, invocation, instance, 0, state.length, logSink, effects);
     WireReader reader = effects.toReader();
     state = Delta.redo(reader, state);
     timers = Delta.redo(reader, timers);

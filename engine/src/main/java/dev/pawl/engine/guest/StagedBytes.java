@@ -5,32 +5,46 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
- * A copy-on-write view of a byte range. Only the blocks that a callback touches are copied and
- * compared, so a small change to a large state is cheap, and a trap leaves the original intact.
+ * A callback's changes to a byte range, kept as their XOR with it. A write computes its part of the
+ * {@link Delta} at once and copies nothing else, so a small change to a large state is cheap. The
+ * range stays intact until the delta is applied, so a trap or a suspension has nothing to undo.
  */
 final class StagedBytes {
-  private static final int BLOCK_BYTES = 64;
+  /** The bytes that one element of {@link #writtenWords} covers. */
+  private static final int GROUP_BYTES = Long.SIZE * Long.BYTES;
 
-  private final byte[] staged;
-  private final byte[] original;
-  private final BitSet stagedBlocks;
-  private Slice base = new Slice();
+  private final Slice base;
+
+  /** The XOR of the base and the current bytes, both padded with zeros. */
+  private final byte[] difference;
+
+  /** A bit for each 8-byte word of {@link #difference} that may not be zero. */
+  private final long[] writtenWords;
+
+  private int firstGroup;
+  private int endGroup;
   private int size;
 
-  StagedBytes(int capacity) {
-    staged = new byte[capacity];
-    original = new byte[capacity];
-    stagedBlocks = new BitSet(capacity / BLOCK_BYTES);
+  /** The owner points {@code base} at each callback's range, and then calls {@link #reset}. */
+  StagedBytes(Slice base, int capacity) {
+    this.base = base;
+    difference = new byte[capacity + Long.BYTES]; // A last word of zeros ends every run.
+    writtenWords = new long[Math.ceilDiv(capacity, GROUP_BYTES)];
   }
 
-  /** Discards all changes, and starts again from {@code newBase}. */
-  void reset(Slice newBase) {
-    base = newBase;
-    size = newBase.getLength();
-    stagedBlocks.clear();
+  /** Discards all changes. */
+  void reset() {
+    for (int group = firstGroup; group < endGroup; group++) {
+      for (long words = writtenWords[group]; words != 0; words &= words - 1) {
+        Bytes.putLong(difference, getFirstOffset(group, words), 0);
+      }
+      writtenWords[group] = 0;
+    }
+    firstGroup = writtenWords.length;
+    endGroup = 0;
+    size = base.getLength();
   }
 
   int getSize() {
@@ -39,83 +53,110 @@ final class StagedBytes {
 
   /** Changes the size. Added bytes are zero. */
   void resize(int newSize) {
-    int start = Math.min(size, newSize);
-    int end = Math.max(size, newSize);
-    Arrays.fill(stage(start, end - start), start, end, (byte) 0);
+    if (newSize < size) {
+      int baseLength = getBaseLength(newSize, size - newSize);
+      if (baseLength > 0) {
+        System.arraycopy(
+            base.getArray(), base.getOffset() + newSize, difference, newSize, baseLength);
+        markWritten(newSize, baseLength);
+      }
+      Arrays.fill(difference, newSize + baseLength, size, (byte) 0);
+    }
     size = newSize;
   }
 
-  void read(int offset, byte[] destination, int destinationOffset, int length) {
-    if (stagedBlocks.isEmpty()) {
-      System.arraycopy(
-          base.getArray(), base.getOffset() + offset, destination, destinationOffset, length);
+  void read(int offset, byte[] target, int targetOffset, int length) {
+    int baseOffset = base.getOffset() + offset;
+    if (endGroup == 0 && offset + length <= base.getLength()) {
+      System.arraycopy(base.getArray(), baseOffset, target, targetOffset, length);
     } else {
-      System.arraycopy(stage(offset, length), offset, destination, destinationOffset, length);
+      xorWithBase(offset, difference, offset, target, targetOffset, length);
     }
   }
 
-  /** Returns an array in which the given range holds the current bytes, and may be changed. */
-  byte[] stage(int offset, int length) {
-    int endBlock = length == 0 ? 0 : Math.ceilDiv(offset + length, BLOCK_BYTES);
-    int block = stagedBlocks.nextClearBit(offset / BLOCK_BYTES);
-    while (block < endBlock) {
-      int nextStaged = stagedBlocks.nextSetBit(block);
-      int runEnd = nextStaged < 0 ? endBlock : Math.min(nextStaged, endBlock);
-      copyFromBase(block * BLOCK_BYTES, runEnd * BLOCK_BYTES);
-      stagedBlocks.set(block, runEnd);
-      block = stagedBlocks.nextClearBit(runEnd);
+  void write(int offset, byte[] source, int sourceOffset, int length) {
+    if (length > 0) {
+      xorWithBase(offset, source, sourceOffset, difference, offset, length);
+      markWritten(offset, length);
     }
-    return staged;
   }
 
-  private void copyFromBase(int start, int end) {
-    int baseEnd = Math.clamp(base.getLength(), start, end);
-    if (start < baseEnd) {
-      System.arraycopy(base.getArray(), base.getOffset() + start, original, start, baseEnd - start);
+  private void xorWithBase(
+      int offset, byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+    int baseLength = getBaseLength(offset, length);
+    Delta.xorBytes(
+        base.getArray(),
+        base.getOffset() + offset,
+        source,
+        sourceOffset,
+        target,
+        targetOffset,
+        baseLength);
+    if (baseLength < length) {
+      System.arraycopy(
+          source,
+          sourceOffset + baseLength,
+          target,
+          targetOffset + baseLength,
+          length - baseLength);
     }
-    Arrays.fill(original, baseEnd, end, (byte) 0);
-    System.arraycopy(original, start, staged, start, end - start);
   }
 
-  /** Writes the changes as a {@link Delta}. */
+  /** Returns how many bytes of a range the base has. */
+  private int getBaseLength(int offset, int length) {
+    return Math.max(0, Math.min(length, base.getLength() - offset));
+  }
+
+  private void markWritten(int offset, int length) {
+    int firstWord = offset / Long.BYTES;
+    int lastWord = (offset + length - 1) / Long.BYTES;
+    int group = firstWord / Long.SIZE;
+    firstGroup = Math.min(firstGroup, group);
+    long words = -1L << firstWord;
+    for (; group < lastWord / Long.SIZE; group++, words = -1) {
+      writtenWords[group] |= words;
+    }
+    writtenWords[group] |= words & (-1L >>> ~lastWord);
+    endGroup = Math.max(endGroup, group + 1);
+  }
+
+  /**
+   * Writes the changes as a {@link Delta}: a run for each sequence of changed words, less the
+   * unchanged bytes at its two ends. Replay compares deltas, so this form must not change.
+   */
   void writeDelta(WireWriter writer) {
     Delta.writeSizes(writer, base.getLength(), size);
     int lastRunEnd = 0;
-    int block = stagedBlocks.nextSetBit(0);
-    while (block >= 0) {
-      int endBlock = stagedBlocks.nextClearBit(block);
-      lastRunEnd = writeRuns(writer, block * BLOCK_BYTES, endBlock * BLOCK_BYTES, lastRunEnd);
-      block = stagedBlocks.nextSetBit(endBlock);
+    for (int group = firstGroup; group < endGroup; group++) {
+      for (long words = writtenWords[group]; words != 0; words &= words - 1) {
+        int offset = getFirstOffset(group, words);
+        if (offset >= lastRunEnd && getWord(offset) != 0) {
+          lastRunEnd = writeRun(writer, offset, lastRunEnd);
+        }
+      }
     }
-    writer.writeVarint(0);
+    writer.writeByte(0);
   }
 
-  /** Writes a run for each sequence of changed words, less the unchanged bytes at its two ends. */
-  private int writeRuns(WireWriter writer, int start, int end, int previousRunEnd) {
-    int lastRunEnd = previousRunEnd;
-    for (int word = start; word < end; word += Long.BYTES) {
-      if (getDifference(word) == 0) {
-        continue;
-      }
-      int runStart = word + Long.numberOfTrailingZeros(getDifference(word)) / Byte.SIZE;
-      while (word + Long.BYTES < end && getDifference(word + Long.BYTES) != 0) {
-        word += Long.BYTES;
-      }
-      int runEnd = word + Long.BYTES - Long.numberOfLeadingZeros(getDifference(word)) / Byte.SIZE;
-      writer.writeVarint(runEnd - runStart).writeVarint(runStart - lastRunEnd);
-      int position = runStart;
-      for (; position + Long.BYTES <= runEnd; position += Long.BYTES) {
-        writer.writeLong(getDifference(position));
-      }
-      for (; position < runEnd; position++) {
-        writer.writeByte(original[position] ^ staged[position]);
-      }
-      lastRunEnd = runEnd;
+  /** Writes the run that starts in the word at {@code wordOffset}, and returns its end. */
+  private int writeRun(WireWriter writer, int wordOffset, int lastRunEnd) {
+    int start = wordOffset + Long.numberOfTrailingZeros(getWord(wordOffset)) / Byte.SIZE;
+    int end = wordOffset + Long.BYTES;
+    while (getWord(end) != 0) {
+      end += Long.BYTES;
     }
-    return lastRunEnd;
+    end -= Long.numberOfLeadingZeros(getWord(end - Long.BYTES)) / Byte.SIZE;
+    writer.writeVarint(end - start).writeVarint(start - lastRunEnd);
+    writer.writeRaw(difference, start, end - start);
+    return end;
   }
 
-  private long getDifference(int offset) {
-    return Bytes.getLong(original, offset) ^ Bytes.getLong(staged, offset);
+  private long getWord(int offset) {
+    return Bytes.getLong(difference, offset);
+  }
+
+  /** Returns the offset of the first of a group's {@code words}. */
+  private static int getFirstOffset(int group, long words) {
+    return group * GROUP_BYTES + Long.numberOfTrailingZeros(words) * Long.BYTES;
   }
 }

@@ -9,6 +9,23 @@ import org.jspecify.annotations.Nullable;
 /** A stream of one catalog revision, as an event loop uses it. */
 record ActiveStream(
     int id, boolean isHeld, Tenant tenant, ActiveModule[] modules, StreamDefinition definition) {
+  static final int TOUCH_DEPTH = 3;
+
+  /**
+   * Reads objects that a message uses, to bring them into the CPU cache. Those of one {@code depth}
+   * lead to those of the next.
+   */
+  long touch(int depth) {
+    if (depth == 0) {
+      return (long) tenant.getId() + modules.length;
+    }
+    long sum = depth == 1 ? tenant.touch() : 0;
+    for (ActiveModule module : modules) {
+      sum += depth == 1 ? module.getId() : module.touch();
+    }
+    return sum;
+  }
+
   /** Returns the module with this name, or throws {@link ErrorCode#NOT_FOUND}. */
   ActiveModule getModule(String name) {
     for (ActiveModule module : modules) {

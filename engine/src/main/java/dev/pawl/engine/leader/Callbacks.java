@@ -10,6 +10,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.protocol.Limits;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
 
@@ -19,8 +20,9 @@ final class Callbacks {
   private final StorageQuotas quotas;
   private final GuestLogs logs;
   private final InstanceCache instances;
-  private final Slice stateView = new Slice();
-  private final Slice timersView = new Slice();
+
+  /** The slot of each module's instance, from {@link #prepareMessage}. */
+  private final int[] preparedSlots = new int[Limits.MAX_MODULES_PER_STREAM];
 
   Callbacks(LeaderContext leader, StorageQuotas quotas, GuestLogs logs) {
     this.leader = leader;
@@ -84,12 +86,38 @@ final class Callbacks {
     return requireNonNull(instances.find(module.getId(), key));
   }
 
-  /** Runs a message on the prepared instance of each module, and changes none of them. */
-  Execution executeMessage(ActiveStream stream, Invocation invocation) {
+  /** Calls {@link #prepare} for each module of a stream, where the instance needs it. */
+  Task.Progress prepareMessage(ActiveStream stream, long keyHash, Slice key) {
+    ActiveModule[] modules = stream.modules();
+    boolean areSlotsValid = true;
+    for (int index = 0; index < modules.length; index++) {
+      ActiveModule module = modules[index];
+      int slot = instances.findSlot(keyHash, module.getId(), key);
+      preparedSlots[index] = slot;
+      boolean isCurrent =
+          slot != InstanceCache.NOT_LOADED
+              && getVersion(module, instances.get(slot)) == module.getCurrentVersion();
+      Task.Progress progress =
+          isCurrent ? awaitCode(module, module.getCurrentVersion()) : prepare(stream, module, key);
+      if (progress != Task.Progress.DONE) {
+        return progress;
+      }
+      areSlotsValid &= isCurrent;
+    }
+    for (int index = 0; !areSlotsValid && index < modules.length; index++) {
+      preparedSlots[index] = instances.findSlot(keyHash, modules[index].getId(), key);
+    }
+    return Task.Progress.DONE;
+  }
+
+  /** Runs the message that {@link #prepareMessage} has just finished with, and changes nothing. */
+  Execution executeMessage(ActiveStream stream, Slice key, Slice payload) {
     Execution execution = leader.loop().execution().clear();
-    for (ActiveModule module : stream.modules()) {
-      byte[] instance = getPrepared(module, invocation.getKey());
-      execute(stream, module, instance, getVersion(module, instance), invocation, execution);
+    execution.getInvocation().setMessage(key, payload);
+    for (int index = 0; index < stream.modules().length; index++) {
+      ActiveModule module = stream.modules()[index];
+      int slot = preparedSlots[index];
+      execute(stream, module, slot, getVersion(module, instances.get(slot)), execution);
     }
     return execution;
   }
@@ -102,37 +130,36 @@ final class Callbacks {
   private void run(ActiveStream stream, ActiveModule module, int version, Invocation invocation) {
     leader.log().proposeIfFull();
     Execution execution = leader.loop().execution().clear();
-    execute(
-        stream, module, getPrepared(module, invocation.getKey()), version, invocation, execution);
-    leader.log().appendEvent(stream, invocation, execution);
+    Slice key = execution.getInvocation().copyFrom(invocation).getKey();
+    int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
+    execute(stream, module, slot, version, execution);
+    leader.log().appendCheckpoints(stream, execution);
     if (invocation.getCallback() == Callback.UPGRADE && execution.getCheckpoint(0).isTrapped()) {
       limitUpgradeDeadLetters(stream);
     }
   }
 
   private void execute(
-      ActiveStream stream,
-      ActiveModule module,
-      byte[] instance,
-      int version,
-      Invocation invocation,
-      Execution execution) {
+      ActiveStream stream, ActiveModule module, int slot, int version, Execution execution) {
+    byte[] instance = instances.get(slot);
+    Invocation invocation = execution.getInvocation();
     LoopServices loop = leader.loop();
     CallbackContext context = loop.context();
     invocation.setRecordedValues(
         version, leader.log().readCallbackTimeMillis(), loop.random().nextLong());
     Checkpoint checkpoint =
         execution
-            .addCheckpoint()
+            .addCheckpoint(slot)
             .open(module.getId(), Instances.getGeneration(instance), invocation);
     Trap trap =
         context.run(
             requireNonNull(module.findCode(version)),
             module.getName(),
             invocation,
-            Instances.viewState(instance, stateView),
-            Instances.viewTimers(instance, timersView),
-            logs.openSink(stream, module, invocation),
+            instance,
+            Instances.getStateOffset(instance),
+            Instances.getTimersOffset(instance),
+            logs.openSink(stream, module),
             checkpoint.getEffects());
     checkpoint.setOutcome(trap != null, context.hasUsedSeed());
     loop.scheduler()

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.Invocation;
 import dev.pawl.protocol.Limits;
 import java.util.Arrays;
 
@@ -10,6 +11,8 @@ import java.util.Arrays;
  */
 public final class Execution {
   private final Checkpoint[] checkpoints = new Checkpoint[Limits.MAX_MODULES_PER_STREAM];
+  private final int[] slots = new int[Limits.MAX_MODULES_PER_STREAM];
+  private final Invocation invocation = new Invocation();
   private int count;
 
   Execution() {
@@ -21,7 +24,17 @@ public final class Execution {
     return this;
   }
 
-  Checkpoint addCheckpoint() {
+  Invocation getInvocation() {
+    return invocation;
+  }
+
+  /** Returns where the instance cache had the instance of the checkpoint at {@code index}. */
+  int getSlot(int index) {
+    return slots[index];
+  }
+
+  Checkpoint addCheckpoint(int slot) {
+    slots[count] = slot;
     return checkpoints[count++];
   }
 

@@ -1,43 +1,42 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.LogLines;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** The last lines that guests logged on this leader. They are not replicated or stored. */
 final class GuestLogs implements CallbackContext.LogSink {
   private static final int MAX_LINES_PER_STREAM = 32;
 
-  private final Scheduler scheduler;
+  private final LoopServices loop;
   private final Int2ObjectHashMap<Deque<LogLine>> linesByStreamId = new Int2ObjectHashMap<>();
-  private @Nullable ActiveStream stream;
-  private String moduleName = "";
-  private Invocation invocation = new Invocation();
+  private int streamId;
+  private int moduleId;
 
-  GuestLogs(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  GuestLogs(LoopServices loop) {
+    this.loop = loop;
   }
 
   /** Returns the sink for the next callback. */
-  CallbackContext.LogSink openSink(
-      ActiveStream stream, ActiveModule module, Invocation invocation) {
-    this.stream = stream;
-    this.moduleName = module.getName();
-    this.invocation = invocation;
+  CallbackContext.LogSink openSink(ActiveStream stream, ActiveModule module) {
+    streamId = stream.id();
+    moduleId = module.getId();
     return this;
   }
 
   @Override
   public void accept(Slice line) {
-    if (stream == null || !stream.tenant().tryChargeLogLine(scheduler.getNowNanos())) {
+    ActiveStream stream = loop.directory().get(streamId);
+    Invocation invocation = loop.execution().getInvocation();
+    if (!stream.tenant().tryChargeLogLine(loop.scheduler().getNowNanos())) {
       return;
     }
     Deque<LogLine> lines =
@@ -48,7 +47,7 @@ final class GuestLogs implements CallbackContext.LogSink {
     lines.add(
         new LogLine(
             invocation.getTimeMillis(),
-            moduleName,
+            requireNonNull(stream.findModule(moduleId)).getName(),
             invocation.getKey().decodeText(),
             line.decodeText()));
   }

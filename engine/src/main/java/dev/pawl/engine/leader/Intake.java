@@ -1,6 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
@@ -34,12 +33,15 @@ final class Intake {
   private final SourceMarks marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
-  private final SendPrefetcher prefetcher;
+  private final Prefetcher prefetcher;
+  private final MessageChunk chunk;
+  private final MessageCursor arriving = new MessageCursor();
   private final MessageCursor message = new MessageCursor();
   private final Slice key = new Slice();
   private final Slice payload = new Slice();
-  private final Invocation invocation = new Invocation();
+
   private final List<SendBatch> batchesWithOutcomes = new ArrayList<>();
+  private long keyHash;
 
   Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
     this.leader = leader;
@@ -48,31 +50,62 @@ final class Intake {
     sourceCheck = new SourceCheck(leader, quotas);
     marks = leader.state().getMarks();
     directory = leader.loop().directory();
-    prefetcher = new SendPrefetcher(leader.state(), directory);
+    prefetcher = new Prefetcher(leader.state());
+    chunk = new MessageChunk(prefetcher, leader.state().getInstances(), directory);
     scheduler = leader.loop().scheduler();
   }
 
-  /** Handles a SEND frame. If it throws, no message of the frame was applied. */
+  /**
+   * Takes a SEND frame, whose last messages may wait for {@link #runChunk}. If it throws, no
+   * message of the frame is applied.
+   */
   void onSend(ClientSession session, byte[] frame) {
     Principal principal = session.getPrincipal();
     principal.require(Role.SEND, principal.tenantId());
     Partitioner partitioner = directory.getDefinitions().getPartitioner();
-    prefetcher.open(frame);
-    message.wrap(frame, Frames.HEADER_BYTES, frame.length);
-    while (message.advance()) {
-      checkRouting(partitioner);
+    prefetcher.prefetchBytes(frame, frame.length);
+    arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    while (arriving.advance()) {
+      checkRouting(partitioner, arriving);
     }
-    SendBatch batch = new SendBatch(session, Frames.getRequestId(frame), leader);
-    message.wrap(frame, Frames.HEADER_BYTES, frame.length);
-    for (int ordinal = 0; advanceMessage(); ordinal++) {
-      if (ordinal % Prefetcher.MESSAGE_COUNT == 0) {
-        prefetcher.prefetchNext();
+    SendBatch batch = new SendBatch(session, principal, Frames.getRequestId(frame), leader);
+    arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
+    for (int ordinal = 0; arriving.advance(); ordinal++) {
+      chunk.add(batch, ordinal, arriving);
+      if (chunk.isFull()) {
+        runChunk();
       }
-      onMessage(batch, ordinal);
     }
   }
 
-  private void checkRouting(Partitioner partitioner) {
+  boolean hasChunk() {
+    return chunk.getCount() > 0;
+  }
+
+  /** Runs or queues all messages that have arrived. */
+  void runChunk() {
+    if (!hasChunk()) {
+      return;
+    }
+    @Nullable ActiveStream[] streams = chunk.resolveStreams();
+    for (int index = 0; index < streams.length; index++) {
+      chunk.openMessage(index, message);
+      advanceMessage();
+      keyHash = chunk.getKeyHash(index);
+      onMessage(streams[index], chunk.getBatch(index), chunk.getOrdinal(index));
+    }
+    chunk.clear();
+  }
+
+  /** Gives {@code failure} to the messages that have not run. */
+  void failChunk(Failure failure) {
+    for (int index = 0; index < chunk.getCount(); index++) {
+      addOutcome(chunk.getBatch(index), chunk.getOrdinal(index), Outcome.REJECTED, failure);
+    }
+    chunk.clear();
+  }
+
+  private void checkRouting(Partitioner partitioner, MessageCursor message) {
     int partition =
         partitioner.getPartition(
             message.getStreamId(),
@@ -86,17 +119,13 @@ final class Intake {
     }
   }
 
-  private boolean advanceMessage() {
-    if (!message.advance()) {
-      return false;
-    }
+  private void advanceMessage() {
+    message.advance();
     key.wrap(message.getArray(), message.getKeyOffset(), message.getKeyLength());
     payload.wrap(message.getArray(), message.getPayloadOffset(), message.getPayloadLength());
-    return true;
   }
 
-  private void onMessage(SendBatch batch, int ordinal) {
-    ActiveStream stream = directory.find(message.getStreamId());
+  private void onMessage(@Nullable ActiveStream stream, SendBatch batch, int ordinal) {
     if (stream == null || !batch.getPrincipal().canReach(stream.tenant().getId())) {
       addOutcome(batch, ordinal, Outcome.REJECTED, directory.explainMissing(message.getStreamId()));
       return;
@@ -138,11 +167,9 @@ final class Intake {
           stream.modules().length == 0 ? describeMissingModule(stream) : tenant.checkRates();
     }
     if (rejection == null) {
-      for (ActiveModule module : stream.modules()) {
-        Task.Progress progress = callbacks.prepare(stream, module, key);
-        if (progress != Task.Progress.DONE) {
-          return progress;
-        }
+      Task.Progress progress = callbacks.prepareMessage(stream, keyHash, key);
+      if (progress != Task.Progress.DONE) {
+        return progress;
       }
       rejection = quotas.checkMessage(tenant, stream.modules(), key);
     }
@@ -166,8 +193,7 @@ final class Intake {
   private void apply(ActiveStream stream) {
     leader.log().proposeIfFull();
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    Execution execution = callbacks.executeMessage(stream, invocation.setMessage(key, payload));
-    leader.log().appendMessage(stream, message, invocation, execution);
+    leader.log().appendMessage(stream, message, callbacks.executeMessage(stream, key, payload));
   }
 
   private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
@@ -219,6 +245,7 @@ final class Intake {
         fail(directory.explainMissing(message.getStreamId()));
         return Progress.DONE;
       }
+      keyHash = leader.state().getInstances().computeKeyHash(key);
       return decideOutcome(stream, batch, ordinal);
     }
 

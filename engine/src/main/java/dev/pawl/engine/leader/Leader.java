@@ -42,7 +42,7 @@ public final class Leader {
     waiting = new WaitingWork(loop.scheduler());
     context = new LeaderContext(partitionId, replica, state, log, waiting, loop);
     StorageQuotas quotas = new StorageQuotas(context);
-    GuestLogs logs = new GuestLogs(loop.scheduler());
+    GuestLogs logs = new GuestLogs(loop);
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
     intake = new Intake(context, callbacks, quotas);
@@ -63,12 +63,18 @@ public final class Leader {
       intake.onSend(session, frame);
       return;
     }
+    intake.runChunk(); // A request follows the messages that arrived before it.
     Frames.Call call = Frames.decodeRequest(frame);
     if (call.request() instanceof PartitionRequest<?> request) {
       requests.onCall(session, Frames.getRequestId(frame), request, call.changeId());
     } else {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the request is not one for a partition");
     }
+  }
+
+  /** Runs the messages that have arrived and are waiting for more to share a chunk with. */
+  public void runArrivedMessages() {
+    intake.runChunk();
   }
 
   public void onDefinitionsChanged() {
@@ -85,6 +91,7 @@ public final class Leader {
 
   /** Gives the scheduler the work that has become ready. */
   public void prepareQueuedWork() {
+    intake.runChunk();
     if (canResume()) {
       waiting.wakeBlockedQueues();
     }
@@ -114,7 +121,7 @@ public final class Leader {
   }
 
   public long getNextDeadlineNanos() {
-    if (log.hasPendingWork() || canResume()) {
+    if (log.hasPendingWork() || intake.hasChunk() || canResume()) {
       return context.loop().scheduler().getNowNanos();
     }
     return Math.min(
@@ -130,6 +137,7 @@ public final class Leader {
   /** Ends the term. Clients learn that the outcome of all unanswered work is unknown. */
   public void close() {
     waiting.failAll(Reply.OUTCOME_UNKNOWN);
+    intake.failChunk(Reply.OUTCOME_UNKNOWN);
     requests.failOpenCalls(Reply.OUTCOME_UNKNOWN);
     intake.releaseOutcomes();
     log.close();

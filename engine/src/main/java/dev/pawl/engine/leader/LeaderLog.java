@@ -3,8 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
-import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.PartitionState;
@@ -98,8 +97,8 @@ final class LeaderLog {
     return entry.isOpen() ? isEntryTimeTrusted : replica.isClockTrusted();
   }
 
-  private void apply(RecordCursor record) {
-    applier.apply(record);
+  private void apply(LogRecord record) {
+    applier.apply(record, entry.getArray());
   }
 
   void append(RecordType type, int tenantId, int streamId, long id, long value) {
@@ -117,25 +116,14 @@ final class LeaderLog {
   }
 
   /** Appends a message's source mark and the checkpoints of all its modules, atomically. */
-  void appendMessage(
-      ActiveStream stream, MessageCursor message, Invocation invocation, Execution execution) {
-    apply(
-        openEntry()
-            .writeMessage(
-                stream.tenant().getId(),
-                stream.id(),
-                message.getSourceId(),
-                message.getSequence(),
-                message.getChecksum(),
-                invocation.getKey(),
-                invocation.getInput()));
-    appendCheckpoints(execution);
-  }
-
-  /** Appends the checkpoint of a timer, an upgrade or a resubmitted dead letter. */
-  void appendEvent(ActiveStream stream, Invocation invocation, Execution execution) {
-    appendSubject(stream, invocation.getKey(), invocation.getInput());
-    appendCheckpoints(execution);
+  void appendMessage(ActiveStream stream, MessageCursor message, Execution execution) {
+    int tenantId = stream.tenant().getId();
+    long sourceId = message.getSourceId();
+    long sequence = message.getSequence();
+    int checksum = message.getChecksum();
+    openEntry().writeMark(tenantId, stream.id(), sourceId, sequence, checksum);
+    applier.moveMark(tenantId, stream.id(), sourceId, sequence, checksum);
+    appendCheckpoints(stream, execution);
   }
 
   /** Appends a change of an existing instance that runs no callback. */
@@ -155,13 +143,16 @@ final class LeaderLog {
     apply(openEntry().writeSubject(stream.tenant().getId(), stream.id(), key, input));
   }
 
-  private void appendCheckpoints(Execution execution) {
+  /** Appends the subject and the checkpoints of a finished {@code execution}. */
+  void appendCheckpoints(ActiveStream stream, Execution execution) {
+    appendSubject(stream, execution.getInvocation().getKey(), execution.getInvocation().getInput());
     for (int index = 0; index < execution.getCheckpointCount(); index++) {
       Checkpoint checkpoint = execution.getCheckpoint(index);
       if (checkpoint.startsLifetime()) {
         entry.advancePosition();
       }
-      apply(entry.writeCheckpoint(checkpoint));
+      LogRecord record = entry.writeCheckpoint(checkpoint);
+      applier.applyCheckpoint(record, entry.getArray(), execution.getSlot(index));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of a message that do not depend on any state. */
 final class MessageLimits {
+  private static final long NON_ASCII_BITS = 0x8080808080808080L;
+
   private MessageLimits() {}
 
   /** Returns the limit that a message breaks, or null. */
@@ -37,11 +40,11 @@ final class MessageLimits {
   }
 
   private static boolean isUtf8(Slice key) {
-    int allBits = 0;
-    for (int index = 0; index < key.getLength(); index++) {
-      allBits |= key.getArray()[key.getOffset() + index];
+    long allBits = Bytes.getTail(key.getArray(), key.getOffset(), key.getLength());
+    for (int index = 0; index + Long.BYTES <= key.getLength(); index += Long.BYTES) {
+      allBits |= Bytes.getLong(key.getArray(), key.getOffset() + index);
     }
-    if (allBits >= 0) {
+    if ((allBits & NON_ASCII_BITS) == 0) {
       return true;
     }
     byte[] encodedAgain = key.decodeText().getBytes(UTF_8);

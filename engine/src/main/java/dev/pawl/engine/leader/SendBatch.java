@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects the outcomes of one SEND frame's messages, which need not be decided together. */
 final class SendBatch {
   private final ClientSession session;
+  private final Principal principal;
   private final long requestId;
   private final LeaderContext leader;
   private final long arrivalNanos;
@@ -25,7 +26,8 @@ final class SendBatch {
   private Outcome runOutcome = Outcome.APPLIED;
   private @Nullable Failure runRejection;
 
-  SendBatch(ClientSession session, long requestId, LeaderContext leader) {
+  SendBatch(ClientSession session, Principal principal, long requestId, LeaderContext leader) {
+    this.principal = principal;
     this.session = session;
     this.requestId = requestId;
     this.leader = leader;
@@ -33,7 +35,7 @@ final class SendBatch {
   }
 
   Principal getPrincipal() {
-    return session.getPrincipal();
+    return principal;
   }
 
   /** Returns whether some outcomes are yet to be taken by {@link #takeReply}. */

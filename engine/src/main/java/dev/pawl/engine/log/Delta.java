@@ -35,19 +35,31 @@ public final class Delta {
       position += reader.readCount();
       int from = reader.skip(length);
       int to = targetOffset + position;
-      int count = Math.min(length, size - position);
-      int index = 0;
-      for (; index + Long.BYTES <= count; index += Long.BYTES) {
-        long word = Bytes.getLong(target, to + index) ^ Bytes.getLong(source, from + index);
-        Bytes.putLong(target, to + index, word);
-      }
-      for (; index < count; index++) {
-        target[to + index] ^= source[from + index];
-      }
+      xorBytes(target, to, source, from, target, to, Math.min(length, size - position));
       pages |= getPages(position, position + length);
       position += length;
     }
     return pages;
+  }
+
+  /** Stores the XOR of two ranges in {@code target}, whose range may be one of the two. */
+  public static void xorBytes(
+      byte[] left,
+      int leftOffset,
+      byte[] right,
+      int rightOffset,
+      byte[] target,
+      int targetOffset,
+      int length) {
+    int index = 0;
+    for (; index + Long.BYTES <= length; index += Long.BYTES) {
+      long word =
+          Bytes.getLong(left, leftOffset + index) ^ Bytes.getLong(right, rightOffset + index);
+      Bytes.putLong(target, targetOffset + index, word);
+    }
+    for (; index < length; index++) {
+      target[targetOffset + index] = (byte) (left[leftOffset + index] ^ right[rightOffset + index]);
+    }
   }
 
   /** Returns a bit for each page that overlaps [{@code start}, {@code end}). */

@@ -12,16 +12,22 @@ import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
 
 /**
- * Builds one entry at a time. Each write returns a cursor on the new record, so that the leader
- * applies exactly the bytes that its followers will.
+ * Builds one entry at a time. Each write returns the new record as a {@link RecordCursor} would
+ * decode it, so that the leader applies it with its followers' code.
  */
 public final class EntryWriter {
   private static final int RETAINED_BUFFER_BYTES = 1 << 20;
 
-  private final RecordCursor cursor = new RecordCursor();
+  private final LogRecord last = new LogRecord();
+
+  /** The mark of the last message, which the next one replaces if it has the same source. */
+  private final LogRecord pendingMark = new LogRecord();
+
+  private boolean hasPendingMark;
   private WireWriter records = new WireWriter();
   private WireWriter inputs = new WireWriter();
   private long positionStep;
+  private long timeMillis;
 
   public boolean isOpen() {
     return records.getSize() > 0;
@@ -33,12 +39,18 @@ public final class EntryWriter {
 
   public void open(EntryHeader header) {
     header.writeTo(records.writeByte(RecordCursor.FORMAT_VERSION).writeInt(0));
-    writeRecordsEnd();
-    cursor.openEntry(records.getArray());
+    last.resetFields(header);
+    timeMillis = header.timeMillis();
+  }
+
+  /** Returns the array to which the last record's offsets refer. */
+  public byte[] getArray() {
+    return records.getArray();
   }
 
   /** Returns the finished entry. */
   public byte[] close() {
+    writePendingMark();
     writeRecordsEnd();
     byte[] entry = Arrays.copyOf(records.getArray(), getSizeBytes());
     System.arraycopy(inputs.getArray(), 0, entry, records.getSize(), inputs.getSize());
@@ -55,113 +67,154 @@ public final class EntryWriter {
     Bytes.putInt(records.getArray(), RecordCursor.RECORDS_END_OFFSET, records.getSize());
   }
 
-  /** Makes the next record, other than a message, raise the partition's position by one more. */
+  /** Makes the next record, other than a mark, raise the partition's position by one more. */
   public EntryWriter advancePosition() {
     positionStep++;
     return this;
   }
 
-  /** Writes the source mark of a message whose key and input are {@code key} and {@code input}. */
-  public RecordCursor writeMessage(
-      int tenantId,
-      int streamId,
-      long sourceId,
-      long sequence,
-      int checksum,
-      Slice key,
-      Slice input) {
-    int head =
-        RecordType.MESSAGE.ordinal()
-            | (streamId == cursor.getStreamId() && tenantId == cursor.getTenantId()
-                ? SAME_STREAM
-                : 0)
-            | (sourceId == cursor.getId() ? SAME_SOURCE : 0)
-            | (checksum == cursor.getChecksum() ? SAME_CHECKSUM : 0);
-    records.writeByte(head);
-    if ((head & SAME_STREAM) == 0) {
-      records.writeVarint(tenantId).writeVarint(streamId);
+  /** Moves a source's mark. Consecutive calls for one source take one record. */
+  public void writeMark(int tenantId, int streamId, long sourceId, long sequence, int checksum) {
+    if (sourceId != pendingMark.id || streamId != pendingMark.streamId) {
+      writePendingMark();
     }
-    key.writeTo(records);
-    if ((head & SAME_SOURCE) == 0) {
-      records.writeLong(sourceId);
-    }
-    records.writeVarint(sequence - cursor.getSequenceBase(head));
-    if ((head & SAME_CHECKSUM) == 0) {
-      records.writeInt(checksum);
-    }
-    input.writeTo(inputs);
-    return readBack();
+    hasPendingMark = true;
+    pendingMark.tenantId = tenantId;
+    pendingMark.streamId = streamId;
+    pendingMark.id = sourceId;
+    pendingMark.value = sequence;
+    pendingMark.checksum = checksum;
   }
 
-  public RecordCursor writeSubject(int tenantId, int streamId, Slice key, Slice input) {
-    writeHead(RecordType.SUBJECT.ordinal());
-    key.writeTo(records.writeVarint(tenantId).writeVarint(streamId));
+  private void writePendingMark() {
+    if (!hasPendingMark) {
+      return;
+    }
+    hasPendingMark = false;
+    int head =
+        RecordType.MARK.ordinal()
+            | getStreamFlag(pendingMark.tenantId, pendingMark.streamId)
+            | (pendingMark.id == last.id ? SAME_SOURCE : 0)
+            | (pendingMark.checksum == last.checksum ? SAME_CHECKSUM : 0);
+    records.writeByte(head);
+    writeStream(head, pendingMark.tenantId, pendingMark.streamId);
+    if ((head & SAME_SOURCE) == 0) {
+      last.id = pendingMark.id;
+      records.writeLong(last.id);
+    }
+    records.writeVarint(pendingMark.value);
+    if ((head & SAME_CHECKSUM) == 0) {
+      last.checksum = pendingMark.checksum;
+      records.writeInt(last.checksum);
+    }
+  }
+
+  public LogRecord writeSubject(int tenantId, int streamId, Slice key, Slice input) {
+    int head = RecordType.SUBJECT.ordinal() | getStreamFlag(tenantId, streamId);
+    writeHead(head);
+    writeStream(head, tenantId, streamId);
+    key.writeTo(records);
+    last.keyLength = key.getLength();
+    last.keyOffset = records.getSize() - key.getLength();
     input.writeTo(inputs);
-    return readBack();
+    return last;
   }
 
   /** The callback's time may not be later than the entry's. */
-  public RecordCursor writeCheckpoint(Checkpoint checkpoint) {
+  public LogRecord writeCheckpoint(Checkpoint checkpoint) {
     int head =
         RecordType.CHECKPOINT.ordinal()
-            | (checkpoint.moduleId == cursor.getModuleId() ? SAME_MODULE : 0)
-            | (cursor.hasSameCall(checkpoint) ? SAME_CALL : 0);
+            | (checkpoint.moduleId == last.moduleId ? SAME_MODULE : 0)
+            | (hasSameCall(checkpoint) ? SAME_CALL : 0);
     writeInstance(head, checkpoint.moduleId, checkpoint.generation);
     if ((head & SAME_CALL) == 0) {
+      last.moduleVersion = checkpoint.moduleVersion;
+      last.flags = checkpoint.flags;
+      last.argument = checkpoint.argument;
+      last.callbackTimeMillis = checkpoint.timeMillis;
       records.writeVarint(checkpoint.moduleVersion).writeByte(checkpoint.flags);
       records.writeVarint(Integer.toUnsignedLong(checkpoint.argument));
-      records.writeVarint(cursor.getTimeMillis() - checkpoint.timeMillis);
+      records.writeVarint(timeMillis - checkpoint.timeMillis);
     }
-    WireWriter effects = checkpoint.getEffects();
-    records.writeSized(effects.getArray(), 0, effects.getSize());
+    writeEffects(checkpoint.getEffects().getArray(), checkpoint.getEffects().getSize());
     if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
       inputs.writeLong(checkpoint.seed);
     }
-    return readBack();
+    return last;
+  }
+
+  private boolean hasSameCall(Checkpoint checkpoint) {
+    return last.moduleVersion == checkpoint.moduleVersion
+        && last.flags == checkpoint.flags
+        && last.argument == checkpoint.argument
+        && last.callbackTimeMillis == checkpoint.timeMillis;
   }
 
   /** Writes a record of a type that has the fields {@code module, generation, version}. */
-  public RecordCursor writeInstanceRecord(
+  public LogRecord writeInstanceRecord(
       RecordType type, int moduleId, long generation, int version) {
     writeInstance(type.ordinal(), moduleId, generation);
     records.writeVarint(version);
-    return readBack();
+    last.moduleVersion = version;
+    return last;
   }
 
   /** Writes a record of a type that has the fields {@code tenant, stream, id, value}. */
-  public RecordCursor writeStreamRecord(
+  public LogRecord writeStreamRecord(
       RecordType type, int tenantId, int streamId, long id, long value) {
+    writePendingMark(); // Such a record may read or drop marks.
     writeHead(type.ordinal());
-    records.writeVarint(tenantId).writeVarint(streamId).writeVarint(id).writeVarint(value);
-    return readBack();
+    writeStream(type.ordinal(), tenantId, streamId);
+    records.writeVarint(id).writeVarint(value);
+    last.id = id;
+    last.value = value;
+    return last;
   }
 
-  public RecordCursor writeChangeResult(long nonce, byte[] result) {
+  public LogRecord writeChangeResult(long nonce, byte[] result) {
     writeHead(RecordType.DECIDE_CHANGE.ordinal());
-    records.writeLong(nonce).writeSized(result);
-    return readBack();
+    records.writeLong(nonce);
+    last.id = nonce;
+    writeEffects(result, result.length);
+    return last;
+  }
+
+  private int getStreamFlag(int tenantId, int streamId) {
+    return streamId == last.streamId && tenantId == last.tenantId ? SAME_STREAM : 0;
+  }
+
+  private void writeStream(int head, int tenantId, int streamId) {
+    if ((head & SAME_STREAM) == 0) {
+      records.writeVarint(tenantId).writeVarint(streamId);
+      last.tenantId = tenantId;
+      last.streamId = streamId;
+    }
   }
 
   private void writeInstance(int head, int moduleId, long generation) {
     writeHead(head);
     if ((head & SAME_MODULE) == 0) {
       records.writeVarint(moduleId);
+      last.moduleId = moduleId;
     }
     records.writeVarint(generation);
+    last.generation = generation;
+  }
+
+  private void writeEffects(byte[] effects, int length) {
+    records.writeSized(effects, 0, length);
+    last.effectsLength = length;
+    last.effectsOffset = records.getSize() - length;
   }
 
   private void writeHead(int head) {
+    last.typeOrdinal = head & RecordCursor.TYPE_MASK;
+    last.positionStep = positionStep;
     if (positionStep == 0) {
       records.writeByte(head);
     } else {
       records.writeByte(head | HAS_POSITION_STEP).writeVarint(positionStep);
       positionStep = 0;
     }
-  }
-
-  private RecordCursor readBack() {
-    cursor.extendEntry(records.getArray(), records.getSize());
-    cursor.advance();
-    return cursor;
   }
 }

@@ -14,7 +14,7 @@ import dev.pawl.sandbox.Callback;
  */
 public final class Format1Entry {
   private static final RecordType[] TYPES = {
-    RecordType.MESSAGE,
+    RecordType.MARK,
     RecordType.SUBJECT,
     RecordType.CHECKPOINT,
     RecordType.RESET,
@@ -85,8 +85,6 @@ public final class Format1Entry {
       writer.advancePosition();
       translateRecord();
     }
-    // A message has no position step, so this record takes those of the last ones.
-    writer.writeStreamRecord(RecordType.NOTE_REVISION, 0, 0, 0, 0);
     return writer.close();
   }
 
@@ -95,7 +93,7 @@ public final class Format1Entry {
     int head = reader.readByte();
     RecordType type = TYPES[head & TYPE_MASK];
     switch (type) {
-      case MESSAGE -> translateMessage(head);
+      case MARK -> translateMessage(head);
       case SUBJECT -> {
         readSubject(head);
         writer.writeSubject(tenantId, streamId, key, input);
@@ -126,7 +124,8 @@ public final class Format1Entry {
     if ((head & SAME_CHECKSUM) == 0) {
       checksum = reader.readInt();
     }
-    writer.writeMessage(tenantId, streamId, id, value, checksum, key, input);
+    writer.writeMark(tenantId, streamId, id, value, checksum);
+    writer.writeSubject(tenantId, streamId, key, input);
   }
 
   private void readSubject(int head) {

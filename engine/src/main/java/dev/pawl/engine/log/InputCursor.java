@@ -16,7 +16,7 @@ public final class InputCursor {
   /** Reads the input of {@code record}, if it has one. Call it once for each record, in order. */
   public void follow(RecordCursor record) {
     switch (record.getType()) {
-      case MESSAGE, SUBJECT -> payload.readFrom(reader);
+      case SUBJECT -> payload.readFrom(reader);
       case CHECKPOINT -> seed = record.hasSeed() ? reader.readLong() : 0;
       default -> {}
     }

@@ -5,13 +5,15 @@ import dev.pawl.sandbox.Callback;
 /** Everything besides the instance that decides what a callback does. Mutable, for reuse. */
 public final class Invocation {
   private static final Slice NO_INPUT = new Slice();
+  private static final Callback[] CALLBACKS = Callback.values();
 
-  private Callback callback = Callback.MESSAGE;
+  private final Slice key = new Slice();
+  private final Slice input = new Slice();
+  private int callbackOrdinal;
   private int argument;
   private boolean isResubmitted;
   private boolean isMissingExportAllowed;
-  private Slice key = NO_INPUT;
-  private Slice input = NO_INPUT;
+
   private int moduleVersion;
   private long timeMillis;
   private long seed;
@@ -27,13 +29,21 @@ public final class Invocation {
   }
 
   public Invocation set(Callback callback, int argument, Slice key, Slice input) {
-    this.callback = callback;
+    callbackOrdinal = callback.ordinal();
     this.argument = argument;
-    this.key = key;
-    this.input = input;
+    this.key.wrap(key);
+    this.input.wrap(input);
     isResubmitted = false;
     isMissingExportAllowed = false;
     return this;
+  }
+
+  /** Describes the same callback as {@code other}, whose key and input it shares. */
+  public Invocation copyFrom(Invocation other) {
+    set(other.getCallback(), other.argument, other.key, other.input);
+    isResubmitted = other.isResubmitted;
+    isMissingExportAllowed = other.isMissingExportAllowed;
+    return setRecordedValues(other.moduleVersion, other.timeMillis, other.seed);
   }
 
   /** Marks the second run of a trapped callback, which consumes no timer. */
@@ -64,7 +74,7 @@ public final class Invocation {
   }
 
   public Callback getCallback() {
-    return callback;
+    return CALLBACKS[callbackOrdinal];
   }
 
   public int getArgument() {

@@ -9,20 +9,22 @@ package dev.pawl.engine.log;
  * inputs: | in order of the records: each subject's payload, sized, and each used seed u64 |
  * </pre>
  *
- * <p>An entry is atomic. A {@link #MESSAGE} or {@link #SUBJECT} names the key of the instance
- * records that follow it, so a fan-out stores the key and the payload once. Only replay reads the
- * inputs: a replica can apply an entry that ends before them.
+ * <p>An entry is atomic. A {@link #SUBJECT} names the key of the instance records that follow it,
+ * so a fan-out stores the key and the payload once. Only replay reads the inputs: a replica can
+ * apply an entry that ends before them.
  *
  * <p>The partition's position, from which generations are taken, rises only by the steps that
  * records state. So it does not depend on how many records describe a change.
  *
- * <p>A message or checkpoint omits fields that equal their last value in the entry, which is 0 at
- * first; {@link RecordCursor} has the flags. A message with the last stream and source also stores
- * its sequence as the difference from the last.
+ * <p>A mark, subject or checkpoint omits fields that equal their last value in the entry, which is
+ * 0 at first; {@link RecordCursor} has the flags.
  */
 public enum RecordType {
-  /** {@code tenant, stream, key, source u64, sequence, checksum u32}: moves a source mark. */
-  MESSAGE,
+  /**
+   * {@code tenant, stream, source u64, sequence, checksum u32}: moves a source's mark past one or
+   * more messages, whose checkpoints are in the same entry.
+   */
+  MARK,
   /** {@code tenant, stream, key}. */
   SUBJECT,
   /**

@@ -27,6 +27,10 @@ public final class Slice {
     return this;
   }
 
+  public Slice wrap(Slice other) {
+    return wrap(other.array, other.offset, other.length);
+  }
+
   /** Points this slice at the length-prefixed bytes that {@code reader} is about to read. */
   public Slice readFrom(WireReader reader) {
     int size = reader.readCount();
@@ -50,8 +54,17 @@ public final class Slice {
   }
 
   public boolean hasSameBytes(byte[] other, int otherOffset, int otherLength) {
-    return Arrays.equals(
-        array, offset, offset + length, other, otherOffset, otherOffset + otherLength);
+    if (length != otherLength) {
+      return false;
+    }
+    // Keys are short, and Arrays.equals takes longer to start than this loop to finish.
+    long difference =
+        Bytes.getTail(array, offset, length) ^ Bytes.getTail(other, otherOffset, length);
+    for (int index = 0; index + Long.BYTES <= length; index += Long.BYTES) {
+      difference |=
+          Bytes.getLong(array, offset + index) ^ Bytes.getLong(other, otherOffset + index);
+    }
+    return difference == 0;
   }
 
   public byte[] toByteArray() {

@@ -36,6 +36,17 @@ public final class Timers {
     return earliest;
   }
 
+  /**
+   * Returns the earliest deadline of the timers from {@code offset} to the end of {@code array}.
+   */
+  public static long getEarliestMillis(byte[] array, int offset) {
+    long earliestMillis = Long.MAX_VALUE;
+    for (int start = offset; start < array.length; start += TIMER_BYTES) {
+      earliestMillis = Math.min(earliestMillis, Bytes.getLong(array, start + Integer.BYTES));
+    }
+    return earliestMillis;
+  }
+
   /** Returns the timers in order of deadline. */
   public static List<Timer> toList(Slice timers) {
     List<Timer> list = new ArrayList<>();

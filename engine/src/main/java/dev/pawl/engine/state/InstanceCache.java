@@ -25,6 +25,8 @@ public final class InstanceCache implements RowKind {
   /** Consecutive keys of a module, and whether no key follows them. */
   public record StoredKeys(List<Slice> keys, boolean isLast) {}
 
+  public static final int NOT_LOADED = -2;
+
   private static final int WARM_CHUNK_BYTES = 128 << 10;
   private static final int MAX_BYTES_PER_LOAD = 1 << 20;
   private static final int MAX_INSTANCES_PER_LOAD = 1024;
@@ -111,20 +113,37 @@ public final class InstanceCache implements RowKind {
    * returns null. The array is valid until the next record is applied.
    */
   public byte @Nullable [] find(int moduleId, Slice key) {
-    int slot = table.find(moduleId, key);
+    int slot = findSlot(computeKeyHash(key), moduleId, key);
+    return slot == NOT_LOADED ? null : get(slot);
+  }
+
+  public long computeKeyHash(Slice key) {
+    return table.computeKeyHash(key);
+  }
+
+  /** Returns the instance, which may be absent, for a result of {@link #findSlot}. */
+  public byte[] get(int slot) {
+    return slot == InstanceTable.NO_SLOT ? Instances.ABSENT : table.get(slot);
+  }
+
+  /** Like {@link #find}, but returns the argument for {@link #get}, or {@link #NOT_LOADED}. */
+  public int findSlot(long keyHash, int moduleId, Slice key) {
+    int slot = table.find(keyHash, moduleId, key);
     if (slot != InstanceTable.NO_SLOT) {
       table.setFlags(slot, InstanceTable.REFERENCED);
-      return table.get(slot);
+    } else if (!isComplete() && streams.hasModule(moduleId)) {
+      requestLoad(moduleId, key);
+      return NOT_LOADED;
     }
-    if (isComplete() || !streams.hasModule(moduleId)) {
-      return Instances.ABSENT;
-    }
+    return slot;
+  }
+
+  private void requestLoad(int moduleId, Slice key) {
     if (pendingLoads.find(moduleId, key) == InstanceTable.NO_SLOT) {
       byte[] absent = Instances.createAbsent(moduleId, key);
       pendingLoads.insert(absent, 0);
       loadQueue.add(absent);
     }
-    return null;
   }
 
   /** Returns whether to request instances before they are needed. Their sizes are unknown. */

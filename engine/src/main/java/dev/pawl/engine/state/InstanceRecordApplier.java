@@ -2,7 +2,7 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
-import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -22,7 +22,7 @@ final class InstanceRecordApplier {
   private final InstanceCollector collector;
   private final WireReader effects = new WireReader(Bytes.EMPTY);
   private final EffectCursor effect = new EffectCursor();
-  private final Slice timersView = new Slice();
+  private final Slice key = new Slice();
 
   InstanceRecordApplier(PartitionState state, Replica replica) {
     this.state = state;
@@ -31,11 +31,12 @@ final class InstanceRecordApplier {
     collector = state.getInstances().getCollector();
   }
 
-  void apply(RecordCursor record) {
-    int slot = table.find(record.getModuleId(), record.getKey());
+  /** Applies a record of {@code entry}, whose instance is probably in {@code expectedSlot}. */
+  void apply(LogRecord record, byte[] entry, int expectedSlot) {
+    int slot = table.findAgain(expectedSlot, record.getModuleId(), record.viewKey(entry, key));
     boolean wasInTable = slot != InstanceTable.NO_SLOT;
     if (!wasInTable) {
-      slot = table.insert(Instances.createAbsent(record.getModuleId(), record.getKey()), 0);
+      slot = table.insert(Instances.createAbsent(record.getModuleId(), key), 0);
     }
     collector.collectBeforeChange(slot);
     byte[] before = table.get(slot);
@@ -49,7 +50,7 @@ final class InstanceRecordApplier {
     table.clearFlags(slot, InstanceTable.EXPENDABLE);
 
     switch (record.getType()) {
-      case CHECKPOINT -> applyCheckpoint(record, slot);
+      case CHECKPOINT -> applyCheckpoint(record, entry, slot);
       case RESET -> startLifetime(resize(slot, 0, 0), record.getModuleVersion());
       case ADOPT -> startLifetime(before, record.getModuleVersion());
       case DELETE -> endLifetime(slot);
@@ -94,7 +95,7 @@ final class InstanceRecordApplier {
     }
   }
 
-  private void checkGeneration(RecordCursor record, long generation) {
+  private void checkGeneration(LogRecord record, long generation) {
     if (generation != record.getGeneration()) {
       throw new IllegalStateException(
           "%s at position %d is for generation %d of an instance of module %d, which has generation %d"
@@ -107,10 +108,8 @@ final class InstanceRecordApplier {
     }
   }
 
-  private void applyCheckpoint(RecordCursor record, int slot) {
-    Slice encoded = record.getEffects();
-    effects.wrap(
-        encoded.getArray(), encoded.getOffset(), encoded.getOffset() + encoded.getLength());
+  private void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
+    record.openEffects(entry, effects);
     byte[] instance = table.get(slot);
 
     int stateSize = Delta.readNewSize(effects, Instances.getStateSize(instance));
@@ -131,30 +130,31 @@ final class InstanceRecordApplier {
     } else if (record.getCallback() == Callback.UPGRADE) {
       Instances.setAttemptedVersion(markDirty(instance, HEAD_PAGE), record.getModuleVersion());
     }
-    for (effect.open(effects); effect.advance(); ) {
-      applyEffect(record, state.getPublishedGeneration(instance));
+    if (effects.hasRemaining()) {
+      for (effect.open(effects); effect.advance(); ) {
+        applyEffect(record, state.getPublishedGeneration(instance));
+      }
     }
     if (Instances.isEmpty(instance)) {
       endLifetime(slot);
     }
   }
 
-  private void applyEffect(RecordCursor record, long generation) {
+  private void applyEffect(LogRecord record, long generation) {
     StreamState stream = editStream(record);
     String module = effect.getModuleName();
     long timeMillis = record.getCallbackTimeMillis();
     switch (effect.getType()) {
       case OUTPUT -> {
         byte[] body =
-            RetainedBodies.encodeOutput(
-                module, record.getKey(), generation, timeMillis, effect.getPayload());
+            RetainedBodies.encodeOutput(module, key, generation, timeMillis, effect.getPayload());
         state.getRetained().appendOutput(stream, body);
       }
       case TRAP -> {
         DeadLetterBody body =
             new DeadLetterBody(
                 module,
-                record.getKey().decodeText(),
+                key.decodeText(),
                 record.getModuleVersion(),
                 record.getCallback(),
                 record.getArgument(),
@@ -180,26 +180,29 @@ final class InstanceRecordApplier {
 
   private byte[] resize(int slot, int stateSize, int timersSize) {
     byte[] instance = table.get(slot);
-    byte[] resized = Instances.resize(instance, stateSize, timersSize);
-    if (resized.length != instance.length || stateSize != Instances.getStateSize(instance)) {
-      int oldSize = Instances.getStateSize(instance);
-      markDirty(
-          resized,
-          HEAD_PAGE | Delta.getPages(Math.min(oldSize, stateSize), Math.max(oldSize, stateSize)));
-      table.replace(slot, resized);
-    }
-    return resized;
+    return stateSize == Instances.getStateSize(instance)
+            && timersSize == Instances.getTimersSize(instance)
+        ? instance
+        : replace(slot, Instances.resize(instance, stateSize, timersSize));
+  }
+
+  private byte[] replace(int slot, byte[] resized) {
+    int oldSize = Instances.getStateSize(table.get(slot));
+    int newSize = Instances.getStateSize(resized);
+    table.replace(slot, resized);
+    return markDirty(
+        resized,
+        HEAD_PAGE | Delta.getPages(Math.min(oldSize, newSize), Math.max(oldSize, newSize)));
   }
 
   /** Moves the wake-up if a timer now precedes it, or if it has been handled. */
-  private void updateWakeup(RecordCursor record, byte[] instance) {
+  private void updateWakeup(LogRecord record, byte[] instance) {
     long oldMillis = Instances.getWakeupMillis(instance);
     long newMillis = Instances.NO_WAKEUP;
     if (Instances.getTimersSize(instance) > 0) {
-      Instances.viewTimers(instance, timersView);
-      long deadlineMillis = Timers.getDeadlineMillis(timersView, Timers.findEarliest(timersView));
+      long deadlineMillis = Timers.getEarliestMillis(instance, Instances.getTimersOffset(instance));
       // A guest that keeps setting timers in the past gets one callback per millisecond.
-      newMillis = Math.max(deadlineMillis, record.getTimeMillis() + 1);
+      newMillis = Math.max(deadlineMillis, state.timeMillis + 1);
       boolean isHandled =
           record.getType() == RecordType.REARM
               || (record.getType() == RecordType.CHECKPOINT
@@ -209,24 +212,27 @@ final class InstanceRecordApplier {
         newMillis = Math.min(newMillis, oldMillis);
       }
     }
-    if (newMillis == oldMillis) {
-      return;
+    if (newMillis != oldMillis) {
+      moveWakeup(record, instance, oldMillis, newMillis);
     }
-    byte[] key = record.getKey().toByteArray();
+  }
+
+  private void moveWakeup(LogRecord record, byte[] instance, long oldMillis, long newMillis) {
+    byte[] keyBytes = key.toByteArray();
     if (oldMillis != Instances.NO_WAKEUP) {
       state
           .getWakeups()
-          .remove(new Wakeup(oldMillis, record.getStreamId(), record.getModuleId(), key));
+          .remove(new Wakeup(oldMillis, record.getStreamId(), record.getModuleId(), keyBytes));
     }
     if (newMillis != Instances.NO_WAKEUP) {
       state
           .getWakeups()
-          .add(new Wakeup(newMillis, record.getStreamId(), record.getModuleId(), key));
+          .add(new Wakeup(newMillis, record.getStreamId(), record.getModuleId(), keyBytes));
     }
     Instances.setWakeupMillis(markDirty(instance, HEAD_PAGE), newMillis);
   }
 
-  private StreamState editStream(RecordCursor record) {
+  private StreamState editStream(LogRecord record) {
     return state.getStreams().edit(record.getTenantId(), record.getStreamId());
   }
 

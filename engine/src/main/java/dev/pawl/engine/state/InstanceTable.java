@@ -49,7 +49,12 @@ final class InstanceTable {
   }
 
   int find(int moduleId, Slice key) {
-    int hash = computeHash(moduleId, key);
+    return find(computeKeyHash(key), moduleId, key);
+  }
+
+  /** Takes the result of {@link #computeKeyHash}, which all instances of a key share. */
+  int find(long keyHash, int moduleId, Slice key) {
+    int hash = computeHash(keyHash, moduleId);
     for (int slot = getHomeSlot(hash); tags[slot] != 0; slot = getNextSlot(slot)) {
       if ((tags[slot] & HASH_MASK) == hash
           && Instances.hasIdentity(instances[slot], moduleId, key)) {
@@ -59,22 +64,31 @@ final class InstanceTable {
     return NO_SLOT;
   }
 
+  /** Returns {@code slot} if the instance is still there, or else searches for it. */
+  int findAgain(int slot, int moduleId, Slice key) {
+    boolean isOccupied = slot >= 0 && slot < tags.length && isOccupied(slot);
+    return isOccupied && Instances.hasIdentity(instances[slot], moduleId, key)
+        ? slot
+        : find(moduleId, key);
+  }
+
   /** Reads the slot at which a search for {@code hash} starts; see {@link Prefetcher}. */
   int touchSlot(int hash) {
     int slot = getHomeSlot(hash);
     return tags[slot] + (instances[slot] == null ? 0 : 1);
   }
 
-  /** Reads the first and last cache lines of the instance that probably has {@code hash}. */
-  int touchInstance(int hash) {
+  /** Returns the slot of the first instance with {@code hash}, without reading any instance. */
+  int findCandidate(int hash) {
     for (int slot = getHomeSlot(hash); tags[slot] != 0; slot = getNextSlot(slot)) {
       if ((tags[slot] & HASH_MASK) == hash) {
-        return touchInstanceAt(slot);
+        return slot;
       }
     }
-    return 0;
+    return NO_SLOT;
   }
 
+  /** Reads the first cache lines of an instance, and the last one, which has its timers. */
   int touchInstanceAt(int slot) {
     byte[] instance = instances[slot];
     int last = instance.length - 1;
@@ -100,7 +114,8 @@ final class InstanceTable {
       rehash(tags.length * 2);
     }
     addUsedBytes(instance.length + OVERHEAD_BYTES);
-    int hash = computeHash(Instances.getModuleId(instance), Instances.viewKey(instance, keyView));
+    long keyHash = computeKeyHash(Instances.viewKey(instance, keyView));
+    int hash = computeHash(keyHash, Instances.getModuleId(instance));
     return store(hash | OCCUPIED | flags, instance);
   }
 
@@ -203,14 +218,18 @@ final class InstanceTable {
   }
 
   /** The seed is secret, so a tenant cannot choose keys that collide. */
-  int computeHash(int moduleId, Slice key) {
+  long computeKeyHash(Slice key) {
     byte[] array = key.getArray();
     int length = key.getLength();
-    long hash = SplitMix.mix(hashSeed + ((long) moduleId << Integer.SIZE | length));
+    long hash = SplitMix.mix(hashSeed + length);
     for (int index = 0; index + Long.BYTES <= length; index += Long.BYTES) {
       hash = SplitMix.mix(hash ^ Bytes.getLong(array, key.getOffset() + index));
     }
-    return (int) SplitMix.mix(hash ^ Bytes.getTail(array, key.getOffset(), length)) & HASH_MASK;
+    return SplitMix.mix(hash ^ Bytes.getTail(array, key.getOffset(), length));
+  }
+
+  static int computeHash(long keyHash, int moduleId) {
+    return (int) SplitMix.mix(keyHash + moduleId) & HASH_MASK;
   }
 
   private void addUsedBytes(long bytes) {

@@ -91,11 +91,11 @@ public final class Instances {
     return view.wrap(instance, getTimersOffset(instance), getTimersSize(instance));
   }
 
-  static int getStateOffset(byte[] instance) {
+  public static int getStateOffset(byte[] instance) {
     return KEY_OFFSET + Bytes.getInt(instance, KEY_LENGTH_OFFSET);
   }
 
-  static int getTimersOffset(byte[] instance) {
+  public static int getTimersOffset(byte[] instance) {
     return getStateOffset(instance) + getStateSize(instance);
   }
 

@@ -1,7 +1,5 @@
 package dev.pawl.engine.state;
 
-import dev.pawl.engine.log.Slice;
-
 /**
  * Brings a batch's source marks and instances into the CPU cache before the batch is processed.
  *
@@ -22,6 +20,7 @@ public final class Prefetcher {
   private final InstanceTable table;
   private final int[] markSlots = new int[CAPACITY];
   private final int[] instanceHashes = new int[CAPACITY];
+  private final int[] instanceSlots = new int[CAPACITY];
   private int markCount;
   private int instanceCount;
 
@@ -49,9 +48,9 @@ public final class Prefetcher {
     }
   }
 
-  public void addInstance(int moduleId, Slice key) {
+  public void addInstance(long keyHash, int moduleId) {
     if (instanceCount < CAPACITY) {
-      instanceHashes[instanceCount++] = table.computeHash(moduleId, key);
+      instanceHashes[instanceCount++] = InstanceTable.computeHash(keyHash, moduleId);
     }
   }
 
@@ -64,8 +63,19 @@ public final class Prefetcher {
     for (int index = 0; index < instanceCount; index++) {
       sum += table.touchSlot(instanceHashes[index]);
     }
+    int foundCount = 0;
     for (int index = 0; index < instanceCount; index++) {
-      sum += table.touchInstance(instanceHashes[index]);
+      int slot = table.findCandidate(instanceHashes[index]);
+      if (slot != InstanceTable.NO_SLOT) {
+        instanceSlots[foundCount++] = slot;
+      }
+    }
+    // The addresses of an instance's other cache lines depend on its length.
+    for (int index = 0; index < foundCount; index++) {
+      sum += table.get(instanceSlots[index]).length;
+    }
+    for (int index = 0; index < foundCount; index++) {
+      sum += table.touchInstanceAt(instanceSlots[index]);
     }
     sink = sum;
     markCount = 0;

@@ -4,20 +4,31 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.Format1Entry;
+import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
-import dev.pawl.protocol.Sources;
+import dev.pawl.engine.log.Slice;
 import dev.pawl.replication.Replica;
+import java.util.Arrays;
 
 /** Applies log records to a {@link PartitionState}. It runs no guest code and reads no clock. */
 public final class RecordApplier {
   private final PartitionState state;
   private final Streams streams;
   private final SourceMarks marks;
+  private final InstanceTable table;
   private final InstanceRecordApplier instanceApplier;
   private final Prefetcher prefetcher;
   private final RecordCursor entryCursor = new RecordCursor();
-  private final RecordCursor lookahead = new RecordCursor();
+  private final Slice view = new Slice();
+
+  /** Records that are decoded and prefetched together, and the hash of each one's key. */
+  private final LogRecord[] chunk = new LogRecord[2 * Prefetcher.MESSAGE_COUNT];
+
+  private final long[] keyHashes = new long[chunk.length];
+
+  /** Of the last subject that was decoded. */
+  private long keyHash;
 
   public RecordApplier(PartitionState state, Replica replica) {
     this.state = state;
@@ -25,6 +36,8 @@ public final class RecordApplier {
     marks = state.getMarks();
     prefetcher = new Prefetcher(state);
     instanceApplier = new InstanceRecordApplier(state, replica);
+    table = state.getInstances().getTable();
+    Arrays.setAll(chunk, _ -> new LogRecord());
   }
 
   /** Applies a whole entry or, if instances must be loaded first, nothing; returns which. */
@@ -35,23 +48,35 @@ public final class RecordApplier {
     }
     applyHeader(entryCursor.openEntry(entry).getHeader());
     prefetcher.prefetchBytes(entry, RecordCursor.getRecordsEnd(entry));
-    lookahead.openEntry(entry);
-    for (int count = prefetchNext(); count > 0; count = prefetchNext()) {
-      for (; count > 0 && entryCursor.advance(); count--) {
-        apply(entryCursor);
+    for (int count = decodeChunk(); count > 0; count = decodeChunk()) {
+      for (int index = 0; index < count; index++) {
+        LogRecord record = chunk[index];
+        if (record.getType() == RecordType.CHECKPOINT) {
+          int hash = InstanceTable.computeHash(keyHashes[index], record.getModuleId());
+          applyCheckpoint(record, entry, table.findCandidate(hash));
+        } else {
+          apply(record, entry);
+        }
       }
     }
     return true;
   }
 
-  /** Prefetches for the next records, about two per message, and returns their count. */
-  private int prefetchNext() {
+  /** Decodes the next records that have an effect, prefetches for them, and returns their count. */
+  private int decodeChunk() {
     int count = 0;
-    for (; count < 2 * Prefetcher.MESSAGE_COUNT && lookahead.advance(); count++) {
-      if (lookahead.getType() == RecordType.MESSAGE) {
-        prefetcher.addMark(lookahead.getStreamId(), lookahead.getId());
-      } else if (lookahead.isInstanceRecord()) {
-        prefetcher.addInstance(lookahead.getModuleId(), lookahead.getKey());
+    while (count < chunk.length && entryCursor.advance()) {
+      RecordType type = entryCursor.getType();
+      if (type == RecordType.SUBJECT) {
+        keyHash = table.computeKeyHash(entryCursor.getKey());
+      } else if (type == RecordType.CHECKPOINT) {
+        prefetcher.addInstance(keyHash, entryCursor.getModuleId());
+      } else if (type == RecordType.MARK) {
+        prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
+      }
+      if (type != RecordType.SUBJECT || entryCursor.getPositionStep() != 0) {
+        keyHashes[count] = keyHash;
+        chunk[count++].copyFrom(entryCursor);
       }
     }
     prefetcher.prefetch();
@@ -84,18 +109,30 @@ public final class RecordApplier {
     state.revision = header.revision();
   }
 
-  /** Applies one record. An existing instance that it changes must be in memory. */
-  public void apply(RecordCursor record) {
+  /** Like {@link #apply}, for a checkpoint whose instance was last seen in {@code slot}. */
+  public void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
+    state.position += record.getPositionStep();
+    instanceApplier.apply(record, entry, slot);
+  }
+
+  /**
+   * Applies one record of {@code entry}. An existing instance that it changes must be in memory.
+   */
+  public void apply(LogRecord record, byte[] entry) {
     state.position += record.getPositionStep();
     switch (record.getType()) {
-      case MESSAGE -> moveMark(record, record.getChecksum());
+      case MARK -> moveMark(record, record.getChecksum());
       case CLAIM_IDEMPOTENCY_KEY -> {
         if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {
           moveMark(record, 0);
         }
       }
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT -> instanceApplier.apply(record);
-      case OPEN_SOURCE -> marks.setStamp(findOrAddMark(record), record.getValue());
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT ->
+          instanceApplier.apply(record, entry, InstanceTable.NO_SLOT);
+      case OPEN_SOURCE ->
+          marks.setEpoch(
+              findOrAddMark(record.getTenantId(), record.getStreamId(), record.getId()),
+              record.getValue());
       case EXPIRE_SOURCES -> expireSources(record.getValue());
       case COMMIT_CURSOR ->
           editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
@@ -106,7 +143,9 @@ public final class RecordApplier {
               .getRetained()
               .removeDeadLetter(editStream(record), record.getId(), record.getValue());
       case DECIDE_CHANGE ->
-          state.getChangeResults().add(record.getId(), record.getEffects().toByteArray());
+          state
+              .getChangeResults()
+              .add(record.getId(), record.viewEffects(entry, view).toByteArray());
       case DROP_MODULE -> state.dropModule(editStream(record), (int) record.getId());
       case DROP_STREAM -> state.dropStream(editStream(record));
       case START_TERM -> state.startTerm(record.getId(), record.getValue());
@@ -114,25 +153,30 @@ public final class RecordApplier {
     }
   }
 
-  private StreamState editStream(RecordCursor record) {
+  private StreamState editStream(LogRecord record) {
     return streams.edit(record.getTenantId(), record.getStreamId());
   }
 
-  private void moveMark(RecordCursor record, int checksum) {
-    int slot = findOrAddMark(record);
-    marks.setMessage(slot, record.getValue(), checksum);
-    if (!Sources.isNamed(record.getId())) {
-      marks.setStamp(slot, state.elapsedMillis);
-    }
+  private void moveMark(LogRecord record, int checksum) {
+    moveMark(
+        record.getTenantId(), record.getStreamId(), record.getId(), record.getValue(), checksum);
   }
 
-  private int findOrAddMark(RecordCursor record) {
-    int slot = marks.find(record.getStreamId(), record.getId());
+  /**
+   * Applies a {@link RecordType#MARK}, which a leader writes only after a source's last message.
+   */
+  public void moveMark(int tenantId, int streamId, long sourceId, long sequence, int checksum) {
+    marks.setMessage(
+        findOrAddMark(tenantId, streamId, sourceId), sequence, checksum, state.elapsedMillis);
+  }
+
+  private int findOrAddMark(int tenantId, int streamId, long sourceId) {
+    int slot = marks.find(streamId, sourceId);
     if (slot != SourceMarks.NO_SLOT) {
       return slot;
     }
-    editStream(record).getUsage().add(Resource.SOURCES, 1);
-    return marks.insert(record.getStreamId(), record.getId());
+    streams.edit(tenantId, streamId).getUsage().add(Resource.SOURCES, 1);
+    return marks.insert(streamId, sourceId);
   }
 
   private void expireSources(long beforeMillis) {

@@ -33,6 +33,9 @@ public final class SourceMarks implements RowKind {
   private byte[] slots = new byte[MIN_BYTES];
   private int size;
 
+  /** Where the last search ended. Consecutive messages often have the same source. */
+  private int lastSlot;
+
   /** Whether the stored pages are those of this array, so that one can be rewritten alone. */
   private boolean isLayoutStored;
 
@@ -42,8 +45,10 @@ public final class SourceMarks implements RowKind {
 
   /** Returns the slot of a source's mark, which is valid until the next record is applied. */
   public int find(int streamId, long sourceId) {
-    int slot = probe(streamId, sourceId);
-    return getStreamId(slot) == 0 ? NO_SLOT : slot;
+    if (getSourceId(lastSlot) != sourceId || getStreamId(lastSlot) != streamId) {
+      lastSlot = probe(streamId, sourceId);
+    }
+    return getStreamId(lastSlot) == 0 ? NO_SLOT : lastSlot;
   }
 
   int getHomeSlot(int streamId, long sourceId) {
@@ -74,17 +79,18 @@ public final class SourceMarks implements RowKind {
     return slot;
   }
 
-  void setMessage(int slot, long sequence, int checksum) {
+  void setMessage(int slot, long sequence, int checksum, long elapsedMillis) {
+    if (!Sources.isNamed(getSourceId(slot))) {
+      Bytes.putLong(slots, slot + STAMP_OFFSET, elapsedMillis);
+    }
     Bytes.putLong(slots, slot + SEQUENCE_OFFSET, sequence);
     Bytes.putInt(slots, slot + CHECKSUM_OFFSET, checksum);
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
-  /**
-   * Sets the epoch of a named source, or the elapsed time at which an ephemeral one was last used.
-   */
-  void setStamp(int slot, long stamp) {
-    Bytes.putLong(slots, slot + STAMP_OFFSET, stamp);
+  /** Sets the epoch of a named source. */
+  void setEpoch(int slot, long epoch) {
+    Bytes.putLong(slots, slot + STAMP_OFFSET, epoch);
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
@@ -132,6 +138,7 @@ public final class SourceMarks implements RowKind {
     byte[] kept = copyMarks(0, slots.length, filter);
     slots = new byte[capacityBytes];
     size = 0;
+    lastSlot = 0;
     load(kept);
     isLayoutStored = false;
     dirtyPages.set(0);

@@ -3,7 +3,9 @@ package dev.pawl.engine.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.sandbox.Callback;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -15,16 +17,18 @@ class EntryFormatTest {
 
   private final Random random = new Random(1);
   private final EntryWriter writer = new EntryWriter();
+  private final Deque<LogRecord> writtenRecords = new ArrayDeque<>();
 
   @Test
   void omittedFieldsAreReadBackInEachEntryAlone() {
+    RecordCursor cursor = new RecordCursor();
     for (int round = 0; round < 500; round++) {
       writer.open(new EntryHeader(0, TIME_MILLIS, 0, 1));
       List<List<Object>> expected = new ArrayList<>();
       for (int count = random.nextInt(12); count >= 0; count--) {
         expected.add(
             switch (random.nextInt(3)) {
-              case 0 -> writeRandomMessage();
+              case 0 -> writeRandomSubject();
               case 1 -> writeRandomCheckpoint();
               default -> writeRandomStreamRecord();
             });
@@ -32,9 +36,13 @@ class EntryFormatTest {
       byte[] entry = writer.close();
 
       List<List<Object>> actual = new ArrayList<>();
-      RecordCursor cursor = new RecordCursor().openEntry(entry);
+      cursor.openEntry(entry);
       InputCursor inputs = new InputCursor(entry);
       while (cursor.advance()) {
+        assertThat(writtenRecords.remove())
+            .usingRecursiveComparison()
+            .ignoringFields("reader", "key", "effects", "header")
+            .isEqualTo(cursor);
         inputs.follow(cursor);
         actual.add(listFields(cursor, inputs));
       }
@@ -43,24 +51,39 @@ class EntryFormatTest {
   }
 
   @Test
-  void nextMessageOfASourceTakesFourBytesBesidesItsKeyAndInput() {
+  void consecutiveMarksOfASourceTakeOneRecordBeforeTheNextStreamRecord() {
     writer.open(new EntryHeader(0, TIME_MILLIS, 0, 1));
-    writer.writeMessage(300, 300, -7, 1L << 40, 9, KEY, INPUT);
-    int sizeBytes = writer.getSizeBytes();
+    writer.writeMark(1, 2, -7, 10, 8);
+    writer.writeMark(1, 2, -7, 11, 9);
+    writer.writeMark(1, 3, -7, 12, 9);
+    writer.writeMark(1, 3, -5, 13, 0);
+    writer.writeStreamRecord(RecordType.OPEN_SOURCE, 1, 3, -5, 99);
+    writer.writeMark(1, 3, -5, Long.MAX_VALUE, 0);
+    byte[] entry = writer.close();
 
-    writer.writeMessage(300, 300, -7, (1L << 40) + 100, 9, KEY, INPUT);
-
-    assertThat(writer.getSizeBytes() - sizeBytes).isEqualTo(4 + 3 + 2);
+    List<List<Object>> actual = new ArrayList<>();
+    for (RecordCursor cursor = new RecordCursor().openEntry(entry); cursor.advance(); ) {
+      actual.add(listFields(cursor, new InputCursor(entry)));
+    }
+    assertThat(actual)
+        .containsExactly(
+            List.of(1, 2, -7L, 11L, 9),
+            List.of(1, 3, -7L, 12L, 9),
+            List.of(1, 3, -5L, 13L, 0),
+            List.of(1, 3, -5L, 99L),
+            List.of(1, 3, -5L, Long.MAX_VALUE, 0));
   }
 
-  private List<Object> writeRandomMessage() {
+  private List<Object> writeRandomSubject() {
     int tenantId = pickSmallValue();
     int streamId = pickSmallValue();
-    long sourceId = -pickSmallValue();
-    long sequence = random.nextBoolean() ? pickSmallValue() : Long.MAX_VALUE - pickSmallValue();
-    int checksum = -pickSmallValue();
-    writer.writeMessage(tenantId, streamId, sourceId, sequence, checksum, KEY, INPUT);
-    return List.of(tenantId, streamId, sourceId, sequence, checksum);
+    keepCopy(writer.writeSubject(tenantId, streamId, KEY, INPUT));
+    return List.of(tenantId, streamId, KEY.decodeText());
+  }
+
+  private void keepCopy(LogRecord record) {
+    writtenRecords.add(new LogRecord());
+    writtenRecords.getLast().copyFrom(record);
   }
 
   private List<Object> writeRandomCheckpoint() {
@@ -80,8 +103,9 @@ class EntryFormatTest {
     for (int count = 0; count < positionStep; count++) {
       writer.advancePosition();
     }
-    writer.writeCheckpoint(
-        new Checkpoint().open(moduleId, 5, invocation).setOutcome(isTrapped, hasUsedSeed));
+    keepCopy(
+        writer.writeCheckpoint(
+            new Checkpoint().open(moduleId, 5, invocation).setOutcome(isTrapped, hasUsedSeed)));
     return List.of(
         moduleId,
         version,
@@ -98,7 +122,7 @@ class EntryFormatTest {
     int streamId = pickSmallValue();
     long id = pickSmallValue();
     long value = pickSmallValue();
-    writer.writeStreamRecord(RecordType.COMMIT_CURSOR, tenantId, streamId, id, value);
+    keepCopy(writer.writeStreamRecord(RecordType.COMMIT_CURSOR, tenantId, streamId, id, value));
     return List.of(tenantId, streamId, id, value);
   }
 
@@ -109,7 +133,9 @@ class EntryFormatTest {
 
   private static List<Object> listFields(RecordCursor record, InputCursor inputs) {
     return switch (record.getType()) {
-      case MESSAGE ->
+      case SUBJECT ->
+          List.of(record.getTenantId(), record.getStreamId(), record.getKey().decodeText());
+      case MARK ->
           List.of(
               record.getTenantId(),
               record.getStreamId(),
