@@ -2,7 +2,6 @@ package dev.pawl.storage;
 
 import static dev.pawl.storage.TestNode.createBatch;
 import static dev.pawl.storage.TestNode.createEntry;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.simulated.SimulatedDisk;
@@ -44,7 +43,7 @@ class DamageTest {
   @ValueSource(ints = {2, ENTRY_COUNT})
   void damagedHistoryFailsOnlyThatReplay(int index) {
     node.getLog(1).release(ENTRY_COUNT);
-    flipBit("data/wal", getPayload(index));
+    node.flipBit("data/wal", getPayload(index));
 
     HistoryCollector history = node.visitHistory(1, ENTRY_COUNT, 0);
 
@@ -58,7 +57,7 @@ class DamageTest {
   @Test
   void damagedReleasedEntryLeavesTheLog() {
     node.getLog(1).release(100);
-    flipBit("data/wal", getPayload(64));
+    node.flipBit("data/wal", getPayload(64));
 
     assertThat(node.readEntries(1, 10, 1)).isEmpty();
 
@@ -71,7 +70,7 @@ class DamageTest {
   @ValueSource(ints = {0, 4096 + 30})
   void damagedHeaderOrCheckpointOfAnOlderSegmentLosesNothing(int offset) {
     node.restart();
-    node.getDisk().flipBit(node.listFiles("data/wal", ".wal").get(1), offset);
+    node.getDisk().flipBit(node.listFiles("data/wal", ".wal").get(2), offset);
 
     assertThat(node.readHistory(1, ENTRY_COUNT)).hasSize(ENTRY_COUNT);
     assertThat(node.getDamagedFileCount()).isEqualTo(1);
@@ -81,7 +80,7 @@ class DamageTest {
   @ParameterizedTest
   @ValueSource(ints = {2, ENTRY_COUNT})
   void scrubberHasGroupsFlushPastADamagedSegment(int index) {
-    flipBit("data/wal", getPayload(index));
+    node.flipBit("data/wal", getPayload(index));
     assertThat(node.getLog(1).isFlushNeeded()).isFalse();
 
     node.runFor(SCRUB_DURATION);
@@ -105,7 +104,7 @@ class DamageTest {
 
   @Test
   void scrubberFindsDamagedRowsThatNobodyReads() {
-    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
 
     node.runFor(SCRUB_DURATION);
 
@@ -159,7 +158,7 @@ class DamageTest {
     node.getLog(3).release(2000);
     node.runFor(Duration.ofSeconds(1));
     node.kill();
-    Path history = node.listFiles("data/wal", ".wal").get(1);
+    Path history = node.listFiles("data/wal", ".wal").get(2);
     node.getDisk().failNextReads(history, Integer.MAX_VALUE);
     Path spare = SimulatedDisk.DIRECTORY.resolve("data/state/000000000099.run");
     node.getDisk().createPlatform().files().createFile(spare);
@@ -173,7 +172,7 @@ class DamageTest {
   @Test
   void groupThatIsNotOpenYetLearnsOfItsDamageWhenItOpens() {
     node.restart();
-    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
     node.getStorage();
     node.runFor(SCRUB_DURATION);
     assertThat(node.damagedGroupIds).isEmpty();
@@ -186,7 +185,7 @@ class DamageTest {
 
   @Test
   void damagedRowsAreKeptUntilTheirGroupIsRebuilt() {
-    flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
     node.runFor(SCRUB_DURATION);
 
     node.getDisk().getStorage().deleteQuarantinedData();
@@ -250,20 +249,6 @@ class DamageTest {
     assertThat(node.readRows(1)).isEmpty();
     assertThat(node.readRows(2)).isEqualTo(SECOND_ROWS);
     assertThat(node.readHistory(2, 3)).hasSize(3);
-  }
-
-  /** Flips a bit in the one file of {@code directory} that has the bytes {@code within}. */
-  private void flipBit(String directory, byte[] within) {
-    int flipCount = 0;
-    for (Path file : node.listFiles(directory, "")) {
-      String content = new String(node.getDisk().readFile(file), ISO_8859_1);
-      int offset = content.indexOf(new String(within, ISO_8859_1));
-      if (offset >= 0) {
-        node.getDisk().flipBit(file, offset);
-        flipCount++;
-      }
-    }
-    assertThat(flipCount).isEqualTo(1);
   }
 
   private static byte[] getPayload(long index) {

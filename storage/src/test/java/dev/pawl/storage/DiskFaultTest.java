@@ -38,7 +38,7 @@ class DiskFaultTest {
   @TempDir Path directory;
   private DiskNode node;
 
-  /** Leaves four segments, and one row in a run. */
+  /** Leaves entries in segments 1 to 4, and one row in a run. */
   @BeforeEach
   void openNodeWithData() {
     node = new DiskNode(directory, SMALL_CONFIG);
@@ -56,7 +56,7 @@ class DiskFaultTest {
   @Test
   void quarantinesDamagedLastCommitInsteadOfTruncatingIt() throws IOException {
     node.close();
-    flipBit(node.listFiles("wal", ".wal").getLast(), getPayload(ENTRY_COUNT));
+    flipBitOfEntry(ENTRY_COUNT);
     checkOpensEmptyWithQuarantine();
   }
 
@@ -76,7 +76,7 @@ class DiskFaultTest {
     node.getStorage().sync(() -> {});
     assertThat(node.awaitFatalError()).hasMessageContaining("power loss");
     node.close();
-    flipBit(node.listFiles("wal", ".wal").getLast(), getPayload(ENTRY_COUNT + 1));
+    flipBitOfEntry(ENTRY_COUNT + 1);
 
     node.syncer = FileHandle::sync;
     node.open();
@@ -90,7 +90,7 @@ class DiskFaultTest {
 
   @Test
   void emptiesGroupWhoseUnreleasedEntryIsDamaged() throws IOException {
-    flipBit(node.listFiles("wal", ".wal").getFirst(), getPayload(3));
+    flipBitOfEntry(3);
     List<Object> results = new ArrayList<>();
     node.getLog(1).read(3, 1 << 20, results::add);
 
@@ -142,7 +142,7 @@ class DiskFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"wal/.wal, true", "wal/.wal, false", "state/.run, true", "state/.run, false"})
+  @CsvSource({"wal/1.wal, true", "wal/1.wal, false", "state/.run, true", "state/.run, false"})
   void emptiesGroupWithMissingOrTruncatedFile(String name, boolean isMissing) throws IOException {
     node.close();
     if (isMissing) {
@@ -281,6 +281,16 @@ class DiskFaultTest {
   private static void truncateFile(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+  }
+
+  private void flipBitOfEntry(long index) throws IOException {
+    for (Path segment : node.listFiles("wal", ".wal")) {
+      if (findOffset(Files.readAllBytes(segment), getPayload(index)) >= 0) {
+        flipBit(segment, getPayload(index));
+        return;
+      }
+    }
+    throw new AssertionError("no segment has the entry with index " + index);
   }
 
   private static void flipBit(Path file, byte[] within) throws IOException {

@@ -162,9 +162,9 @@ final class DiskNode extends TestNode {
     @Override
     public FileHandle open(Path file, Access access) throws IOException {
       FileHandle handle = super.open(file, access);
-      // The reclaimer syncs spares at any time, and would take a fault that is meant for a commit.
-      boolean isReclaimer = Thread.currentThread().getName().startsWith("pawl-wal-reclaimer");
-      return isReclaimer ? handle : new FaultyFile(handle, () -> syncer);
+      // The preparer syncs at any time, and would take a fault that is meant for a commit.
+      boolean isPreparer = Thread.currentThread().getName().contains("-preparer-");
+      return isPreparer ? handle : new FaultyFile(handle, () -> syncer);
     }
   }
 

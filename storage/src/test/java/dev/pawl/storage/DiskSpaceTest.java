@@ -127,7 +127,8 @@ class DiskSpaceTest {
     node.syncLogs();
     node.waitUntil(node.getLog(1)::isFlushNeeded);
     node.getLog(1).release(300);
-    node.waitUntil(() -> node.listFiles("wal", ".wal").size() == 1);
+    // The active and the prepared segment remain.
+    node.waitUntil(() -> node.listFiles("wal", ".wal").size() <= 2);
     assertThat(node.readHistory(1, 300)).hasSizeBetween(1, 65);
   }
 

@@ -77,8 +77,9 @@ class SimulatedDiskTest extends StorageContract<SimulatedNode> {
   void preparedSegmentFileIsSynced() {
     node.getStorage();
     node.runFor(Duration.ofSeconds(1));
-    assertThat(node.listFiles("data/wal", ".spare"))
-        .isNotEmpty()
+    assertThat(node.listFiles("data/wal", ".wal"))
+        .as("the created, the active and the prepared segment")
+        .hasSize(3)
         .noneMatch(node.getDisk()::hasUnsyncedChanges);
   }
 

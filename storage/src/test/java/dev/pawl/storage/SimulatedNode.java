@@ -1,5 +1,6 @@
 package dev.pawl.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.simulated.Scheduler;
@@ -52,6 +53,20 @@ final class SimulatedNode extends TestNode implements Scheduler {
     return disk.listFiles(SimulatedDisk.DIRECTORY.resolve(directory)).stream()
         .filter(path -> path.toString().endsWith(suffix))
         .toList();
+  }
+
+  /** Flips a bit in the one file of {@code directory} that has the bytes {@code within}. */
+  void flipBit(String directory, byte[] within) {
+    int flipCount = 0;
+    for (Path file : listFiles(directory, "")) {
+      String content = new String(disk.readFile(file), ISO_8859_1);
+      int offset = content.indexOf(new String(within, ISO_8859_1));
+      if (offset >= 0) {
+        disk.flipBit(file, offset);
+        flipCount++;
+      }
+    }
+    assertThat(flipCount).isEqualTo(1);
   }
 
   long getDamagedFileCount() {

@@ -1,6 +1,9 @@
 package dev.pawl.storage.disk;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -8,6 +11,8 @@ import java.util.function.Consumer;
  * it: a failed write or fsync leaves files in an unknown state, so nothing is retried.
  */
 public final class BackgroundTasks {
+  private static final Duration FAILURE_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final Consumer<Throwable> onFatalError;
   private final AtomicBoolean failed = new AtomicBoolean();
 
@@ -25,6 +30,25 @@ public final class BackgroundTasks {
     } catch (Throwable error) {
       if (failed.compareAndSet(false, true)) {
         onFatalError.accept(error);
+      }
+    }
+  }
+
+  /**
+   * Blocks until {@code condition} holds, which another task announces through {@code signal}.
+   *
+   * @throws IOException if a task fails first
+   */
+  public void waitUntil(BooleanSupplier condition, Threads.Signal signal) throws IOException {
+    while (!condition.getAsBoolean()) {
+      if (hasFailed()) {
+        throw new IOException("another storage task has failed");
+      }
+      try {
+        signal.await(FAILURE_POLL_INTERVAL);
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw new IOException("a storage thread was interrupted", interruption);
       }
     }
   }

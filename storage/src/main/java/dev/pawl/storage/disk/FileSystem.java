@@ -64,6 +64,12 @@ public interface FileSystem {
 
   long getFreeBytes() throws IOException;
 
+  /**
+   * Returns the size from which the duration of a synced write is mostly transfer time, so that
+   * overlapping such writes raises throughput. It is more than one block.
+   */
+  int getLargeWriteBytes();
+
   /** Returns a zeroed little-endian buffer of at least {@code sizeBytes}, for direct writes. */
   ByteBuffer allocateBuffer(int sizeBytes);
 }

@@ -139,6 +139,11 @@ public class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public int getLargeWriteBytes() {
+    return 512 << 10;
+  }
+
+  @Override
   public ByteBuffer allocateBuffer(int sizeBytes) {
     return WriteBuffers.allocate(sizeBytes);
   }

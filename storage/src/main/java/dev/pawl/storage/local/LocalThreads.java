@@ -60,6 +60,8 @@ final class LocalThreads implements Threads {
   private record SemaphoreSignal(Semaphore permits) implements Signal {
     @Override
     public void raise() {
+      // The count would overflow if nobody waited.
+      permits.drainPermits();
       permits.release();
     }
 

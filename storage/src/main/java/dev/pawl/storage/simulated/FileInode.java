@@ -23,6 +23,7 @@ final class FileInode implements Inode {
   private long changeCount;
   private long modifiedMillis;
   private int failingReadCount;
+  private int syncFailureCount;
 
   FileInode(long modifiedMillis) {
     this(new Pages(), modifiedMillis);
@@ -64,6 +65,10 @@ final class FileInode implements Inode {
     return changeCount;
   }
 
+  int getSyncFailureCount() {
+    return syncFailureCount;
+  }
+
   boolean hasUnsyncedChanges() {
     return !unsyncedChanges.isEmpty();
   }
@@ -103,6 +108,7 @@ final class FileInode implements Inode {
 
   /** Like Linux, a failed sync forgets the first {@code count} changes, which stay readable. */
   void finishSync(long count, boolean hasSucceeded) {
+    syncFailureCount += hasSucceeded ? 0 : 1;
     while (changeCount - unsyncedChanges.size() < count) {
       Change change = unsyncedChanges.remove();
       if (hasSucceeded || change instanceof Resize) {

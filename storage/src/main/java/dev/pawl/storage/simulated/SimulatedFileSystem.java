@@ -117,6 +117,12 @@ final class SimulatedFileSystem implements FileSystem {
     return freeBytes.getAsLong();
   }
 
+  /** So small that simulations have several writes in flight. */
+  @Override
+  public int getLargeWriteBytes() {
+    return 2 * BLOCK_BYTES;
+  }
+
   @Override
   public ByteBuffer allocateBuffer(int sizeBytes) {
     return ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -129,10 +135,12 @@ final class SimulatedFileSystem implements FileSystem {
   private final class Handle implements FileHandle {
     private final FileInode inode;
     private final Access access;
+    private int reportedFailureCount;
 
     Handle(FileInode inode, Access access) {
       this.inode = inode;
       this.access = access;
+      reportedFailureCount = inode.getSyncFailureCount();
     }
 
     @Override
@@ -171,6 +179,7 @@ final class SimulatedFileSystem implements FileSystem {
       inode.resize(Math.min(sizeBytes, inode.getSizeBytes()));
     }
 
+    /** Like Linux, it reports a failure once to each handle that was open at the time. */
     @Override
     public void sync() throws IOException {
       long changeCount = inode.getChangeCount();
@@ -178,9 +187,14 @@ final class SimulatedFileSystem implements FileSystem {
         device.perform(Operation.SYNC, threads);
       } catch (IOException error) {
         inode.finishSync(changeCount, false);
+        reportedFailureCount = inode.getSyncFailureCount();
         throw error;
       }
       inode.finishSync(changeCount, true);
+      if (reportedFailureCount < inode.getSyncFailureCount()) {
+        reportedFailureCount = inode.getSyncFailureCount();
+        throw new IOException("Input/output error in a concurrent simulated fsync");
+      }
     }
 
     @Override

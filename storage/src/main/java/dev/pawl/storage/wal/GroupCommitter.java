@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 
-/** The writer thread. All batches that arrive during one commit share the next. */
+/** The writer thread. All batches that arrive between two commits share the second. */
 final class GroupCommitter {
   private static final Duration TAIL_MARK_DELAY = Duration.ofMillis(100);
   private static final Duration WINDOW_INTERVAL = Duration.ofMillis(250);
@@ -22,7 +22,7 @@ final class GroupCommitter {
     /** Runs when {@code index} reflects exactly the records submitted up to this batch. */
     default void onApplied(WalIndex index) {}
 
-    /** Runs when those records are durable. */
+    /** Runs when those records are durable, on any of the WAL's threads. It must not block. */
     void onDurable();
   }
 
@@ -38,9 +38,11 @@ final class GroupCommitter {
   private final SegmentWriter writer;
   private final SparePool spares;
   private final SegmentReclaimer reclaimer;
+  private final CommitPacer pacer;
+  private final Threads threads;
   private long segmentStartNanos;
   private long windowAdvanceNanos;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   GroupCommitter(
       WalRecovery recovery,
@@ -59,6 +61,8 @@ final class GroupCommitter {
     this.reclaimer = reclaimer;
     segmentStartNanos = clock.getMonotonicNanos();
     windowAdvanceNanos = segmentStartNanos;
+    pacer = new CommitPacer(segmentStartNanos);
+    threads = context.threads();
   }
 
   /** Queues a batch from any thread, and takes ownership of {@code records}. */
@@ -69,74 +73,96 @@ final class GroupCommitter {
 
   /** Ends the thread once the batches submitted so far are durable. */
   void stop() {
-    spares.close();
-    submit(List.of(), () -> stopped = true);
+    stopped = true;
+    submissions.raise();
   }
 
   void runUntilStopped(BackgroundTasks tasks, LongSupplier durableStoreSequence)
       throws IOException, InterruptedException {
-    List<Batch> batches = new ArrayList<>();
     while (!stopped) {
-      submissions.await(writer.isTailMarked() ? WINDOW_INTERVAL : TAIL_MARK_DELAY);
+      awaitNextCommit();
       if (tasks.hasFailed()) {
         return;
       }
-      if (writer.isHeaderOutdated()
+      if (writer.isSegmentOutdated()
           || segments.getLastDamagedNumber() >= writer.getSegmentNumber()) {
         rollSegment(durableStoreSequence.getAsLong());
       }
-      for (Batch batch = queue.poll(); batch != null; batch = queue.poll()) {
-        batches.add(batch);
-      }
-      commitBatches(batches, durableStoreSequence);
-      batches.clear();
+      addQueuedBatches(durableStoreSequence);
       if (clock.getMonotonicNanos() - windowAdvanceNanos >= WINDOW_INTERVAL.toNanos()
+          && writer.isWritable()
           && advanceWindow(durableStoreSequence.getAsLong())) {
         writer.addCheckpoint(index);
-        writer.commit();
-        onCheckpointDurable();
+        onCheckpointAdded();
       }
-      if (!writer.isTailMarked()
-          && (stopped || writer.getIdleNanos() >= TAIL_MARK_DELAY.toNanos())) {
+      commitFrame();
+      if (!writer.isTailMarked() && writer.getIdleNanos() >= TAIL_MARK_DELAY.toNanos()) {
         writer.markTail();
       }
     }
+    addQueuedBatches(durableStoreSequence);
+    commitFrame();
+    if (!writer.isTailMarked()) {
+      writer.markTail();
+    }
+    writer.awaitDurable();
   }
 
-  private void commitBatches(List<Batch> batches, LongSupplier durableStoreSequence)
-      throws IOException {
-    for (Batch batch : batches) {
+  /** Sleeps through the pacer's delay, so that no submission wakes the thread meanwhile. */
+  private void awaitNextCommit() throws InterruptedException {
+    Duration delay = pacer.getDelay(clock.getMonotonicNanos());
+    if (delay.isPositive()) {
+      threads.sleep(delay);
+    }
+    submissions.await(writer.isTailMarked() ? WINDOW_INTERVAL : TAIL_MARK_DELAY);
+  }
+
+  private void addQueuedBatches(LongSupplier durableStoreSequence) throws IOException {
+    long startNanos = clock.getMonotonicNanos();
+    long startBytes = writer.getRecordBytes();
+    int recordCount = 0;
+    for (int remaining = queue.size(); remaining > 0; remaining--) {
+      Batch batch = queue.remove();
       for (WalRecord record : batch.records) {
-        if (writer.isFrameFull()) {
-          commitFrame();
-        }
-        if (writer.isSegmentFull()) {
-          spares.recordWriteRate(
-              writer.getSegmentBytes(), clock.getMonotonicNanos() - segmentStartNanos);
-          rollSegment(durableStoreSequence.getAsLong());
-        }
-        writer.addRecord(record, index.getGroup(record.groupId()));
+        addRecord(record, durableStoreSequence);
       }
+      recordCount += batch.records.size();
       batch.completion.onApplied(index);
       uncommittedCompletions.add(batch.completion);
     }
-    commitFrame();
+    pacer.recordCommit(startNanos, recordCount, writer.getRecordBytes() - startBytes);
+  }
+
+  private void addRecord(WalRecord record, LongSupplier durableStoreSequence) throws IOException {
+    if (!writer.isWritable()) {
+      rollSegment(durableStoreSequence.getAsLong());
+    }
+    if (writer.isFrameFull()) {
+      commitFrame();
+    }
+    if (writer.isSegmentFull()) {
+      spares.recordWriteRate(
+          writer.getSegmentBytes(), clock.getMonotonicNanos() - segmentStartNanos);
+      rollSegment(durableStoreSequence.getAsLong());
+    }
+    writer.addRecord(record, index.getGroup(record.groupId()));
   }
 
   private void commitFrame() throws IOException {
     writer.commit();
-    uncommittedCompletions.forEach(Completion::onDurable);
+    List<Completion> completions = List.copyOf(uncommittedCompletions);
     uncommittedCompletions.clear();
+    writer.runWhenDurable(() -> completions.forEach(Completion::onDurable));
   }
 
   private void rollSegment(long storeSequence) throws IOException {
     int sizeBytes = writer.getSegmentBytes();
     segmentStartNanos = clock.getMonotonicNanos();
     advanceWindow(storeSequence);
-    writer.startSegment(index);
+    writer.startNextSegment(index);
     segments.sealActive(sizeBytes, clock.getEpochMillis());
     window.onSegmentStarted();
-    onCheckpointDurable();
+    onCheckpointAdded();
   }
 
   private boolean advanceWindow(long storeSequence) {
@@ -146,8 +172,13 @@ final class GroupCommitter {
     return window.advance(Math.max(reclaimer.getForcedLogStart(), firstIntact));
   }
 
-  private void onCheckpointDurable() {
-    segments.setLogStartNumber(index.getLogStartSegment());
-    reclaimer.wakeUp();
+  /** The segments before the checkpoint's log start become history once it is durable. */
+  private void onCheckpointAdded() {
+    long logStart = index.getLogStartSegment();
+    uncommittedCompletions.add(
+        () -> {
+          segments.setLogStartNumber(logStart);
+          reclaimer.wakeUp();
+        });
   }
 }

@@ -17,7 +17,7 @@ import java.nio.file.Path;
  *
  * <pre>
  * header  magic 4 | version 4 | directory id 8 | segment number 8 | capacity 4 | CRC32C 4 |
- *         cluster id 8 | node id 4 | end offset of the previous segment 4 | CRC32C 4
+ *         cluster id 8 | node id 4 | CRC32C 4
  * frame   stamp 8 | checksum 4 | length of the records 4 | confirmed offset 4 | records |
  *         zeros to 4 KiB
  * record  checksum 4 | length of the body 4 | body
@@ -26,14 +26,15 @@ import java.nio.file.Path;
  * A <i>position</i> is the segment number above a 32-bit offset. A <i>stamp</i> is a position XOR
  * the random directory id, so neither the old content of a recycled file nor a payload passes as a
  * frame. A checksum is the CRC32C of the rest of its frame or record, XOR both halves of the stamp.
- * All frames before a frame's <i>confirmed offset</i> were durable when its write started.
+ * All frames before a frame's <i>confirmed offset</i> were durable when its write started. In a
+ * segment's first frame, that offset is the end of the previous segment.
  *
  * <p>In format 1, the header ends with its first CRC32C, and a frame has no confirmed offset.
  */
 final class SegmentFormat {
   static final int VERSION = 2;
   static final int BLOCK_BYTES = FileSystem.BLOCK_BYTES;
-  static final int HEADER_BYTES = 52;
+  static final int HEADER_BYTES = 48;
 
   /** The part of the header that every version has. */
   static final int COMMON_HEADER_BYTES = 32;
@@ -55,12 +56,16 @@ final class SegmentFormat {
    * The start of a segment file.
    *
    * @param capacityBytes the preallocated size; the last frame may extend the file beyond it
-   * @param previousEndOffset where the frames of the previous segment end; 0 in format 1
    */
-  record Header(
-      int version, FileOwner owner, long segmentNumber, int capacityBytes, int previousEndOffset) {
+  record Header(int version, FileOwner owner, long segmentNumber, int capacityBytes) {
     int getFrameHeaderBytes() {
       return version == 1 ? FORMAT_1_FRAME_HEADER_BYTES : FRAME_HEADER_BYTES;
+    }
+
+    void checkNumber(long expectedNumber, Path path) throws DamagedDataException {
+      if (segmentNumber != expectedNumber) {
+        throw new DamagedDataException(path + " has the header of segment " + segmentNumber);
+      }
     }
 
     long getStamp(int offset) {
@@ -76,7 +81,6 @@ final class SegmentFormat {
     writer.writeInt(header.capacityBytes);
     writer.writeInt(computeChecksum(writer.getArray(), 0, writer.getSize()));
     writer.writeLong(header.owner.clusterId()).writeInt(header.owner.nodeId());
-    writer.writeInt(header.previousEndOffset);
     return writer.writeInt(computeChecksum(writer.getArray(), 0, writer.getSize())).toByteArray();
   }
 
@@ -92,12 +96,12 @@ final class SegmentFormat {
     long segmentNumber = reader.readLong();
     int capacityBytes = reader.readInt();
     if (version == 1) {
-      return new Header(1, FileOwner.ofDirectory(directoryId), segmentNumber, capacityBytes, 0);
+      return new Header(1, FileOwner.ofDirectory(directoryId), segmentNumber, capacityBytes);
     }
     checkHeader(bytes, HEADER_BYTES, path);
     reader.skip(Integer.BYTES);
     FileOwner owner = new FileOwner(directoryId, reader.readLong(), reader.readInt());
-    return new Header(version, owner, segmentNumber, capacityBytes, reader.readInt());
+    return new Header(version, owner, segmentNumber, capacityBytes);
   }
 
   /**

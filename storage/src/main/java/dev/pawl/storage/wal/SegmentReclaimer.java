@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
 
-/** The thread that watches free space, removes expired history and prepares spare files. */
+/** The thread that watches free space and removes expired history. */
 final class SegmentReclaimer {
   private static final Duration INTERVAL = Duration.ofMillis(250);
 
@@ -19,7 +19,6 @@ final class SegmentReclaimer {
   private final SparePool spares;
   private final Volume volume;
   private final StorageConfig config;
-  private final WalMetrics metrics;
   private final Clock clock;
   private final Threads.Signal wakeUps;
   private volatile long forcedLogStart;
@@ -30,8 +29,7 @@ final class SegmentReclaimer {
       Segments segments,
       SparePool spares,
       StorageContext context,
-      StorageConfig config,
-      WalMetrics metrics) {
+      StorageConfig config) {
     this.directory = directory;
     this.segments = segments;
     this.spares = spares;
@@ -39,7 +37,6 @@ final class SegmentReclaimer {
     this.clock = context.clock();
     this.wakeUps = context.threads().createSignal();
     this.config = config;
-    this.metrics = metrics;
   }
 
   /** Returns the segment where the log should start because of age or a lack of space. */
@@ -59,9 +56,6 @@ final class SegmentReclaimer {
   void runUntilStopped(BackgroundTasks tasks) throws IOException, InterruptedException {
     while (!stopped && !tasks.hasFailed()) {
       removeExpiredSegments();
-      if (volume.hasFreeSpace()) {
-        metrics.addWrittenBytes(spares.refill());
-      }
       wakeUps.await(INTERVAL);
     }
   }

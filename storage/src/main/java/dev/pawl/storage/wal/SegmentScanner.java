@@ -9,11 +9,9 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Replays the newest segment, and tells a torn tail from damage.
+ * Replays a segment, and tells a torn tail from damage.
  *
  * <p>The first invalid frame is damage if a later frame confirms it, and a torn tail otherwise. An
  * idle writer appends an empty frame, which confirms its last commit.
@@ -23,17 +21,14 @@ final class SegmentScanner {
    * The state after the last frame that is kept.
    *
    * @param confirmedOffset the frames from here may not be durable
-   * @param endOffset the offset for the next frame
-   * @param isTailMarked whether the last frame is empty
-   * @param discardedOffsets the frames, torn or whole, that start at {@code endOffset} or later
+   * @param endOffset the offset that follows that frame
    */
-  record Result(
-      SegmentFormat.Header header,
-      WalIndex index,
-      int confirmedOffset,
-      int endOffset,
-      boolean isTailMarked,
-      List<Integer> discardedOffsets) {}
+  record Result(SegmentFormat.Header header, WalIndex index, int confirmedOffset, int endOffset) {
+    /** Returns false for a segment that is only prepared, or whose first frame is torn. */
+    boolean hasFrames() {
+      return endOffset > FIRST_FRAME_OFFSET;
+    }
+  }
 
   private final byte[] bytes;
   private final SegmentFormat.Header header;
@@ -52,7 +47,6 @@ final class SegmentScanner {
   private Result scanFrames(Path path) throws DamagedDataException {
     int offset = FIRST_FRAME_OFFSET;
     int confirmedOffset = offset;
-    boolean isTailMarked = false;
     while (isFrameValid(offset)) {
       int start = offset + header.getFrameHeaderBytes();
       int end = offset + getFrameBytes(offset);
@@ -62,21 +56,19 @@ final class SegmentScanner {
         throw new DamagedDataException(describeFrame(path, offset) + " is malformed", error);
       }
       confirmedOffset = getConfirmedOffset(offset);
-      isTailMarked = start == end;
       offset = SegmentFormat.roundUpToBlock(end);
     }
-    boolean wasSynced = offset == FIRST_FRAME_OFFSET;
-    List<Integer> discardedOffsets = new ArrayList<>();
+    // A segment is named once its size is durable, and in format 1 also its first frame.
+    boolean wasSynced =
+        offset == FIRST_FRAME_OFFSET
+            && (header.version() == 1 || bytes.length < header.capacityBytes());
     for (int later = offset; later < bytes.length; later += BLOCK_BYTES) {
-      if (getFrameBytes(later) > 0) {
-        discardedOffsets.add(later);
-        wasSynced |= getConfirmedOffset(later) > offset;
-      }
+      wasSynced |= getFrameBytes(later) > 0 && getConfirmedOffset(later) > offset;
     }
     if (wasSynced) {
       throw new DamagedDataException(describeFrame(path, offset) + " was synced and is damaged");
     }
-    return new Result(header, index, confirmedOffset, offset, isTailMarked, discardedOffsets);
+    return new Result(header, index, confirmedOffset, offset);
   }
 
   private void replayRecords(WireReader records) {

@@ -1,5 +1,8 @@
 package dev.pawl.storage.wal;
 
+import static dev.pawl.storage.wal.SegmentFormat.FIRST_FRAME_OFFSET;
+import static dev.pawl.storage.wal.SegmentFormat.FRAME_HEADER_BYTES;
+
 import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.Scrubber;
@@ -33,8 +36,13 @@ final class SegmentVerifier implements Scrubber.Pass {
         number--) {
       int previousEndOffset = UNKNOWN_OFFSET;
       try {
-        SegmentFormat.Header header = readHeader(scrubber, number);
-        previousEndOffset = header.previousEndOffset();
+        Path path = directory.getSegmentPath(number);
+        byte[] start = scrubber.readBytes(path, 0, FIRST_FRAME_OFFSET + FRAME_HEADER_BYTES);
+        SegmentFormat.Header header = SegmentFormat.decodeHeader(start, path);
+        header.checkNumber(number, path);
+        if (header.version() > 1) {
+          previousEndOffset = readPreviousEndOffset(scrubber, header, start);
+        }
         if (header.version() > 1 && !segments.isDamaged(number)) {
           verifyFrames(scrubber, header, endOffset);
         }
@@ -45,14 +53,23 @@ final class SegmentVerifier implements Scrubber.Pass {
     }
   }
 
-  private SegmentFormat.Header readHeader(Scrubber scrubber, long number) throws IOException {
-    Path path = directory.getSegmentPath(number);
-    SegmentFormat.Header header =
-        SegmentFormat.decodeHeader(scrubber.readBytes(path, 0, SegmentFormat.HEADER_BYTES), path);
-    if (header.segmentNumber() != number) {
-      throw new DamagedDataException(path + " has the header of another segment");
+  /** Reads the first frame, whose header is in {@code start}, and returns its confirmed offset. */
+  private int readPreviousEndOffset(Scrubber scrubber, SegmentFormat.Header header, byte[] start)
+      throws IOException {
+    long stamp = header.getStamp(FIRST_FRAME_OFFSET);
+    int frameBytes = SegmentFormat.getFrameBytes(start, FIRST_FRAME_OFFSET, stamp, header);
+    Path path = directory.getSegmentPath(header.segmentNumber());
+    byte[] frame = scrubber.readBytes(path, FIRST_FRAME_OFFSET, frameBytes);
+    checkFrame(frame, 0, header, FIRST_FRAME_OFFSET);
+    return Bytes.getInt(frame, SegmentFormat.FRAME_CONFIRMED_OFFSET);
+  }
+
+  private void checkFrame(byte[] bytes, int index, SegmentFormat.Header header, int offset)
+      throws DamagedDataException {
+    if (!SegmentFormat.isFrameValid(bytes, index, header.getStamp(offset), header)) {
+      Path path = directory.getSegmentPath(header.segmentNumber());
+      throw new DamagedDataException(SegmentScanner.describeFrame(path, offset) + " is damaged");
     }
-    return header;
   }
 
   private void verifyFrames(Scrubber scrubber, SegmentFormat.Header header, int endOffset)
@@ -60,7 +77,7 @@ final class SegmentVerifier implements Scrubber.Pass {
     Path path = directory.getSegmentPath(header.segmentNumber());
     byte[] bytes = Bytes.EMPTY;
     int bytesOffset = 0;
-    int offset = SegmentFormat.FIRST_FRAME_OFFSET;
+    int offset = FIRST_FRAME_OFFSET;
     while (offset < endOffset && scrubber.isRunning()) {
       long stamp = header.getStamp(offset);
       if (offset >= bytesOffset + bytes.length) {
@@ -72,9 +89,7 @@ final class SegmentVerifier implements Scrubber.Pass {
         bytes = scrubber.readBytes(path, offset, frameBytes);
         bytesOffset = offset;
       }
-      if (!SegmentFormat.isFrameValid(bytes, offset - bytesOffset, stamp, header)) {
-        throw new DamagedDataException(SegmentScanner.describeFrame(path, offset) + " is damaged");
-      }
+      checkFrame(bytes, offset - bytesOffset, header, offset);
       offset += SegmentFormat.roundUpToBlock(frameBytes);
     }
   }

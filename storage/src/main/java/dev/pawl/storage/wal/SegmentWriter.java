@@ -3,141 +3,126 @@ package dev.pawl.storage.wal;
 import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 
 import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.disk.FileHandle;
-import dev.pawl.storage.disk.FileOwner;
-import java.io.Closeable;
+import dev.pawl.storage.disk.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 
-/** Appends frames to the active segment. Writer thread only. */
-final class SegmentWriter implements Closeable {
-  private static final int MAX_FRAME_BYTES = 4 << 20;
+/** Fills frames, and appends them to the active segment. Writer thread only. */
+final class SegmentWriter implements AutoCloseable {
+  private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** Lets a small segment outgrow its file, instead of holding little but its checkpoint. */
   private static final int MIN_SEGMENT_TO_CHECKPOINT_RATIO = 4;
 
   private final WalDirectory directory;
-  private final SparePool spares;
-  private final Clock clock;
+  private final SegmentPreparer preparer;
+  private final StorageContext context;
   private final WalMetrics metrics;
-  private final FrameBuffer frame;
-  private final ByteBuffer block;
+  private final FramePipeline pipeline;
   private final WireWriter fields = new WireWriter();
-  private final long walId;
+  private FrameBuffer frame;
 
-  /** The owner that the next segment names. Any thread may set it. */
-  private volatile FileOwner owner;
+  /** The active segment. Any thread may read it. */
+  private volatile SegmentFormat.Header header;
 
-  private SegmentFormat.@Nullable Header header;
-  private @Nullable FileHandle file;
-  private Path path;
-  private long fileBytes;
-  private long segmentNumber = -1;
-  private volatile int capacityBytes;
-
-  /** The position that follows the last durable frame. Any thread may read it. */
+  /** The position that follows the last confirmed frame. Any thread may read it. */
   private volatile long durablePosition;
 
+  private Path path;
+  private long fileBytes;
   private int frameOffset;
   private int limitOffset;
+  private long recordBytes;
   private long lastCommitNanos;
-  private boolean tailMarked;
+  private boolean tailMarked = true;
+  private boolean hasStartedSegment;
 
+  /**
+   * Continues after the segment {@code lastHeader}, whose durable frames end at {@code endOffset}.
+   * Start a new segment before adding a record.
+   */
   SegmentWriter(
-      WalDirectory directory, FileOwner owner, SparePool spares, Clock clock, WalMetrics metrics) {
+      WalDirectory directory,
+      SegmentFormat.Header lastHeader,
+      int endOffset,
+      SegmentPreparer preparer,
+      WalMetrics metrics,
+      StorageContext context) {
     this.directory = directory;
-    this.owner = owner;
-    this.walId = owner.directoryId();
-    this.spares = spares;
-    this.clock = clock;
+    this.preparer = preparer;
     this.metrics = metrics;
-    path = directory.path();
-    frame = new FrameBuffer(directory.files()::allocateBuffer);
-    block = directory.files().allocateBuffer(BLOCK_BYTES);
-    lastCommitNanos = clock.getMonotonicNanos();
+    this.context = context;
+    header = lastHeader;
+    path = directory.getSegmentPath(lastHeader.segmentNumber());
+    frameOffset = endOffset;
+    durablePosition = SegmentFormat.toPosition(lastHeader.segmentNumber(), endOffset);
+    pipeline = new FramePipeline(directory, metrics, context);
+    frame = pipeline.acquireBuffer();
   }
 
   /**
-   * Continues a recovered segment. It makes durable both what recovery kept and the removal of what
-   * recovery discarded, which a later frame could otherwise revive.
+   * Moves to the prepared segment, once all frames of the active one are durable. So only the
+   * newest segment with a frame can have a torn tail.
    */
-  void resumeSegment(SegmentScanner.Result tail) throws IOException {
-    header = tail.header();
-    segmentNumber = header.segmentNumber();
-    capacityBytes = header.capacityBytes();
-    frameOffset = tail.endOffset();
-    limitOffset = computeLimitOffset();
-    tailMarked = tail.isTailMarked();
-    openFile(directory.getSegmentPath(segmentNumber));
-    // A sync that failed in the previous process may have left pages that no later sync covers.
-    byte[] kept = getFile().readBytes(tail.confirmedOffset(), frameOffset - tail.confirmedOffset());
-    int keptBytes = SegmentFormat.roundUpToBlock(kept.length);
-    ByteBuffer blocks = directory.files().allocateBuffer(keptBytes);
-    getFile().write(blocks.put(0, kept).limit(keptBytes), tail.confirmedOffset());
-    for (int offset : tail.discardedOffsets()) {
-      getFile().write(block.clear(), offset);
-    }
-    getFile().sync();
-    directory.sync();
-    durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
+  void startNextSegment(WalIndex index) throws IOException {
+    commit();
+    beginStall();
+    startSegment(preparer.takeSegment(), index);
   }
 
-  /**
-   * Starts the next segment. Its file gets a segment's name only once its checkpoint is durable.
-   */
-  void startSegment(WalIndex index) throws IOException {
-    metrics.onIoStarted();
-    SparePool.Spare spare = spares.take();
-    close();
-    openFile(spare.path());
-    segmentNumber++;
-    capacityBytes = spare.capacityBytes();
-    header =
-        new SegmentFormat.Header(
-            SegmentFormat.VERSION, owner, segmentNumber, capacityBytes, frameOffset);
+  /** Starts the first frame of a prepared segment, with a checkpoint. */
+  void startSegment(SegmentFormat.Header prepared, WalIndex index) {
+    header = prepared;
+    hasStartedSegment = true;
+    path = directory.getSegmentPath(prepared.segmentNumber());
+    int capacityBytes = prepared.capacityBytes();
+    fileBytes = capacityBytes;
     frameOffset = SegmentFormat.FIRST_FRAME_OFFSET;
-    write(block.clear().put(0, SegmentFormat.encodeHeader(header)), 0);
     addCheckpoint(index);
-    writeAndSyncFrame();
-    limitOffset = Math.max(computeLimitOffset(), frameOffset * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
-    path = directory.getSegmentPath(segmentNumber);
-    directory.files().rename(spare.path(), path);
-    directory.sync();
-    durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
-    metrics.onCommitFinished();
+    // Leaves room for the last record and the tail mark, which a full disk could not add.
+    limitOffset =
+        Math.max(
+            capacityBytes - Math.max(BLOCK_BYTES, capacityBytes / 64),
+            (frameOffset + frame.getSizeBytes()) * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
   }
 
-  void setOwner(FileOwner owner) {
-    this.owner = owner;
+  /**
+   * Returns false while the active segment is the recovered one. That is never written again, so no
+   * frame that recovery discarded can return.
+   */
+  boolean isWritable() {
+    return hasStartedSegment;
   }
 
-  /** Returns whether the active segment has an older format or owner than a new one would. */
-  boolean isHeaderOutdated() {
-    return header == null
-        || header.version() != SegmentFormat.VERSION
-        || !header.owner().equals(owner);
+  /** Returns whether a prepared segment can replace the recovered one, or one of an old owner. */
+  boolean isSegmentOutdated() {
+    return preparer.hasSegment() && !(isWritable() && header.owner().equals(preparer.getOwner()));
   }
 
   long getSegmentNumber() {
-    return segmentNumber;
+    return header.segmentNumber();
   }
 
   long getDurablePosition() {
     return durablePosition;
   }
 
-  /** Returns the preallocated size of the active segment. Any thread may call it. */
+  /** Returns the preallocated size of the active segment. */
   int getCapacityBytes() {
-    return capacityBytes;
+    return header.capacityBytes();
   }
 
   int getSegmentBytes() {
-    return Math.max(frameOffset, capacityBytes);
+    return Math.max(frameOffset, getCapacityBytes());
+  }
+
+  /** Returns the total size of the records that {@link #addRecord} has added. */
+  long getRecordBytes() {
+    return recordBytes;
   }
 
   boolean isSegmentFull() {
@@ -150,31 +135,38 @@ final class SegmentWriter implements Closeable {
 
   /** Adds a record to the current frame, and applies it to {@code group}. */
   void addRecord(WalRecord record, GroupIndex group) {
-    long position = getNextRecordPosition();
+    int offset = frameOffset + frame.getSizeBytes();
+    long position = SegmentFormat.toPosition(getSegmentNumber(), offset);
     fields.truncate(0);
     byte[] payload = RecordCodec.encode(record, group, position, fields);
-    frame.addRecord(walId ^ position, fields, payload);
+    frame.addRecord(header.getStamp(offset), fields, payload);
+    recordBytes += fields.getSize() + payload.length;
     group.apply(record, position);
   }
 
   void addCheckpoint(WalIndex index) {
     fields.truncate(0);
     RecordCodec.encodeCheckpoint(index, fields);
-    frame.addRecord(walId ^ getNextRecordPosition(), fields, Bytes.EMPTY);
+    frame.addRecord(header.getStamp(frameOffset + frame.getSizeBytes()), fields, Bytes.EMPTY);
   }
 
-  /** Makes the current frame durable, if it has records. */
+  /** Starts to make the current frame durable, if it has records. */
   void commit() throws IOException {
     if (!frame.isEmpty()) {
-      metrics.onIoStarted();
-      writeAndSyncFrame();
-      durablePosition = SegmentFormat.toPosition(segmentNumber, frameOffset);
-      metrics.onCommitFinished();
+      submitFrame();
     }
   }
 
+  /** See {@link FramePipeline#runWhenDurable}. It does not cover the current frame. */
+  void runWhenDurable(Runnable callback) {
+    pipeline.runWhenDurable(callback);
+  }
+
+  /** Returns the time since the last commit began, or 0 while a frame is in flight. */
   long getIdleNanos() {
-    return clock.getMonotonicNanos() - lastCommitNanos;
+    return pipeline.getInFlightCount() > 0
+        ? 0
+        : context.clock().getMonotonicNanos() - lastCommitNanos;
   }
 
   boolean isTailMarked() {
@@ -182,45 +174,65 @@ final class SegmentWriter implements Closeable {
   }
 
   /**
-   * Appends an empty frame, which proves to recovery that the last commit completed. It is omitted
-   * if the disk is full.
+   * Appends an empty frame, which proves to recovery that all commits completed. It is omitted if
+   * the disk is full.
    */
   void markTail() throws IOException {
-    metrics.onIoStarted();
+    awaitDurable();
     if (tryExtendFile(frameOffset + BLOCK_BYTES)) {
-      writeAndSyncFrame();
+      submitFrame();
     }
-    metrics.onIoFinished();
     tailMarked = true;
   }
 
+  /** Waits for all frames in flight. */
+  void awaitDurable() throws IOException {
+    pipeline.awaitInFlightCount(0);
+  }
+
   @Override
-  public void close() throws IOException {
-    if (file != null) {
-      file.close();
+  public void close() {
+    pipeline.close();
+  }
+
+  private void submitFrame() throws IOException {
+    int endOffset = frameOffset + SegmentFormat.roundUpToBlock(frame.getSizeBytes());
+    if (!tryExtendFile(endOffset)) {
+      awaitSpace(endOffset);
     }
-  }
-
-  /** Leaves room for the last record and the tail mark, which a full disk could not add. */
-  private int computeLimitOffset() {
-    return capacityBytes - Math.max(BLOCK_BYTES, capacityBytes / 64);
-  }
-
-  private void writeAndSyncFrame() throws IOException {
-    long stamp = walId ^ SegmentFormat.toPosition(segmentNumber, frameOffset);
-    // One frame is in flight at a time, so all earlier ones are confirmed.
-    ByteBuffer blocks = frame.finish(stamp, frameOffset);
-    write(blocks, frameOffset);
-    getFile().sync();
-    frameOffset += blocks.limit();
-    lastCommitNanos = clock.getMonotonicNanos();
+    ByteBuffer blocks = frame.finish(header.getStamp(frameOffset), getConfirmedOffset());
+    lastCommitNanos = context.clock().getMonotonicNanos();
+    pipeline.submit(new FramePipeline.Frame(frame, blocks, path, frameOffset));
+    long endPosition = SegmentFormat.toPosition(getSegmentNumber(), endOffset);
+    pipeline.runWhenDurable(() -> durablePosition = endPosition);
+    frame = pipeline.acquireBuffer();
+    frameOffset = endOffset;
     tailMarked = false;
   }
 
-  private void openFile(Path newPath) throws IOException {
-    path = newPath;
-    file = directory.openFile(path);
-    fileBytes = file.getSizeBytes();
+  /** Only a segment's first frame may name an offset in the previous segment. */
+  private int getConfirmedOffset() {
+    long position = durablePosition;
+    boolean isInActiveSegment = SegmentFormat.getSegmentNumber(position) == getSegmentNumber();
+    return isInActiveSegment || frameOffset == SegmentFormat.FIRST_FRAME_OFFSET
+        ? SegmentFormat.getOffset(position)
+        : SegmentFormat.FIRST_FRAME_OFFSET;
+  }
+
+  private void awaitSpace(int endOffset) throws IOException {
+    beginStall();
+    while (!tryExtendFile(endOffset)) {
+      if (preparer.isStopping()) {
+        throw preparer.createNoSpaceException();
+      }
+      context.threads().sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Empties the pipeline, and reports the time until the next frame as a pending commit. */
+  private void beginStall() throws IOException {
+    awaitDurable();
+    metrics.setPendingSince(context.clock().getMonotonicNanos());
   }
 
   private boolean tryExtendFile(int endOffset) throws IOException {
@@ -228,21 +240,5 @@ final class SegmentWriter implements Closeable {
       fileBytes = endOffset;
     }
     return endOffset <= fileBytes;
-  }
-
-  private void write(ByteBuffer blocks, int offset) throws IOException {
-    for (int attempt = 0; !tryExtendFile(offset + blocks.limit()); attempt++) {
-      spares.waitForSpace(attempt);
-    }
-    getFile().write(blocks, offset);
-    metrics.addWrittenBytes(blocks.limit());
-  }
-
-  private long getNextRecordPosition() {
-    return SegmentFormat.toPosition(segmentNumber, frameOffset + frame.getSizeBytes());
-  }
-
-  private FileHandle getFile() {
-    return Objects.requireNonNull(file);
   }
 }

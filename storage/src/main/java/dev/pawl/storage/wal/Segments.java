@@ -60,7 +60,7 @@ final class Segments {
     return sealedBytes - sealedSegments.getFirst().endBytes + sealedSegments.getFirst().sizeBytes;
   }
 
-  /** Records that the active segment is full, and that its successor is durable. */
+  /** Records that the active segment is full and durable, and that its successor exists. */
   synchronized void sealActive(long sizeBytes, long lastWriteMillis) {
     sealedBytes += sizeBytes;
     sealedSegments.add(new Sealed(sizeBytes, sealedBytes, lastWriteMillis));

@@ -3,28 +3,23 @@ package dev.pawl.storage.wal;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
-import dev.pawl.storage.disk.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Files that are ready to become segments. The reclaimer fills the pool, and the writer drains it.
+ * Files that are ready to become segments. The reclaimer fills the pool, and the preparer drains
+ * it.
  *
  * <p>A commit is fastest in blocks that were written before, so old segments are recycled. While
  * there is none, a lightly loaded WAL gets small zero-filled files, and a busy one gets large files
  * that are only allocated, because zeros would double its writes. See journal/storage.md.
  */
 final class SparePool {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SparePool.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MAX_ZERO_WRITE_BYTES = 1 << 20;
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
   private static final int MAX_SEGMENT_BYTES = 64 << 20;
@@ -36,19 +31,18 @@ final class SparePool {
 
   private final WalDirectory directory;
   private final FileSystem files;
-  private final Threads threads;
+  private final WalMetrics metrics;
   private final int largeBytes;
   private final int smallBytes;
   private final Queue<Spare> spares = new ConcurrentLinkedQueue<>();
   private final AtomicLong nextSpareId = new AtomicLong();
   private @Nullable ByteBuffer zeros;
   private volatile boolean busy;
-  private volatile boolean closed;
 
-  SparePool(WalDirectory directory, long logBytes, Threads threads) {
+  SparePool(WalDirectory directory, long logBytes, WalMetrics metrics) {
     this.directory = directory;
     this.files = directory.files();
-    this.threads = threads;
+    this.metrics = metrics;
     this.largeBytes =
         Integer.highestOneBit(Math.clamp(logBytes / 16, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
     this.smallBytes = Math.max(MIN_SEGMENT_BYTES, largeBytes / 8);
@@ -59,47 +53,23 @@ final class SparePool {
     busy = writtenBytes * 1e9 > BUSY_BYTES_PER_SECOND * (double) elapsedNanos;
   }
 
-  /** Returns a prepared file, or else a new one. On a full disk it waits for space. */
-  Spare take() throws IOException {
-    Spare spare = findOrAllocate();
-    for (int attempt = 0; spare == null; attempt++) {
-      waitForSpace(attempt);
-      spare = findOrAllocate();
+  /** Returns a recycled file, or else a new one, or null if none fits. */
+  @Nullable Spare tryTakeSpare() throws IOException {
+    Spare spare = spares.poll();
+    if (spare != null) {
+      return spare;
     }
-    return spare;
-  }
-
-  /** Pauses after an allocation that did not fit; {@code attempt} counts from 0. */
-  void waitForSpace(int attempt) throws IOException {
-    if (attempt == 0) {
-      LOGGER.warn("No space left for a WAL segment in {}; waiting for space", directory.path());
-    }
-    if (closed) {
-      throw new IOException("no space left for a WAL segment in " + directory.path());
-    }
-    threads.sleep(RETRY_DELAY);
-  }
-
-  /** Makes {@link #waitForSpace} fail. */
-  void close() {
-    closed = true;
-  }
-
-  /** Prepares a file if the pool is empty, and returns the number of bytes that it wrote. */
-  long refill() throws IOException {
-    if (!spares.isEmpty()) {
-      return 0;
-    }
-    boolean zeroFilled = !busy;
-    Spare spare = new Spare(createPath(), zeroFilled ? smallBytes : largeBytes);
+    boolean isBusy = busy;
+    spare = new Spare(createPath(), isBusy ? largeBytes : smallBytes);
     if (!FileOperations.tryCreateFile(files, spare.path, spare.capacityBytes)) {
-      return 0;
+      return FileOperations.tryCreateFile(files, spare.path, MIN_SEGMENT_BYTES)
+          ? new Spare(spare.path, MIN_SEGMENT_BYTES)
+          : null;
     }
-    if (zeroFilled) {
+    if (!isBusy) {
       fillWithZeros(spare);
     }
-    spares.add(spare);
-    return zeroFilled ? spare.capacityBytes : 0;
+    return spare;
   }
 
   /** Keeps an expired segment as a spare if the pool needs it, and deletes it otherwise. */
@@ -116,7 +86,7 @@ final class SparePool {
     spares.add(spare);
   }
 
-  /** Overwrites and syncs the file, so that later commits change no file system metadata. */
+  /** Overwrites the file, so that later commits change no file system metadata. */
   private void fillWithZeros(Spare spare) throws IOException {
     int writeBytes = Math.min(smallBytes, MAX_ZERO_WRITE_BYTES);
     if (zeros == null) {
@@ -126,22 +96,8 @@ final class SparePool {
       for (int offset = 0; offset < spare.capacityBytes; offset += writeBytes) {
         file.write(zeros.clear().limit(writeBytes), offset);
       }
-      file.sync();
     }
-  }
-
-  private @Nullable Spare findOrAllocate() throws IOException {
-    Spare spare = spares.poll();
-    if (spare != null) {
-      return spare;
-    }
-    Path path = createPath();
-    for (int capacityBytes : new int[] {busy ? largeBytes : smallBytes, MIN_SEGMENT_BYTES}) {
-      if (FileOperations.tryCreateFile(files, path, capacityBytes)) {
-        return new Spare(path, capacityBytes);
-      }
-    }
-    return null;
+    metrics.addWrittenBytes(spare.capacityBytes);
   }
 
   private Path createPath() {

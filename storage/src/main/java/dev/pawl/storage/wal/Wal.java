@@ -31,6 +31,8 @@ public final class Wal implements Closeable {
   private final SegmentScanner.Result tail;
   private final Segments segments;
   private final long requiredStoreSequence;
+  private final WalRecovery recovery;
+  private final SegmentPreparer preparer;
   private final SegmentWriter writer;
   private final SegmentReclaimer reclaimer;
   private final GroupCommitter committer;
@@ -40,18 +42,20 @@ public final class Wal implements Closeable {
   /** Recovers the WAL in {@code path}. Nothing is written yet, and no thread starts. */
   public Wal(Path path, StorageConfig config, StorageContext context) throws IOException {
     directory = new WalDirectory(context.files(), path);
-    WalRecovery recovery = WalRecovery.recover(directory, context.damageCounter());
-    SparePool spares = new SparePool(directory, config.logBytes(), context.threads());
+    recovery = WalRecovery.recover(directory, context.damageCounter());
+    metrics = new WalMetrics(context.clock());
+    SparePool spares = new SparePool(directory, config.logBytes(), metrics);
     writerThread = context.threads().createPool("wal-writer", 1);
     reclaimerThread = context.threads().createPool("wal-reclaimer", 1);
     tasks = context.tasks();
-    metrics = new WalMetrics(context.clock());
     tail = recovery.tail();
     segments = recovery.segments();
     requiredStoreSequence = tail.index().getStoreSequence();
     FileOwner owner = tail.header().owner();
-    writer = new SegmentWriter(directory, owner, spares, context.clock(), metrics);
-    reclaimer = new SegmentReclaimer(directory, segments, spares, context, config, metrics);
+    preparer = new SegmentPreparer(directory, owner, spares, context);
+    writer =
+        new SegmentWriter(directory, tail.header(), tail.endOffset(), preparer, metrics, context);
+    reclaimer = new SegmentReclaimer(directory, segments, spares, context, config);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
     committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, context);
     readers = new WalReaders(directory, segments, owner.directoryId(), config.logBytes(), context);
@@ -65,12 +69,17 @@ public final class Wal implements Closeable {
   public static void create(Path path, FileOwner owner, StorageContext context) throws IOException {
     context.files().createDirectory(path);
     WalDirectory directory = new WalDirectory(context.files(), path);
-    SparePool spares = new SparePool(directory, 0, context.threads());
     WalMetrics metrics = new WalMetrics(context.clock());
-    try (SegmentWriter writer =
-        new SegmentWriter(directory, owner, spares, context.clock(), metrics)) {
-      writer.startSegment(new WalIndex());
+    SegmentPreparer preparer =
+        new SegmentPreparer(directory, owner, new SparePool(directory, 0, metrics), context);
+    SegmentFormat.Header header = preparer.tryCreateSegment(0);
+    if (header == null) {
+      throw preparer.createNoSpaceException();
     }
+    // The calling thread writes a frame of one block, so no other thread starts.
+    SegmentWriter writer = new SegmentWriter(directory, header, 0, preparer, metrics, context);
+    writer.startSegment(header, new WalIndex());
+    writer.commit();
   }
 
   /** Adds each segment with an intact header to {@code check}, the newest first. */
@@ -99,7 +108,7 @@ public final class Wal implements Closeable {
 
   /** Starts a segment that names {@code owner}, soon. Any thread may call it. */
   public void setOwner(FileOwner owner) {
-    writer.setOwner(owner);
+    preparer.setOwner(owner);
     committer.submit(List.of(), () -> {});
   }
 
@@ -140,13 +149,13 @@ public final class Wal implements Closeable {
 
   /** Makes what was recovered durable, and deletes unused files and expired history. */
   public void finishRecovery() throws IOException {
-    directory.deleteUnusedFiles(segments.getFirstNumber());
-    writer.resumeSegment(tail);
+    recovery.makeDurable(directory);
     reclaimer.removeExpiredSegments();
   }
 
   public void start(LongSupplier durableStoreSequence) {
     scrubber.start(new SegmentVerifier(directory, segments, writer::getDurablePosition));
+    preparer.requestSegment(tail.header().segmentNumber() + 1);
     writerThread.execute(
         () -> tasks.run(() -> committer.runUntilStopped(tasks, durableStoreSequence)));
     reclaimerThread.execute(() -> tasks.run(() -> reclaimer.runUntilStopped(tasks)));
@@ -170,12 +179,14 @@ public final class Wal implements Closeable {
 
   @Override
   public void close() throws IOException {
+    preparer.stopWaitingForSpace();
     committer.stop();
     writerThread.close();
+    writer.close();
+    preparer.close();
     reclaimer.stop();
     reclaimerThread.close();
     readers.close();
     scrubber.close();
-    writer.close();
   }
 }

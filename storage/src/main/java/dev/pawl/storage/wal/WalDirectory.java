@@ -37,13 +37,17 @@ record WalDirectory(FileSystem files, Path path) {
     files.syncDirectory(path);
   }
 
-  /** Deletes the spares of the previous process, and the segments before {@code firstNumber}. */
-  void deleteUnusedFiles(long firstNumber) throws IOException {
+  /** Deletes the spares of the previous process, and the segments outside the given range. */
+  void deleteUnusedFiles(long firstNumber, long lastNumber) throws IOException {
     for (String name : listFileNames(SPARE_SUFFIX)) {
       files.delete(path.resolve(name));
     }
-    for (long number : listSegmentNumbers()) {
-      if (number < firstNumber) {
+    for (long number : listSegmentNumbers().reversed()) {
+      if (number > lastNumber) {
+        // The successor's deletion must be durable first, or a gap would count as damage.
+        sync();
+      }
+      if (number < firstNumber || number > lastNumber) {
         files.delete(getSegmentPath(number));
       }
     }

@@ -38,26 +38,24 @@ public final class WalMetrics {
     return writtenBytes.get();
   }
 
-  /** Returns how long the writer's current I/O has run, or 0. */
+  /** Returns how long the oldest unconfirmed commit has waited, or 0. */
   public long getPendingNanos() {
     long startNanos = ioStartNanos;
     return startNanos == IDLE ? 0 : clock.getMonotonicNanos() - startNanos;
   }
 
-  void onIoStarted() {
-    ioStartNanos = clock.getMonotonicNanos();
+  void setPendingSince(long startNanos) {
+    ioStartNanos = startNanos;
   }
 
-  void onIoFinished() {
+  void clearPending() {
     ioStartNanos = IDLE;
   }
 
-  void onCommitFinished() {
+  void recordCommit(long durationNanos) {
     commitCount.incrementAndGet();
-    long durationNanos = getPendingNanos();
     commitNanos.addAndGet(durationNanos);
     commitCountsByDuration.incrementAndGet(DurationBuckets.getIndex(durationNanos / 1_000));
-    onIoFinished();
   }
 
   void addWrittenBytes(long bytes) {

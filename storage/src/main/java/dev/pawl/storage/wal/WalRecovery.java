@@ -10,14 +10,16 @@ import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /**
- * What a WAL directory holds at start-up. Recovery reads the newest segment, the first checkpoint
- * of each other segment of the log, and only the attributes of history. It writes nothing.
+ * What a WAL directory holds at start-up. Recovery reads the newest segments, the first checkpoint
+ * of each other segment of the log, and only the attributes of history. Only {@link #makeDurable}
+ * writes.
  *
  * @param startOrdinals each group's last ordinal before each segment, from the log's start
  */
@@ -25,11 +27,8 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
   static WalRecovery recover(WalDirectory directory, DamageCounter damageCounter)
       throws IOException {
     List<Long> numbers = directory.listSegmentNumbers();
-    if (numbers.isEmpty()) {
-      throw new DamagedDataException(directory.path() + " has no WAL segment");
-    }
-    long activeNumber = numbers.getLast();
-    SegmentScanner.Result tail = scanSegment(directory, activeNumber);
+    SegmentScanner.Result tail = scanActiveSegment(directory, numbers);
+    long activeNumber = tail.header().segmentNumber();
     long logStart = tail.index().getLogStartSegment();
     // A crash can undo the deletion of an older segment and keep that of a newer one.
     long firstNumber = logStart;
@@ -57,20 +56,41 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
     return new WalRecovery(tail, segments, new ArrayList<>(newestFirst.reversed()));
   }
 
-  private static SegmentScanner.Result scanSegment(WalDirectory directory, long number)
-      throws IOException {
-    Path path = directory.getSegmentPath(number);
-    try (FileHandle file = directory.openFile(path)) {
-      return SegmentScanner.scan(file.readBytes(0, Integer.MAX_VALUE), path);
+  /** Makes durable the frames that were kept, and the deletion of unused files. */
+  void makeDurable(WalDirectory directory) throws IOException {
+    long activeNumber = tail.header().segmentNumber();
+    directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
+    try (FileHandle file = directory.openFile(directory.getSegmentPath(activeNumber))) {
+      // A sync that failed in the previous process may have left pages that no later sync covers.
+      int offset = tail.confirmedOffset();
+      int keptBytes = tail.endOffset() - offset;
+      ByteBuffer blocks = directory.files().allocateBuffer(keptBytes);
+      file.write(blocks.put(0, file.readBytes(offset, keptBytes)).limit(keptBytes), offset);
+      file.sync();
     }
+  }
+
+  /** Scans the newest segment that has a frame. Those after it were only prepared. */
+  private static SegmentScanner.Result scanActiveSegment(WalDirectory directory, List<Long> numbers)
+      throws IOException {
+    for (long number = numbers.isEmpty() ? -1 : numbers.getLast(); number >= 0; number--) {
+      Path path = directory.getSegmentPath(number);
+      try (FileHandle file = directory.openFile(path)) {
+        SegmentScanner.Result result =
+            SegmentScanner.scan(file.readBytes(0, Integer.MAX_VALUE), path);
+        result.header().checkNumber(number, path);
+        if (result.hasFrames()) {
+          return result;
+        }
+      }
+    }
+    throw new DamagedDataException(directory.path() + " has no WAL segment with a checkpoint");
   }
 
   private static WalIndex readCheckpoint(WalDirectory directory, long number) throws IOException {
     Path path = directory.getSegmentPath(number);
     SegmentFormat.Header header = directory.readHeader(number);
-    if (header.segmentNumber() != number) {
-      throw new DamagedDataException(path + " has the header of another segment");
-    }
+    header.checkNumber(number, path);
     try (FileHandle file = directory.openFile(path)) {
       if (file.getSizeBytes() < header.capacityBytes()) {
         throw new DamagedDataException(

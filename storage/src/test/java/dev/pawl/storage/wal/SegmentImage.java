@@ -24,11 +24,7 @@ final class SegmentImage {
     byte[] header =
         SegmentFormat.encodeHeader(
             new SegmentFormat.Header(
-                SegmentFormat.VERSION,
-                FileOwner.ofDirectory(WAL_ID),
-                segmentNumber,
-                bytes.length,
-                0));
+                SegmentFormat.VERSION, FileOwner.ofDirectory(WAL_ID), segmentNumber, bytes.length));
     System.arraycopy(header, 0, bytes, 0, header.length);
     addCheckpoint();
     commit();

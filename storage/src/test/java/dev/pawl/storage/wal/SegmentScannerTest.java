@@ -76,7 +76,6 @@ class SegmentScannerTest {
 
     assertThat(result.index().getGroup(1).getState().getLastIndex()).isEqualTo(1);
     assertThat(result.endOffset()).isEqualTo(tornOffset);
-    assertThat(result.discardedOffsets()).containsExactly(laterOffset);
   }
 
   @Test

@@ -84,8 +84,10 @@ final class FileDamage {
     return new Range(Math.max(start, 0), end);
   }
 
+  /** Omits the last segment, which is prepared in advance and has no frame. */
   private List<Path> listSegments() throws IOException {
-    return listFiles(nodeDirectory.resolve("data/wal"), ".*\\.wal");
+    List<Path> segments = listFiles(nodeDirectory.resolve("data/wal"), ".*\\.wal");
+    return segments.subList(0, Math.max(1, segments.size() - 1));
   }
 
   private static List<Path> listFiles(Path directory, String namePattern) throws IOException {
