@@ -20,3 +20,17 @@ for detector in fuel_theft driver_fatigue route_deviation; do
 done
 compile_guest zipf zipf.c
 compile_guest hostile hostile.c
+
+# The guests of the json workload, with Cargo's default release profile. They need Debian's
+# librust-serde-json-dev, librust-serde-derive-dev and librust-bincode-dev.
+cd ../rust
+mkdir -p target
+clang-19 --target=wasm32 -O2 -c -o target/tenant_mix.o ../c/tenant_mix.c
+RUSTFLAGS="-C link-arg=$PWD/target/tenant_mix.o --remap-path-prefix=$(cd "$root" && pwd)=pawl \
+  --remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo" \
+  cargo build --release --examples --target wasm32-unknown-unknown --target-dir target \
+  --config 'source.crates-io.replace-with="debian"' \
+  --config 'source.debian.directory="/usr/share/cargo/registry"'
+for guest in trips fuel speeding geofence; do
+  install -m 644 "target/wasm32-unknown-unknown/release/examples/json_$guest.wasm" "$output_directory"
+done

@@ -2,11 +2,9 @@ package dev.pawl.bench.workload;
 
 import static dev.pawl.bench.workload.GuestMath.getInt;
 import static dev.pawl.bench.workload.GuestMath.getLong;
-import static dev.pawl.bench.workload.GuestMath.putLong;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +52,7 @@ final class FleetModel implements InstanceModel {
     if (alert == null) {
       return null;
     }
-    byte[] output =
-        Arrays.copyOf(alert.getBytes(StandardCharsets.US_ASCII), alert.length() + Long.BYTES);
-    putLong(output, alert.length(), getLong(unmasked, FleetPayload.SEND_TIME_OFFSET));
-    return output;
+    return GuestMath.createOutput(alert, getLong(unmasked, FleetPayload.SEND_TIME_OFFSET));
   }
 
   @Override

@@ -2,70 +2,24 @@ package dev.pawl.bench.workload;
 
 import static dev.pawl.bench.workload.GuestMath.getRandom;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code fleet} workload and its variants.
  *
- * <p>Tenant N owns a range of keys whose size is proportional to 1 / (N + 1). Every hundredth
- * report of a vehicle completes an incident for one of its detectors.
+ * <p>Every hundredth report of a vehicle completes an incident for one of its detectors.
  */
-final class FleetWorkload implements Workload {
+final class FleetWorkload extends VehicleWorkload {
   private static final List<Detector> DETECTORS = List.of(Detector.values());
-  private static final int REPORTS_PER_INCIDENT = 100;
 
-  private final long seed;
   private final boolean isFanout;
   private final boolean rewritesState;
 
-  private final short[] tenantByKey;
-  private final List<TenantProgram> programs;
-
   FleetWorkload(WorkloadKind kind, long seed, int keyCount, int tenantCount) {
-    this.seed = seed;
+    super(seed, keyCount, tenantCount);
     this.isFanout = kind == WorkloadKind.FANOUT;
     this.rewritesState = kind == WorkloadKind.REWRITE;
-    int[] firstKeys = divideKeys(keyCount, tenantCount);
-    this.tenantByKey = new short[keyCount];
-    for (int tenant = 0; tenant < tenantCount; tenant++) {
-      Arrays.fill(tenantByKey, firstKeys[tenant], firstKeys[tenant + 1], (short) tenant);
-    }
-    this.programs =
-        IntStream.range(0, tenantCount)
-            .mapToObj(tenant -> new TenantProgram(getRandom(~seed, tenant)))
-            .toList();
-  }
-
-  /** Returns the first key of each tenant, then the key count. Every tenant has a key. */
-  private static int[] divideKeys(int keyCount, int tenantCount) {
-    double[] cumulativeWeights = new double[tenantCount + 1];
-    for (int rank = 1; rank <= tenantCount; rank++) {
-      cumulativeWeights[rank] = cumulativeWeights[rank - 1] + 1.0 / rank;
-    }
-    int[] firstKeys = new int[tenantCount + 1];
-    for (int tenant = 1; tenant <= tenantCount; tenant++) {
-      double fraction = cumulativeWeights[tenant] / cumulativeWeights[tenantCount];
-      firstKeys[tenant] = tenant + (int) ((keyCount - tenantCount) * fraction);
-    }
-    return firstKeys;
-  }
-
-  @Override
-  public int getKeyCount() {
-    return tenantByKey.length;
-  }
-
-  @Override
-  public int getTenantCount() {
-    return programs.size();
-  }
-
-  @Override
-  public int getTenant(int key) {
-    return tenantByKey[key];
   }
 
   @Override
@@ -84,12 +38,7 @@ final class FleetWorkload implements Workload {
         "fleet_"
             + getDetector(tenant, moduleIndex).getFileName()
             + (hasRustLayout ? "_17_pages" : "");
-    return programs.get(tenant).linkInto(GuestBinaries.readBenchmarkGuest(name));
-  }
-
-  @Override
-  public KeySelector createKeySelector(int[] keys) {
-    return new FleetKeySelector(keys, getKeyCount());
+    return getProgram(tenant).linkInto(GuestBinaries.readBenchmarkGuest(name));
   }
 
   @Override
@@ -99,7 +48,7 @@ final class FleetWorkload implements Workload {
 
   @Override
   public void writePayload(int key, int ordinal, long sendTime, byte[] payload) {
-    long vehicleSeed = getRandom(seed, key);
+    long vehicleSeed = getVehicleSeed(key);
     TelemetryReport.write(vehicleSeed, ordinal, findIncident(key, vehicleSeed, ordinal), payload);
     FleetPayload.seal(
         payload,
@@ -125,6 +74,6 @@ final class FleetWorkload implements Workload {
   @Override
   public InstanceModel createModel(int key, int moduleIndex) {
     int tenant = getTenant(key);
-    return new FleetModel(getDetector(tenant, moduleIndex), programs.get(tenant));
+    return new FleetModel(getDetector(tenant, moduleIndex), getProgram(tenant));
   }
 }

@@ -3,6 +3,8 @@ package dev.pawl.bench.workload;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Hashing and little-endian access for generators and models. Mirrors {@code bench_guest.h}. */
 public final class GuestMath {
@@ -31,6 +33,14 @@ public final class GuestMath {
   /** Returns the send time with which every benchmark output ends. */
   public static long getSendTime(byte[] output) {
     return getLong(output, output.length - Long.BYTES);
+  }
+
+  /** Returns {@code alert} followed by {@code sendTime}. */
+  static byte[] createOutput(String alert, long sendTime) {
+    byte[] output =
+        Arrays.copyOf(alert.getBytes(StandardCharsets.US_ASCII), alert.length() + Long.BYTES);
+    putLong(output, alert.length(), sendTime);
+    return output;
   }
 
   /** XORs {@code state} from {@code offset} with a stream that has {@code forcedBits} set. */

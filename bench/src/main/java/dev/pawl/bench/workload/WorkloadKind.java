@@ -9,7 +9,8 @@ public enum WorkloadKind {
   ZIPF,
   FANOUT,
   REWRITE,
-  BURST;
+  BURST,
+  JSON;
 
   private static final int FLEET_TENANT_COUNT = 3_000;
   private static final int MIN_MEAN_KEYS_PER_TENANT = 20;
@@ -35,7 +36,9 @@ public enum WorkloadKind {
     }
     int tenantCount =
         Math.clamp(keyCount / MIN_MEAN_KEYS_PER_TENANT, clientCount, FLEET_TENANT_COUNT);
-    return new FleetWorkload(this, seed, keyCount, tenantCount);
+    return this == JSON
+        ? new JsonWorkload(seed, keyCount, tenantCount)
+        : new FleetWorkload(this, seed, keyCount, tenantCount);
   }
 
   /** Returns the name on the command line. */

@@ -8,39 +8,47 @@ import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.Trap;
 import dev.pawl.sandbox.WasmRuntime;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.SplittableRandom;
 
 /**
- * Times the sandbox alone on the fleet guests, on one thread, with a host that only copies bytes.
+ * Times the sandbox alone, on one thread, with a host that only copies bytes.
  *
- * <p>The argument is the number of tenants, up to 3,000, among which each callback is drawn
- * uniformly.
+ * <p>The arguments are a workload, a first tenant and a tenant count, up to 3,000 tenants in all.
+ * Each callback's tenant is drawn uniformly.
  */
 public final class SandboxBenchmark implements GuestHost {
-  private static final int CALLBACKS_PER_ROUND = 200_000;
   private static final int ROUND_COUNT = 15;
   private static final int KEY_COUNT = 60_000;
 
+  private final Workload workload;
+  private final int firstTenant;
+  private final int callbacksPerRound;
   private final byte[][] states;
-  private final byte[] payloads = new byte[CALLBACKS_PER_ROUND * FleetPayload.SIZE];
+  private final byte[] payloads;
   private int tenant;
   private int payloadOffset;
 
-  private SandboxBenchmark(int tenantCount) {
+  private SandboxBenchmark(WorkloadKind kind, int firstTenant, int tenantCount) {
+    this.firstTenant = firstTenant;
+    workload = kind.createWorkload(1, KEY_COUNT, 1);
+    callbacksPerRound = kind == WorkloadKind.JSON ? 8_000 : 200_000;
     states = new byte[tenantCount][0];
+    payloads = new byte[callbacksPerRound * workload.getPayloadSize()];
   }
 
   public static void main(String[] arguments) throws InvalidModuleException {
-    new SandboxBenchmark(Integer.parseInt(arguments[0])).runRounds();
+    WorkloadKind kind = WorkloadKind.valueOf(arguments[0].toUpperCase(Locale.ROOT));
+    new SandboxBenchmark(kind, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]))
+        .runRounds();
   }
 
   private void runRounds() throws InvalidModuleException {
-    Workload workload = WorkloadKind.FLEET.createWorkload(1, KEY_COUNT, 1);
     WasmRuntime runtime = new WasmRuntime();
     GuestModule[] modules = new GuestModule[states.length];
     long loadStartNanos = System.nanoTime();
     for (int i = 0; i < modules.length; i++) {
-      modules[i] = runtime.load(workload.createModule(i, 0));
+      modules[i] = runtime.load(workload.createModule(firstTenant + i, 0));
     }
     long loadMillis = (System.nanoTime() - loadStartNanos) / 1_000_000;
     int[] keys = new int[workload.getTenantCount()];
@@ -50,25 +58,26 @@ public final class SandboxBenchmark implements GuestHost {
     GuestExecutor executor = runtime.createExecutor();
     SplittableRandom random = new SplittableRandom(1);
     int[] ordinals = new int[modules.length];
-    byte[] payload = new byte[FleetPayload.SIZE];
+    byte[] payload = new byte[workload.getPayloadSize()];
     long[] callbackNanos = new long[ROUND_COUNT];
     long fuel = 0;
     for (int round = 0; round < ROUND_COUNT; round++) {
-      int[] tenants = random.ints(CALLBACKS_PER_ROUND, 0, modules.length).toArray();
+      int[] tenants = random.ints(callbacksPerRound, 0, modules.length).toArray();
       for (int i = 0; i < tenants.length; i++) {
-        workload.writePayload(keys[tenants[i]], ordinals[tenants[i]]++, 0, payload);
+        workload.writePayload(
+            keys[firstTenant + tenants[i]], ordinals[tenants[i]]++, 1L << 36, payload);
         System.arraycopy(payload, 0, payloads, i * payload.length, payload.length);
       }
       long startNanos = System.nanoTime();
       fuel = runCallbacks(executor, modules, tenants);
-      callbackNanos[round] = (System.nanoTime() - startNanos) / CALLBACKS_PER_ROUND;
+      callbackNanos[round] = (System.nanoTime() - startNanos) / callbacksPerRound;
     }
     Arrays.sort(callbackNanos);
     System.out.printf(
         "%d modules loaded in %d ms; per callback: fuel %d, best %d ns, median %d ns%n",
         modules.length,
         loadMillis,
-        fuel / CALLBACKS_PER_ROUND,
+        fuel / callbacksPerRound,
         callbackNanos[0],
         callbackNanos[ROUND_COUNT / 2]);
   }
@@ -77,7 +86,7 @@ public final class SandboxBenchmark implements GuestHost {
     long fuel = 0;
     for (int i = 0; i < tenants.length; i++) {
       tenant = tenants[i];
-      payloadOffset = i * FleetPayload.SIZE;
+      payloadOffset = i * workload.getPayloadSize();
       Trap trap =
           executor.run(
               modules[tenant], Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, this);
@@ -91,7 +100,7 @@ public final class SandboxBenchmark implements GuestHost {
 
   @Override
   public int getInputSize() {
-    return FleetPayload.SIZE;
+    return workload.getPayloadSize();
   }
 
   @Override
