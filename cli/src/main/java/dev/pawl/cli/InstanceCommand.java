@@ -156,6 +156,7 @@ final class InstanceCommand {
               .add("key", key)
               .add("matches", replay.isMatch())
               .add("from_creation", replay.isFromCreation())
+              .add("skipped_count", replay.skippedCount())
               .add("step_count", replay.stepCount())
               .add("replayed_state", replay.replayedState())
               .add("stored_state", replay.storedState()),

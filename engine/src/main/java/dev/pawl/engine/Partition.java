@@ -3,6 +3,8 @@ package dev.pawl.engine;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.leader.TimerHold;
+import dev.pawl.engine.log.Format1Entry;
+import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.replication.Replica;
@@ -85,6 +87,11 @@ final class Partition implements StateMachine {
     }
     applier.requestInstances(payload);
     return true;
+  }
+
+  @Override
+  public int getInputsOffset(byte[] payload) {
+    return Format1Entry.isFormat1(payload) ? payload.length : RecordCursor.getRecordsEnd(payload);
   }
 
   /** Evicts while the budget is exceeded, but not the instances that an entry is waiting for. */

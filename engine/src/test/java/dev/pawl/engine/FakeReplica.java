@@ -1,7 +1,9 @@
 package dev.pawl.engine;
 
+import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.HistoryEpochs;
+import dev.pawl.replication.LogPosition;
 import dev.pawl.replication.Replica;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.GroupLog;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** A replica whose commits, store callbacks and flushes happen when the test says so. */
 final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor {
@@ -29,6 +33,8 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
   long historyStartIndex = 1;
   long damagedIndex = -1;
+  LongPredicate lacksInputs = _ -> false;
+  long lostInputsIndex = -1;
   long writtenBytes;
   boolean hasCapacity = true;
   boolean isHandingOver;
@@ -137,11 +143,32 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     long index = fromIndex;
     while (index >= historyStartIndex
         && index != damagedIndex
-        && visitor.visit(new LogEntry(index, 1, LogEntry.COMMAND, log.get((int) index - 1)))) {
+        && visitor.visit(getLocalEntry(index))) {
       index--;
     }
     if (index == damagedIndex) {
       visitor.onDamage("entry " + index + " is damaged");
+    }
+    storeCallbacks.add(onDone);
+  }
+
+  private LogEntry getLocalEntry(long index) {
+    byte[] payload = log.get((int) index - 1);
+    if (!lacksInputs.test(index)) {
+      return new LogEntry(index, 1, LogEntry.COMMAND, payload);
+    }
+    byte[] records = Arrays.copyOf(payload, RecordCursor.getRecordsEnd(payload));
+    return new LogEntry(index, 1, LogEntry.COMMAND_WITHOUT_INPUTS, records);
+  }
+
+  @Override
+  public void fetchCommands(
+      List<LogPosition> positions, Predicate<byte[]> consumer, Runnable onDone) {
+    for (LogPosition position : positions) {
+      if (position.index() == lostInputsIndex
+          || !consumer.test(log.get((int) position.index() - 1))) {
+        break;
+      }
     }
     storeCallbacks.add(onDone);
   }

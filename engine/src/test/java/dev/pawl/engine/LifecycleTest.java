@@ -193,6 +193,37 @@ class LifecycleTest {
   }
 
   @Test
+  void replayFetchesTheInputsThatItsReplicaLacks() {
+    fixture.replica.lacksInputs = index -> index % 3 != 0;
+    for (int i = 0; i < 7; i++) {
+      fixture.send(1, "k", "random; append " + i);
+    }
+
+    Replay replay = fixture.call(new ReplayInstance(1, "m", "k"));
+
+    assertThat(replay.stepCount()).isEqualTo(7);
+    assertThat(replay.skippedCount()).isZero();
+    assertThat(replay.isFromCreation() && replay.isMatch()).isTrue();
+  }
+
+  @Test
+  void replayStartsAfterLostInputsAndReportsTheGap() {
+    fixture.replica.lacksInputs = _ -> true;
+    fixture.send(1, "k", "append a");
+    fixture.send(1, "k", "append b");
+    fixture.replica.lostInputsIndex = fixture.replica.log.size();
+    assertThat(fixture.getError(new ReplayInstance(1, "m", "k")))
+        .isEqualTo(ErrorCode.HISTORY_EXPIRED);
+    fixture.send(1, "k", "append c");
+
+    Replay replay = fixture.call(new ReplayInstance(1, "m", "k"));
+
+    assertThat(replay.stepCount()).isEqualTo(1);
+    assertThat(replay.skippedCount()).isEqualTo(2);
+    assertThat(!replay.isFromCreation() && replay.isMatch()).isTrue();
+  }
+
+  @Test
   void replayOfDamagedHistoryFailsInsteadOfCoveringLess() {
     fixture.send(1, "k", "append a");
     fixture.replica.damagedIndex = fixture.replica.log.size();

@@ -109,6 +109,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param isFromCreation whether history reaches the instance's creation or last reset
    * @param steps the last of the {@code stepCount} steps, as many as fit in a reply
    * @param isMatch whether every step, and the final state, equals the recorded one
+   * @param skippedCount the retained callbacks before the first step. They were not replayed,
+   *     because no reachable replica has the inputs of the last of them
    */
   record Replay(
       boolean isFromCreation,
@@ -116,7 +118,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       List<ReplayStep> steps,
       byte[] replayedState,
       byte[] storedState,
-      boolean isMatch) {}
+      boolean isMatch,
+      long skippedCount) {}
 
   /** {@code callback} is {@code message}, {@code timer} or {@code upgrade}. */
   record ReplayStep(

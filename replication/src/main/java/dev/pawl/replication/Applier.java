@@ -3,8 +3,11 @@ package dev.pawl.replication;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.StoreReader;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,6 +175,25 @@ final class Applier implements Replica {
     log.getWal().readHistory(fromIndex, visitor, () -> runIfOpen(onDone));
   }
 
+  @Override
+  public void fetchCommands(
+      List<LogPosition> positions, Predicate<byte[]> consumer, Runnable onDone) {
+    requireLeader().getFetcher().startFetch(positions, consumer, () -> runIfOpen(onDone));
+  }
+
+  LogEntry omitInputs(LogEntry entry) {
+    byte[] payload = entry.payload();
+    int length =
+        entry.type() == LogEntry.COMMAND ? stateMachine.getInputsOffset(payload) : payload.length;
+    return length == payload.length
+        ? entry
+        : new LogEntry(
+            entry.index(),
+            entry.term(),
+            LogEntry.COMMAND_WITHOUT_INPUTS,
+            Arrays.copyOf(payload, length));
+  }
+
   private <T> void readStore(Function<StoreReader.View, T> query, Consumer<T> callback) {
     group.store.read(query, result -> runIfOpen(() -> callback.accept(result)));
   }
@@ -194,7 +216,7 @@ final class Applier implements Replica {
       if (entry == null) {
         return;
       }
-      if (entry.type() == LogEntry.COMMAND && !stateMachine.apply(entry.index(), entry.payload())) {
+      if (entry.isCommand() && !stateMachine.apply(entry.index(), entry.payload())) {
         prefetchAfter(entry.index());
         return;
       }
@@ -211,8 +233,7 @@ final class Applier implements Replica {
     long lastIndex = Math.min(log.getCommitIndex(), waitingIndex + MAX_PREFETCH_ENTRY_COUNT);
     for (long index = Math.max(prefetchedIndex, waitingIndex) + 1; index <= lastIndex; index++) {
       LogEntry entry = cursor.peek(index);
-      if (entry == null
-          || (entry.type() == LogEntry.COMMAND && !stateMachine.prefetch(entry.payload()))) {
+      if (entry == null || (entry.isCommand() && !stateMachine.prefetch(entry.payload()))) {
         return;
       }
       prefetchedIndex = index;
@@ -251,7 +272,8 @@ final class Applier implements Replica {
   private Leader requireLeader() {
     if (leader == null) {
       throw new IllegalStateException(
-          "group %d: node %d proposes but does not lead".formatted(group.id, group.host.nodeId));
+          "group %d: node %d acts as the leader but does not lead"
+              .formatted(group.id, group.host.nodeId));
     }
     return leader;
   }

@@ -1,6 +1,8 @@
 package dev.pawl.replication;
 
-/** The values of {@link LogEntry#type} other than {@link LogEntry#COMMAND}. */
+/**
+ * The values of {@link LogEntry#type} other than those of {@linkplain LogEntry#isCommand commands}.
+ */
 final class EntryTypes {
   /** A leader's first entry, whose commit also commits every earlier entry. */
   static final byte TERM_START = 1;

@@ -5,6 +5,8 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.FetchRequest;
+import dev.pawl.replication.Message.FetchResponse;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
@@ -20,6 +22,7 @@ import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Decodes what {@link FrameWriter} wrote, all of it before any message is handled. */
 final class FrameReader {
@@ -103,6 +106,9 @@ final class FrameReader {
           new AppendRejected(readNonNegative(), readPosition(), readPosition());
       case FrameWriter.KEEP_ALIVE -> new KeepAlive(readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
+      case FrameWriter.FETCH_REQUEST -> readFetchRequest();
+      case FrameWriter.FETCH_RESPONSE ->
+          new FetchResponse(readFetchRequest(), readList(this::readPayload));
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
       case FrameWriter.SNAPSHOT_CHUNK ->
           new SnapshotChunk(
@@ -110,7 +116,7 @@ final class FrameReader {
               readNonNegative(),
               readPosition(),
               fields.readBoolean(),
-              readRows());
+              readList(() -> new KeyValue(readPayload(), readPayload())));
       case FrameWriter.SNAPSHOT_RESPONSE ->
           new SnapshotResponse(readNonNegative(), readNonNegative(), fields.readBoolean());
       default -> throw new MalformedDataException("unknown replication message type " + type);
@@ -139,7 +145,7 @@ final class FrameReader {
       long index = previous.index() + entries.size() + 1;
       long term = fields.readVarint();
       int type = fields.readByte();
-      if (term < minTerm || term > maxTerm || type > EntryTypes.MEMBERSHIP) {
+      if (term < minTerm || term > maxTerm || type > LogEntry.COMMAND_WITHOUT_INPUTS) {
         throw new MalformedDataException(
             "entry %d has type %d and term %d; expected a known type and a term in [%d, %d]"
                 .formatted(index, type, term, minTerm, maxTerm));
@@ -154,12 +160,20 @@ final class FrameReader {
     return entries;
   }
 
-  private List<KeyValue> readRows() {
-    List<KeyValue> rows = new ArrayList<>();
-    for (int remaining = fields.readCount(); remaining > 0; remaining--) {
-      rows.add(new KeyValue(readPayload(), readPayload()));
+  private FetchRequest readFetchRequest() {
+    List<LogPosition> positions = readList(this::readPosition);
+    if (positions.isEmpty()) {
+      throw new MalformedDataException("fetch request names no entry");
     }
-    return rows;
+    return new FetchRequest(positions);
+  }
+
+  private <T> List<T> readList(Supplier<T> readElement) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = fields.readCount(); remaining > 0; remaining--) {
+      elements.add(readElement.get());
+    }
+    return elements;
   }
 
   private byte[] readPayload() {

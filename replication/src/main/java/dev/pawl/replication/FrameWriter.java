@@ -4,6 +4,8 @@ import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.FetchRequest;
+import dev.pawl.replication.Message.FetchResponse;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
@@ -46,6 +48,8 @@ final class FrameWriter {
   static final int SNAPSHOT_RESPONSE = 9;
   static final int KEEP_ALIVE = 10;
   static final int KEEP_ALIVE_RESPONSE = 11;
+  static final int FETCH_REQUEST = 12;
+  static final int FETCH_RESPONSE = 13;
 
   private static final int HEADER_BYTES = 23;
 
@@ -128,6 +132,16 @@ final class FrameWriter {
       }
       case KeepAlive keepAlive -> fields.writeByte(KEEP_ALIVE).writeVarint(keepAlive.commitIndex());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
+      case FetchRequest request -> {
+        fields.writeByte(FETCH_REQUEST);
+        writeFetchRequest(request);
+      }
+      case FetchResponse response -> {
+        fields.writeByte(FETCH_RESPONSE);
+        writeFetchRequest(response.request());
+        fields.writeVarint(response.payloads().size());
+        response.payloads().forEach(this::writePayload);
+      }
       case TimeoutNow _ -> fields.writeByte(TIMEOUT_NOW);
       case SnapshotChunk chunk -> writeSnapshotChunk(chunk);
       case SnapshotResponse response -> {
@@ -152,6 +166,11 @@ final class FrameWriter {
       fields.writeVarint(entry.term()).writeByte(entry.type());
       writePayload(entry.payload());
     }
+  }
+
+  private void writeFetchRequest(FetchRequest request) {
+    fields.writeVarint(request.positions().size());
+    request.positions().forEach(position -> position.writeTo(fields));
   }
 
   private void writeSnapshotChunk(SnapshotChunk chunk) {

@@ -3,6 +3,8 @@ package dev.pawl.replication;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.FetchRequest;
+import dev.pawl.replication.Message.FetchResponse;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
@@ -13,6 +15,7 @@ import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.replication.Message.TimeoutNow;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.SnapshotStore;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +47,7 @@ final class Group {
   final Recovery recovery;
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
+  private final FetchService fetchService = new FetchService(this);
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
@@ -142,10 +146,15 @@ final class Group {
     switch (message) {
       case PollRequest request -> onPollRequest(envelope, request);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
+      case FetchRequest request -> fetchService.onRequest(envelope, request);
       case VoteRequest request -> election.onVoteRequest(envelope, request);
       case VoteResponse response -> election.onVoteResponse(envelope, response);
       case Append _, KeepAlive _, SnapshotChunk _, TimeoutNow _ -> onLeaderMessage(envelope);
-      case AppendAccepted _, AppendRejected _, KeepAliveResponse _, SnapshotResponse _ -> {
+      case AppendAccepted _,
+          AppendRejected _,
+          KeepAliveResponse _,
+          SnapshotResponse _,
+          FetchResponse _ -> {
         if (leader != null && envelope.term() == getTerm()) {
           leader.onResponse(envelope);
         }
@@ -258,6 +267,11 @@ final class Group {
     if (applier != null) {
       applier.proposePending();
     }
+  }
+
+  /** Returns {@code entry}, which is committed, as a replica that only applies it needs it. */
+  LogEntry omitInputs(LogEntry entry) {
+    return Objects.requireNonNull(applier).omitInputs(entry);
   }
 
   void proposeMembership(Membership membership) {

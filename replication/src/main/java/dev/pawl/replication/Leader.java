@@ -25,7 +25,12 @@ final class Leader {
   private final Map<Integer, Replicator> replicatorsByNodeId = new LinkedHashMap<>();
   private final Handover handover;
   private final MembershipChange membershipChange;
+  private final EntryFetcher fetcher;
   private final long firstIndex;
+
+  /** Present while a partition has three voters, this replica among them. */
+  private @Nullable Deferral deferral;
+
   private long uncommittedBytes;
   private long confirmationRound;
   private boolean isConfirmationDue;
@@ -45,6 +50,7 @@ final class Leader {
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
     handover = new Handover(group, this);
+    fetcher = new EntryFetcher(group, replicatorsByNodeId.values());
     membershipChange = new MembershipChange(group, this);
     updateReplicators(firstIndex);
     QuorumRules rules = group.quorumRules;
@@ -67,6 +73,10 @@ final class Leader {
         && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
         && host.storage.hasFreeSpace();
+  }
+
+  EntryFetcher getFetcher() {
+    return fetcher;
   }
 
   Handover getHandover() {
@@ -106,13 +116,16 @@ final class Leader {
   /** Commits what a quorum holds durably, which need not include this replica. */
   void advanceCommitIndex() {
     long index = getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
-    if (index < firstIndex) {
+    if (index < firstIndex || index <= log.getCommitIndex()) {
       return;
     }
     for (long i = Math.max(firstIndex, log.getCommitIndex() + 1); i <= index; i++) {
       uncommittedBytes -= EntryCache.getSizeBytes(Objects.requireNonNull(log.getCache().get(i)));
     }
     log.advanceCommitIndex(index);
+    if (deferral != null) {
+      deferral.onCommitAdvanced();
+    }
   }
 
   /** Returns whether {@code nodeId} receives new entries, and lags by less than two heartbeats. */
@@ -139,7 +152,9 @@ final class Leader {
 
   void onResponse(Envelope envelope) {
     Replicator replicator = replicatorsByNodeId.get(envelope.senderId());
-    if (replicator != null) {
+    if (envelope.message() instanceof Message.FetchResponse response) {
+      fetcher.onResponse(envelope.senderId(), response);
+    } else if (replicator != null) {
       replicator.onResponse(envelope);
     }
   }
@@ -155,6 +170,7 @@ final class Leader {
   boolean isIdle() {
     if (caughtUpIndex != log.getLastIndex()
         || !group.isServing()
+        || !fetcher.isIdle()
         || !membershipChange.isFinished()) {
       return false;
     }
@@ -190,9 +206,15 @@ final class Leader {
       confirmationRound++;
       requestVoterHeartbeats();
     }
-    for (Replicator replicator : replicatorsByNodeId.values()) {
-      replicator.process(confirmationRound);
+    if (deferral != null) {
+      deferral.process();
     }
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      boolean isDeferred =
+          deferral != null && deferral.isDeferred(replicator) && !handover.isInProgress();
+      replicator.process(confirmationRound, isDeferred);
+    }
+    fetcher.process();
   }
 
   /** Returns the last entry that no follower needs from the cache. */
@@ -280,5 +302,22 @@ final class Leader {
     for (int followerId : followerIds) {
       replicatorsByNodeId.computeIfAbsent(followerId, id -> new Replicator(group, id, nextIndex));
     }
+    deferral = createDeferral(log.getMembership());
+  }
+
+  private @Nullable Deferral createDeferral(Membership membership) {
+    List<Integer> voterIds = membership.voters();
+    if (group.id == ReplicaHost.CATALOG_GROUP_ID
+        || membership.isJoint()
+        || voterIds.size() != 3
+        || !voterIds.contains(host.nodeId)) {
+      return null;
+    }
+    return new Deferral(
+        group,
+        voterIds.stream()
+            .filter(id -> id != host.nodeId)
+            .map(id -> Objects.requireNonNull(getReplicator(id)))
+            .toList());
   }
 }

@@ -4,7 +4,7 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 
 /** The term and index of an entry, ordered as elections order logs. */
-record LogPosition(long term, long index) {
+public record LogPosition(long term, long index) {
   static final LogPosition ZERO = new LogPosition(0, 0);
 
   boolean isBefore(LogPosition other) {

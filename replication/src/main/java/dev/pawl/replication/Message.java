@@ -102,6 +102,12 @@ sealed interface Message {
 
   record KeepAliveResponse() implements Message {}
 
+  /** Asks for one or more commands with their inputs, newest first. */
+  record FetchRequest(List<LogPosition> positions) implements Message {}
+
+  /** The first of the requested commands; none if the sender lacks the very first. */
+  record FetchResponse(FetchRequest request, List<byte[]> payloads) implements Message {}
+
   /** The leader hands over: the receiver campaigns at once, without a pre-vote. */
   record TimeoutNow() implements Message {}
 

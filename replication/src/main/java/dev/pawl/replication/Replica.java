@@ -2,6 +2,8 @@ package dev.pawl.replication;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.StoreReader;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** What a {@link StateMachine} sees of its group. No method calls back before it returns. */
 public interface Replica {
@@ -57,6 +59,16 @@ public interface Replica {
 
   StoreReader getStore();
 
-  /** See {@link GroupLog#readHistory}. */
+  /** See {@link GroupLog#readHistory}. This replica may hold commands without their inputs. */
   void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone);
+
+  /**
+   * Fetches commands with their inputs from the other replicas. Only a leader may call it, and the
+   * loss of its leadership cancels the fetch.
+   *
+   * @param positions newest first
+   * @param consumer takes each payload in that order, and returns whether to continue
+   * @param onDone also runs at the first command that no reachable replica returns
+   */
+  void fetchCommands(List<LogPosition> positions, Predicate<byte[]> consumer, Runnable onDone);
 }

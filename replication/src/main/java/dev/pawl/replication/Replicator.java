@@ -132,8 +132,13 @@ final class Replicator {
     }
   }
 
-  /** Sends what is due; {@code confirmationRound} is the leader's latest. */
-  void process(long confirmationRound) {
+  /**
+   * Sends what is due.
+   *
+   * @param confirmationRound the leader's latest
+   * @param isDeferred whether to send only committed entries; see {@link Deferral}
+   */
+  void process(long confirmationRound, boolean isDeferred) {
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
@@ -141,8 +146,9 @@ final class Replicator {
       }
     }
     boolean hasMore = isStreaming();
-    while (hasMore && nextIndex <= log.getLastIndex() && window.hasRoom()) {
-      hasMore = trySendEntries(confirmationRound);
+    long lastIndex = isDeferred ? log.getCommitIndex() : log.getLastIndex();
+    while (hasMore && nextIndex <= lastIndex && window.hasRoom()) {
+      hasMore = trySendEntries(lastIndex, confirmationRound);
     }
     boolean isCommitDue =
         group.id == ReplicaHost.CATALOG_GROUP_ID
@@ -249,21 +255,20 @@ final class Replicator {
   }
 
   /** Returns false if the next entry is not in memory. */
-  private boolean trySendEntries(long confirmationRound) {
+  private boolean trySendEntries(long lastIndex, long confirmationRound) {
     if (nextIndex <= log.getBaseIndex() || cursor.isMissing(nextIndex)) {
       startSnapshot(false);
       return false;
     }
     List<LogEntry> entries = new ArrayList<>();
     int sizeBytes = 0;
-    long lastIndex = log.getLastIndex();
     for (long index = nextIndex; index <= lastIndex && sizeBytes < host.chunkBytes; index++) {
       LogEntry entry = cursor.get(index);
       if (entry == null) {
         break;
       }
-      entries.add(entry);
-      sizeBytes += EntryCache.getSizeBytes(entry);
+      entries.add(mayOmitInputs(index) ? group.omitInputs(entry) : entry);
+      sizeBytes += EntryCache.getSizeBytes(entries.getLast());
     }
     if (entries.isEmpty()) {
       return false;
@@ -272,6 +277,14 @@ final class Replicator {
     nextIndex += entries.size();
     window.add(nextIndex - 1, sizeBytes);
     return true;
+  }
+
+  /**
+   * Uncommitted entries are always sent whole, so the majority that commits an entry has its
+   * inputs. A recovering follower gets them anyway: it may be replacing one of those copies.
+   */
+  private boolean mayOmitInputs(long index) {
+    return index <= log.getCommitIndex() && isNormal && log.getMembership().voters().size() > 2;
   }
 
   private void sendAppend(List<LogEntry> entries, long confirmationRound) {

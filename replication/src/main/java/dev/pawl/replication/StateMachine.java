@@ -30,6 +30,14 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Returns where a command's inputs start: the suffix that only replay reads. Once the command is
+   * committed, a follower may receive and apply the bytes before that alone.
+   */
+  default int getInputsOffset(byte[] payload) {
+    return payload.length;
+  }
+
   /** This replica leads, its term's first entry is committed, and every entry is applied. */
   void onLeadershipGained();
 

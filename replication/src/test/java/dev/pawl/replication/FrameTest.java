@@ -7,6 +7,8 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.replication.Message.Append;
 import dev.pawl.replication.Message.AppendAccepted;
 import dev.pawl.replication.Message.AppendRejected;
+import dev.pawl.replication.Message.FetchRequest;
+import dev.pawl.replication.Message.FetchResponse;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.PollRequest;
@@ -52,6 +54,8 @@ class FrameTest {
           new KeepAlive(16),
           new KeepAliveResponse(),
           new TimeoutNow(),
+          new FetchRequest(List.of(POSITION)),
+          new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),
           new SnapshotChunk(
               12, 13, POSITION, true, List.of(new KeyValue(new byte[] {4}, new byte[] {5, 6}))),
           new SnapshotResponse(14, 15, true));

@@ -19,6 +19,7 @@ final class GroupChecker {
   /** What clients had seen when a read started. */
   record ReadStart(long historyEpoch, long commandCount) {}
 
+  final InputChecker inputs;
   private final int groupId;
   private final NavigableMap<Long, History> historiesByFirstEpoch =
       new TreeMap<>(Map.of(0L, new History()));
@@ -31,6 +32,7 @@ final class GroupChecker {
 
   GroupChecker(int groupId) {
     this.groupId = groupId;
+    inputs = new InputChecker(groupId);
   }
 
   /** Returns the number of commands up to the last one that any client saw in the newest epoch. */

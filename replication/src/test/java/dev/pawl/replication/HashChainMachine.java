@@ -124,7 +124,7 @@ final class HashChainMachine implements StateMachine {
     blockedIndex = 0;
     WireReader reader = new WireReader(payload);
     require(reader.readLong() == hash, "entry " + index + " was proposed on another state");
-    while (reader.hasRemaining()) {
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
       execute(reader.readLong());
     }
     checker.checkEpochs(replica.getHistoryEpochs());
@@ -133,6 +133,11 @@ final class HashChainMachine implements StateMachine {
       checker.checkCommittedEntry(replica.getHistoryEpoch(), index, hash);
     }
     return true;
+  }
+
+  @Override
+  public int getInputsOffset(byte[] payload) {
+    return payload.length - Long.BYTES;
   }
 
   @Override
@@ -150,13 +155,21 @@ final class HashChainMachine implements StateMachine {
       return;
     }
     WireWriter writer = new WireWriter().writeLong(hashBeforePending);
+    writer.writeInt(pendingCommands.size());
     pendingCommands.forEach(writer::writeLong);
     pendingCommands.clear();
-    long index = replica.propose(writer.toByteArray());
+    // The resulting hash stands in for the inputs.
+    byte[] payload = writer.writeLong(hash).toByteArray();
+    long index = replica.propose(payload);
+    InputChecker.Proposal proposal = checker.inputs.createProposal(index, payload);
     long proposedHash = hash;
     long epoch = replica.getHistoryEpoch();
     replica.afterCommit(
-        createAction(() -> checker.checkCommittedEntry(epoch, index, proposedHash)));
+        createAction(
+            () -> {
+              checker.checkCommittedEntry(epoch, index, proposedHash);
+              checker.inputs.onAcknowledged(proposal);
+            }));
   }
 
   @Override

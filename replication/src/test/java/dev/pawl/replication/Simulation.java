@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import dev.pawl.storage.simulated.SimulatedDisk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -89,6 +90,20 @@ final class Simulation {
     demandProgress();
   }
 
+  /** Like {@link #run}, with history that never expires, so that all inputs can be counted. */
+  void runAndCheckInputs() {
+    for (TestNode node : cluster.getNodes()) {
+      node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofDays(1), 256 << 20));
+      node.restart();
+    }
+    run();
+    placements.forEach(it -> getInputChecker(it).checkCopies(cluster.getNodes()));
+  }
+
+  private InputChecker getInputChecker(TestPlacement placement) {
+    return cluster.getChecker(placement.groupId()).inputs;
+  }
+
   private void demandProgress() {
     cluster.network.heal();
     stepUntil("every move completes and every replica is normal", true, this::isSettled);
@@ -147,6 +162,9 @@ final class Simulation {
                   node,
                   TestCluster.getIds(cluster.getNodes()),
                   operator != null && hasStarted(placement)));
+      placements.stream()
+          .filter(it -> !node.hasGroup(it.groupId()))
+          .forEach(it -> getInputChecker(it).onDataLost(node.id));
     }
     damagedNodes.removeIf(this::isRecovered);
     cluster.runFor(random.nextInt(20));
@@ -235,6 +253,7 @@ final class Simulation {
       return;
     }
     damagedNodes.add(node);
+    placements.forEach(it -> getInputChecker(it).onDataLost(node.id));
     List<SimulatedDisk.Copy> copies = diskCopiesByNodeId.get(node.id);
     if (copies == null || random.nextInt(4) == 0) {
       node.restartWithEmptyDisk();

@@ -2,7 +2,9 @@ package dev.pawl.replication;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,13 +15,22 @@ class SimulationTest {
   @ParameterizedTest(name = "losesMajorities={0}")
   @ValueSource(booleans = {false, true})
   void keepsInvariantsAndRecoversUnderRandomFaults(boolean losesMajorities) {
+    runSeeds(300, seed -> new Simulation(seed, losesMajorities).run());
+  }
+
+  @Test
+  void acknowledgedInputsSurviveTheLossOfAnyOneDisk() {
+    runSeeds(40, seed -> new Simulation(seed, false).runAndCheckInputs());
+  }
+
+  private static void runSeeds(long defaultSeedCount, LongConsumer simulation) {
     long firstSeed = Long.getLong("pawl.firstSeed", 0);
-    long seedCount = Long.getLong("pawl.seedCount", 300);
+    long seedCount = Long.getLong("pawl.seedCount", defaultSeedCount);
 
     List<AssertionError> failures =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
-            .mapToObj(seed -> runSeed(seed, losesMajorities))
+            .mapToObj(seed -> runSeed(seed, simulation))
             .flatMap(Optional::stream)
             .toList();
 
@@ -31,9 +42,9 @@ class SimulationTest {
     }
   }
 
-  private static Optional<AssertionError> runSeed(long seed, boolean losesMajorities) {
+  private static Optional<AssertionError> runSeed(long seed, LongConsumer simulation) {
     try {
-      new Simulation(seed, losesMajorities).run();
+      simulation.accept(seed);
       return Optional.empty();
     } catch (AssertionError | RuntimeException e) {
       return Optional.of(new AssertionError("seed " + seed, e));

@@ -1,11 +1,15 @@
 package dev.pawl.replication;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** One simulated process with one event loop, and its disk. */
 final class TestNode implements Clock, ReplicaListener {
@@ -155,6 +159,28 @@ final class TestNode implements Clock, ReplicaListener {
   /** Runs {@code action} once everything that the node has logged so far is durable. */
   void afterSync(Runnable action) {
     execute(() -> storage.sync(action));
+  }
+
+  /** Runs the cluster while it reads an entry of the log or its history; null if there is none. */
+  LogEntry readEntry(int groupId, long index) {
+    AtomicReference<LogEntry> result = new AtomicReference<>();
+    AtomicBoolean isDone = new AtomicBoolean();
+    GroupLog.HistoryVisitor visitor =
+        new GroupLog.HistoryVisitor() {
+          @Override
+          public boolean visit(LogEntry entry) {
+            result.set(entry);
+            return false;
+          }
+
+          @Override
+          public void onDamage(String description) {
+            throw new AssertionError(description);
+          }
+        };
+    storage.openLog(groupId).readHistory(index, visitor, () -> isDone.set(true));
+    cluster.waitUntil("entry " + index + " is read", isDone::get);
+    return result.get();
   }
 
   void receiveFrame(int senderId, byte[] frame) {

@@ -31,7 +31,10 @@ public interface GroupLog {
    */
   void append(LogEntry entry);
 
-  /** Drops all entries and history, and sets the base, as after a snapshot. */
+  /**
+   * Empties the log and sets its base, as after a snapshot. The entries before {@code baseIndex}
+   * stay as history. A gap separates them from later entries, since they may not have committed.
+   */
   void reset(long baseIndex, long baseTerm);
 
   /** Declares that the state store durably covers the entries up to {@code index}. */
@@ -60,8 +63,13 @@ public interface GroupLog {
 
   /** Receives history, newest entry first. */
   interface HistoryVisitor {
-    /** Returns whether to continue with the preceding entry. */
+    /** Returns whether to continue. */
     boolean visit(LogEntry entry);
+
+    /** Returns the entry to visit next. A visitor may skip entries, and with them gaps. */
+    default long getNextIndex(long visitedIndex) {
+      return visitedIndex - 1;
+    }
 
     /** Ends the visit because the next entry is retained, but damaged or unreadable. */
     void onDamage(String description);

@@ -8,4 +8,12 @@ package dev.pawl.storage;
  */
 public record LogEntry(long index, long term, byte type, byte[] payload) {
   public static final byte COMMAND = 0;
+
+  /** A committed command without its inputs: the end of its payload, which only replay reads. */
+  public static final byte COMMAND_WITHOUT_INPUTS = 3;
+
+  /** Returns whether a state machine applies this entry. */
+  public boolean isCommand() {
+    return type == COMMAND || type == COMMAND_WITHOUT_INPUTS;
+  }
 }

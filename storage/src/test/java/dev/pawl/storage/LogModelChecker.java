@@ -61,9 +61,9 @@ final class LogModelChecker {
     } else if (choice < 988) {
       checkHistory(groupId, model);
     } else if (choice < 992) {
-      model.entries.clear();
       model.lastIndex = random.nextLong(model.lastIndex + 100);
       model.releasedIndex = model.lastIndex;
+      model.entries.tailMap(model.lastIndex).clear();
       log.reset(model.lastIndex, model.term);
     } else if (choice < 994) {
       node.getStorage().deleteGroup(groupId);
@@ -107,6 +107,9 @@ final class LogModelChecker {
     List<LogEntry> entries = node.readHistory(groupId, model.lastIndex);
     checkEntries(model, model.lastIndex - entries.size() + 1, entries);
     assertThat((long) entries.size()).isGreaterThanOrEqualTo(model.lastIndex - model.releasedIndex);
+    long olderIndex = model.releasedIndex / 2;
+    List<LogEntry> olderEntries = node.readHistory(groupId, olderIndex);
+    checkEntries(model, olderIndex - olderEntries.size() + 1, olderEntries);
   }
 
   private static void checkEntries(Model model, long firstIndex, List<LogEntry> entries) {

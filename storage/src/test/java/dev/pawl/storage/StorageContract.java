@@ -99,7 +99,7 @@ abstract class StorageContract<N extends TestNode> {
   }
 
   @Test
-  void resetDropsEntriesAndHistoryButKeepsHardState() {
+  void resetEmptiesTheLogButKeepsHardStateAndHistoryBehindAGap() {
     node.appendEntries(1, 1, 10, 10);
     node.getLog(1).saveHardState(encodeText("vote"));
     node.getLog(1).reset(5, 3);
@@ -113,6 +113,8 @@ abstract class StorageContract<N extends TestNode> {
     assertThat(node.getLog(1).getHardState()).isEqualTo(encodeText("vote"));
     assertThat(node.readEntries(1, 5, 100)).isEmpty();
     assertThat(node.readHistory(1, 6)).extracting(LogEntry::index).containsExactly(6L);
+    assertThat(node.readHistory(1, 5)).isEmpty();
+    assertThat(node.readHistory(1, 4)).extracting(LogEntry::index).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test

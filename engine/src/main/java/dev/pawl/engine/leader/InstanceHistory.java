@@ -7,6 +7,7 @@ import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.replication.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayDeque;
@@ -17,11 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects an instance's checkpoints from the partition's retained log, newest first, back to its
- * creation or reset. It runs on a background thread, and is read only after that ends.
+ * creation or reset. It visits the local history on a background thread. The loop then adds the
+ * entries that this replica holds without their inputs, and calls {@link #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
   /** One recorded callback. */
   record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {}
+
+  /** The instance's part of one entry. {@code checkpoints} is empty if it lacks its inputs. */
+  private record EntryPart(LogPosition position, int callbackCount, List<Checkpoint> checkpoints) {
+    boolean hasInputs() {
+      return !checkpoints.isEmpty();
+    }
+  }
 
   private static final int MAX_BYTES = 32 << 20;
   private static final int CHECKPOINT_OVERHEAD_BYTES = 256;
@@ -30,8 +39,14 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private final Slice key;
   private final RecordCursor cursor = new RecordCursor();
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+
+  /** Newest first. */
+  private final Deque<EntryPart> pendingParts = new ArrayDeque<>();
+
   private boolean isFromCreation;
-  private long sizeBytes;
+  private long skippedCount;
+  private long visitedBytes;
+  private long collectedBytes;
   private @Nullable String damage;
 
   InstanceHistory(int moduleId, Slice key) {
@@ -41,15 +56,69 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
 
   @Override
   public boolean visit(LogEntry entry) {
-    if (entry.type() != LogEntry.COMMAND) {
-      return true;
+    if (entry.isCommand()) {
+      LogPosition position = new LogPosition(entry.term(), entry.index());
+      EntryPart part = parseEntry(position, entry.payload(), entry.type() == LogEntry.COMMAND);
+      if (part.callbackCount() > 0) {
+        pendingParts.add(part);
+        visitedBytes += getSizeBytes(part);
+      }
     }
+    return !isFromCreation && visitedBytes < MAX_BYTES;
+  }
+
+  /** Returns the entries that must be fetched, newest first. */
+  List<LogPosition> getPositionsWithoutInputs() {
+    return pendingParts.stream().filter(it -> !it.hasInputs()).map(EntryPart::position).toList();
+  }
+
+  /** Adds the next of those entries, and returns whether there is room for more. */
+  boolean addFetchedEntry(byte[] payload) {
+    collectPartsWithInputs();
+    if (collectedBytes < MAX_BYTES) {
+      pendingParts.addFirst(parseEntry(pendingParts.remove().position(), payload, true));
+      collectPartsWithInputs();
+    }
+    return collectedBytes < MAX_BYTES;
+  }
+
+  /** Starts the history after the newest entry that still lacks its inputs. */
+  void finish() {
+    collectPartsWithInputs();
+    isFromCreation &= pendingParts.isEmpty();
+    if (collectedBytes < MAX_BYTES) {
+      skippedCount = pendingParts.stream().mapToLong(EntryPart::callbackCount).sum();
+    }
+    pendingParts.clear();
+  }
+
+  private void collectPartsWithInputs() {
+    while (collectedBytes < MAX_BYTES
+        && !pendingParts.isEmpty()
+        && pendingParts.element().hasInputs()) {
+      EntryPart part = pendingParts.remove();
+      part.checkpoints().reversed().forEach(checkpoints::addFirst);
+      collectedBytes += getSizeBytes(part);
+    }
+  }
+
+  private static long getSizeBytes(EntryPart part) {
+    return (long) CHECKPOINT_OVERHEAD_BYTES * part.callbackCount()
+        + part.checkpoints().stream()
+            .mapToInt(it -> it.effects().length + it.invocation().getInput().getLength())
+            .sum();
+  }
+
+  private EntryPart parseEntry(LogPosition position, byte[] entry, boolean hasInputs) {
     List<Checkpoint> found = new ArrayList<>();
-    byte[] payload = Format1Entry.translate(entry.payload(), 0);
+    int callbackCount = 0;
+    byte[] payload = Format1Entry.translate(entry, 0);
     cursor.openEntry(payload);
     InputCursor inputs = new InputCursor(payload);
     while (cursor.advance()) {
-      inputs.follow(cursor);
+      if (hasInputs) {
+        inputs.follow(cursor);
+      }
       if (!cursor.isInstanceRecord()
           || cursor.getModuleId() != moduleId
           || !cursor.getKey().hasSameBytes(key.getArray(), key.getOffset(), key.getLength())) {
@@ -59,22 +128,20 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
           || cursor.getGeneration() == Instances.NO_GENERATION) {
         isFromCreation = true;
         found.clear();
+        callbackCount = 0;
       }
       if (cursor.getType() == RecordType.CHECKPOINT) {
-        Checkpoint checkpoint =
-            new Checkpoint(
-                inputs.copyInvocation(cursor),
-                cursor.isTrapped(),
-                cursor.getEffects().toByteArray());
-        found.add(checkpoint);
-        sizeBytes +=
-            CHECKPOINT_OVERHEAD_BYTES
-                + checkpoint.effects().length
-                + checkpoint.invocation().getInput().getLength();
+        callbackCount++;
+        if (hasInputs) {
+          found.add(
+              new Checkpoint(
+                  inputs.copyInvocation(cursor),
+                  cursor.isTrapped(),
+                  cursor.getEffects().toByteArray()));
+        }
       }
     }
-    found.reversed().forEach(checkpoints::addFirst);
-    return !isFromCreation && sizeBytes < MAX_BYTES;
+    return new EntryPart(position, callbackCount, found);
   }
 
   @Override
@@ -89,6 +156,11 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
 
   boolean isFromCreation() {
     return isFromCreation;
+  }
+
+  /** Returns how many retained callbacks cannot be replayed for lack of inputs. */
+  long getSkippedCount() {
+    return skippedCount;
   }
 
   /** Returns the checkpoints, oldest first. */

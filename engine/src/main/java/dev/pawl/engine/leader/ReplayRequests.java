@@ -61,11 +61,7 @@ final class ReplayRequests {
               .readHistory(
                   leader.replica().getAppliedIndex(),
                   run.history,
-                  () -> {
-                    if (call.isUnanswered()) {
-                      RequestTask.submit(leader, call, stream, run::runStep);
-                    }
-                  });
+                  () -> call.runOrFail(() -> run.fetchInputs(stream)));
         });
   }
 
@@ -91,6 +87,20 @@ final class ReplayRequests {
       instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
     }
 
+    void fetchInputs(ActiveStream stream) {
+      Runnable startSteps =
+          () -> {
+            history.finish();
+            RequestTask.submit(leader, call, stream, this::runStep);
+          };
+      leader
+          .replica()
+          .fetchCommands(
+              history.getPositionsWithoutInputs(),
+              history::addFetchedEntry,
+              () -> call.runOrFail(startSteps));
+    }
+
     Task.Progress runStep(ActiveStream stream) {
       if (history.findDamage() != null) {
         throw new PawlException(
@@ -99,6 +109,12 @@ final class ReplayRequests {
                 .formatted(leader.partitionId(), history.findDamage()));
       }
       if (!history.isFromCreation() && toUndo == null) {
+        if (history.getCheckpoints().isEmpty() && history.getSkippedCount() > 0) {
+          throw new PawlException(
+              ErrorCode.HISTORY_EXPIRED,
+              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback"
+                  .formatted(leader.partitionId()));
+        }
         if (history.getCheckpoints().isEmpty()) {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
@@ -132,7 +148,8 @@ final class ReplayRequests {
               List.copyOf(steps),
               instance.getState(),
               storedState,
-              isMatch));
+              isMatch,
+              history.getSkippedCount()));
       return Task.Progress.DONE;
     }
 

@@ -76,7 +76,11 @@ public final class Format1Entry {
    * @param startPosition the partition's position before the entry, which format 1 does not store
    */
   public static byte[] translate(byte[] entry, long startPosition) {
-    return entry[0] == 1 ? new Format1Entry(entry).translateRecords(startPosition) : entry;
+    return isFormat1(entry) ? new Format1Entry(entry).translateRecords(startPosition) : entry;
+  }
+
+  public static boolean isFormat1(byte[] entry) {
+    return entry[0] == 1;
   }
 
   private byte[] translateRecords(long startPosition) {

@@ -31,7 +31,7 @@ final class EntryCursor {
   /** Returns the entry at {@code index}, or null if it is not retained. */
   @Nullable LogEntry find(long index) throws IOException {
     LogState state = group.getState();
-    if (index < state.getOldestIndex() || index > state.getLastIndex()) {
+    if (!state.hasOrdinal(index)) {
       return null;
     }
     long target = state.getOrdinal(index);

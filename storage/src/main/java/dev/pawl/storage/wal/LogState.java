@@ -22,6 +22,15 @@ final class LogState {
 
   /** Consecutive entries of one term that also have consecutive ordinals. */
   private record Run(long firstIndex, long term, long firstOrdinal) {
+    /** Returns a run of indexes that a reset has skipped. */
+    static Run createGap(long firstIndex) {
+      return new Run(firstIndex, 0, 0);
+    }
+
+    boolean isGap() {
+      return firstOrdinal == 0;
+    }
+
     long getOrdinal(long index) {
       return firstOrdinal + index - firstIndex;
     }
@@ -97,9 +106,12 @@ final class LogState {
     return releasedIndex;
   }
 
-  /** Returns the index of the oldest entry that has an ordinal; its segment may be gone. */
-  long getOldestIndex() {
-    return runs.isEmpty() ? lastIndex + 1 : runs.getFirst().firstIndex;
+  /** Returns whether {@code index} is in the log or its history; its segment may be gone. */
+  boolean hasOrdinal(long index) {
+    return !runs.isEmpty()
+        && index >= runs.getFirst().firstIndex
+        && index <= lastIndex
+        && !runs.get(findRun(index)).isGap();
   }
 
   long getTerm(long index) {
@@ -114,7 +126,7 @@ final class LogState {
   long getLastIndexUpTo(long ordinal) {
     long runEnd = lastIndex;
     for (Run run : runs.reversed()) {
-      if (run.firstOrdinal <= ordinal) {
+      if (!run.isGap() && run.firstOrdinal <= ordinal) {
         return Math.min(runEnd, run.firstIndex + ordinal - run.firstOrdinal);
       }
       runEnd = run.firstIndex - 1;
@@ -128,12 +140,11 @@ final class LogState {
       throw new IllegalArgumentException(
           "appended index " + index + " is outside [" + minIndex + ", " + (lastIndex + 1) + "]");
     }
-    while (!runs.isEmpty() && runs.getLast().firstIndex >= index) {
-      runs.removeLast();
-    }
+    removeRunsFrom(index);
     lastIndex = index;
     lastOrdinal++;
     if (runs.isEmpty()
+        || runs.getLast().isGap()
         || runs.getLast().term != term
         || runs.getLast().getOrdinal(index) != lastOrdinal) {
       runs.add(new Run(index, term, lastOrdinal));
@@ -148,7 +159,12 @@ final class LogState {
     if (newBaseIndex < 0 || newBaseIndex > MAX_INDEX / 2) {
       throw new IllegalArgumentException("base index " + newBaseIndex + " is out of range");
     }
-    runs.clear();
+    long gapIndex = Math.min(lastIndex + 1, newBaseIndex);
+    removeRunsFrom(gapIndex);
+    if (!runs.isEmpty() && !runs.getLast().isGap()) {
+      runs.add(Run.createGap(gapIndex));
+      trimHistoryBefore(gapIndex);
+    }
     baseIndex = newBaseIndex;
     baseTerm = newBaseTerm;
     lastIndex = newBaseIndex;
@@ -173,8 +189,18 @@ final class LogState {
     }
     baseTerm = getTerm(index);
     baseIndex = index;
-    runs.subList(0, Math.max(0, findRun(index) - MAX_HISTORY_RUNS)).clear();
+    trimHistoryBefore(index);
     return true;
+  }
+
+  private void removeRunsFrom(long index) {
+    while (!runs.isEmpty() && runs.getLast().firstIndex >= index) {
+      runs.removeLast();
+    }
+  }
+
+  private void trimHistoryBefore(long index) {
+    runs.subList(0, Math.max(0, findRun(index) - MAX_HISTORY_RUNS)).clear();
   }
 
   private boolean isConsistent() {
@@ -187,14 +213,15 @@ final class LogState {
     long runEnd = lastIndex;
     long maxOrdinal = lastOrdinal;
     for (Run run : runs.reversed()) {
-      if (run.firstIndex < 1
-          || run.firstIndex > runEnd
-          || run.firstOrdinal < 1
-          || run.firstOrdinal > maxOrdinal - (runEnd - run.firstIndex)) {
+      boolean isInRange =
+          run.isGap()
+              ? runEnd <= baseIndex
+              : run.firstOrdinal > 0 && run.firstOrdinal <= maxOrdinal - (runEnd - run.firstIndex);
+      if (run.firstIndex < 1 || run.firstIndex > runEnd || !isInRange) {
         return false;
       }
       runEnd = run.firstIndex - 1;
-      maxOrdinal = run.firstOrdinal - 1;
+      maxOrdinal = run.isGap() ? maxOrdinal : run.firstOrdinal - 1;
     }
     return runEnd <= baseIndex;
   }

@@ -86,7 +86,7 @@ final class WalReaders implements AutoCloseable {
               if (closed) {
                 return;
               }
-              entry = cursor.find(entry.index() - 1);
+              entry = cursor.find(visitor.getNextIndex(entry.index()));
             }
           } catch (IOException error) {
             visitor.onDamage(String.valueOf(error.getMessage()));

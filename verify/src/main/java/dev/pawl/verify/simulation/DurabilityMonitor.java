@@ -27,14 +27,21 @@ final class DurabilityMonitor {
     final long firstAppendNanos;
     final BitSet syncedNodeIds = new BitSet();
 
+    /** Those that have the entry with its inputs. A dead letter's copy serves no replay. */
+    final BitSet inputNodeIds = new BitSet();
+
     Copies(long firstAppendNanos) {
       this.firstAppendNanos = firstAppendNanos;
     }
   }
 
-  private record Append(int nodeId, int groupId, long index, long term, Copies copies) {}
+  private record Append(
+      int nodeId, int groupId, long index, long term, boolean hasInputs, Copies copies) {}
+
+  private record EntryId(int groupId, long index, long term) {}
 
   private final Environment environment;
+  private final Map<EntryId, List<Copies>> copiesByEntry = new HashMap<>();
   private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
   private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
@@ -63,6 +70,17 @@ final class DurabilityMonitor {
         nodeIds);
   }
 
+  /** Like {@link #requireDurable}, for an acknowledged message and its input. */
+  void requireDurableInput(long messageId, Object description) {
+    requireDurable(messageId, description);
+    BitSet nodeIds = Objects.requireNonNull(copiesByToken.get(messageId)).inputNodeIds;
+    Invariant.INPUTS_ON_TWO_DISKS.require(
+        nodeIds.cardinality() >= REQUIRED_COPY_COUNT,
+        "%s was acknowledged when only nodes %s had fsynced its input",
+        description,
+        nodeIds);
+  }
+
   /** Returns when a leader logged {@code token}, which {@link #requireDurable} has accepted. */
   long getFirstAppendNanos(long token) {
     return Objects.requireNonNull(copiesByToken.get(token)).firstAppendNanos;
@@ -71,6 +89,9 @@ final class DurabilityMonitor {
   private void markSynced(Append append) {
     unsyncedAppends.remove(append);
     append.copies().syncedNodeIds.set(append.nodeId());
+    if (append.hasInputs()) {
+      append.copies().inputNodeIds.set(append.nodeId());
+    }
   }
 
   private final class MonitoredStorage implements Storage {
@@ -98,7 +119,7 @@ final class DurabilityMonitor {
           markSynced(append);
         }
       }
-      return new MonitoredLog(log, entry -> findTokens(groupId, entry));
+      return new MonitoredLog(log, entry -> recordAppend(groupId, entry));
     }
 
     @Override
@@ -112,18 +133,29 @@ final class DurabilityMonitor {
           });
     }
 
-    private void findTokens(int groupId, LogEntry entry) {
-      byte[] payload = entry.payload();
+    private void recordAppend(int groupId, LogEntry entry) {
+      // An entry without inputs stands for the messages that its leader's copy names.
+      List<Copies> entryCopies =
+          copiesByEntry.computeIfAbsent(
+              new EntryId(groupId, entry.index(), entry.term()), _ -> findCopies(entry.payload()));
+      boolean hasInputs = entry.type() == LogEntry.COMMAND;
+      for (Copies copies : entryCopies) {
+        Append append = new Append(nodeId, groupId, entry.index(), entry.term(), hasInputs, copies);
+        appendsSinceSync.add(append);
+        unsyncedAppends.add(append);
+      }
+    }
+
+    private List<Copies> findCopies(byte[] payload) {
+      List<Copies> found = new ArrayList<>();
       for (int offset = 0; offset + 2 * Long.BYTES <= payload.length; offset++) {
         if (Bytes.getLong(payload, offset) == MARKER) {
           long token = Bytes.getLong(payload, offset + Long.BYTES);
-          Copies copies =
-              copiesByToken.computeIfAbsent(token, _ -> new Copies(environment.getNowNanos()));
-          Append append = new Append(nodeId, groupId, entry.index(), entry.term(), copies);
-          appendsSinceSync.add(append);
-          unsyncedAppends.add(append);
+          found.add(
+              copiesByToken.computeIfAbsent(token, _ -> new Copies(environment.getNowNanos())));
         }
       }
+      return found;
     }
 
     @Override

@@ -21,6 +21,8 @@ public enum Invariant {
   P4_STABLE_OUTPUT_IDS,
   /** No acknowledgement or output leaves before two nodes have fsynced it. */
   P5_DURABLE_BEFORE_RELEASE,
+  /** An acknowledged message's input is on two disks, so it survives the loss of any one. */
+  INPUTS_ON_TWO_DISKS,
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,

@@ -1,0 +1,122 @@
+package dev.pawl.replication;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the follower of three voters that receives entries only once they are committed, and so
+ * without their inputs. No guarantee depends on the choice: a commit needs a majority either way.
+ *
+ * <p>During a <i>trial</i>, both followers receive every entry at once. The one that more of its
+ * commits did not need is then deferred, until the next trial. That starts periodically, and as
+ * soon as an entry has been on only one disk for the fallback timeout.
+ */
+final class Deferral {
+  private static final long FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long TRIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long TRIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Group group;
+  private final HostContext host;
+  private final ReplicaLog log;
+  private final Replicator first;
+  private final Replicator second;
+  private @Nullable Replicator deferred;
+
+  /** The end of the current trial or deferral. */
+  private long periodEndNanos;
+
+  /** The trial's commits that {@link #first} missed, minus those that {@link #second} missed. */
+  private int missedCommitDifference;
+
+  private boolean hasTrialCommit;
+
+  /** An entry that is on one disk, and must commit by {@link #fallbackNanos}. */
+  private long awaitedIndex;
+
+  private long fallbackNanos;
+
+  /** {@code followers} are the two other voters, in the order in which they campaign. */
+  Deferral(Group group, List<Replicator> followers) {
+    this.group = group;
+    host = group.host;
+    log = group.log;
+    first = followers.getFirst();
+    second = followers.getLast();
+    startTrial();
+  }
+
+  boolean isDeferred(Replicator follower) {
+    return follower.equals(deferred);
+  }
+
+  void onCommitAdvanced() {
+    if (deferred == null) {
+      hasTrialCommit = true;
+      missedCommitDifference += Boolean.compare(hasMissedCommit(first), hasMissedCommit(second));
+    }
+  }
+
+  void process() {
+    if (deferred == null && hasTrialCommit && host.getNowNanos() >= periodEndNanos) {
+      finishTrial();
+    }
+    if (deferred == null) {
+      return;
+    }
+    Replicator immediate = getOther(deferred);
+    if (!immediate.isStreaming()
+        || !immediate.isNormal()
+        || host.getNowNanos() >= periodEndNanos
+        || pollFallbackTimeout(immediate)) {
+      startTrial();
+    }
+  }
+
+  private void startTrial() {
+    deferred = null;
+    periodEndNanos = host.getNowNanos() + TRIAL_NANOS;
+    missedCommitDifference = 0;
+    hasTrialCommit = false;
+    awaitedIndex = 0;
+  }
+
+  /** If the leader's own disk is the slow one, commits need both followers. */
+  private void finishTrial() {
+    Replicator slower = missedCommitDifference > 0 ? first : second;
+    long localLagNanos =
+        host.walSyncer.getDelayNanos() - host.peers.get(slower.nodeId).syncDelayNanos;
+    if (localLagNanos > FALLBACK_TIMEOUT_NANOS / 2) {
+      startTrial();
+    } else {
+      deferred = slower;
+      // The jitter keeps the groups' trials, and their extra writes, from coinciding.
+      periodEndNanos =
+          host.getNowNanos() + host.random.nextLong(TRIAL_INTERVAL_NANOS / 2, TRIAL_INTERVAL_NANOS);
+    }
+  }
+
+  /**
+   * The timeout starts at an entry's first sync, not at its append. If all disks are slow, a third
+   * copy would only add to their load.
+   */
+  private boolean pollFallbackTimeout(Replicator immediate) {
+    if (awaitedIndex <= log.getCommitIndex()) {
+      awaitedIndex = Math.max(log.getDurableIndex(), immediate.getMatchIndex());
+      fallbackNanos = host.getNowNanos() + FALLBACK_TIMEOUT_NANOS;
+    }
+    if (awaitedIndex > log.getCommitIndex()) {
+      host.scheduler.wakeAt(group, fallbackNanos);
+    }
+    return host.getNowNanos() >= fallbackNanos;
+  }
+
+  private boolean hasMissedCommit(Replicator follower) {
+    return !follower.isNormal() || follower.getMatchIndex() < log.getCommitIndex();
+  }
+
+  private Replicator getOther(Replicator follower) {
+    return follower.equals(first) ? second : first;
+  }
+}
