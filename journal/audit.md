@@ -289,3 +289,18 @@ predicts exactly that, a test rejects the second conversion, and the manual says
 
 **HTTP is slow beside one cut link.** A node does not relay its HTTP requests through a peer, so those that need the unreachable node time out. The senders, which draw a node for each batch,
 fell from about 25 batches a second to 3 to 5. No promise covers this.
+
+### The run after the last fixes
+
+Run 8 checked `0b0103e` on the same setup, for 240 s, with 13 faults in this order: a cut link; one node's packets are lost; power loss of one; a pause of 12 s; one is isolated;
+one hears no peer; one loses power and returns empty; a 3 to 2 split; all are paused; all lose power; one reaches only one peer; one is isolated; a pause of 4 s.
+
+| | Run 8 |
+|---|---|
+| Java sources' messages: applied; duplicate; rejected; unknown | 3,061,702; 88,102; 73,211; 42,028 |
+| HTTP batches; timers | 6,130; 352,295 |
+| Outputs, the same for both readers | 8,694,415 |
+| Scenarios: stream; access; quotas; subscriptions | 69; 309; 175; 144 |
+| **Violations** | **0** |
+
+No node logged an error. The run precedes the pipelined WAL, chunked intake and inputs on two replicas, so it says nothing about them.
