@@ -15,4 +15,12 @@ public interface ClientSession {
   void send(byte[] frame);
 
   boolean isOpen();
+
+  /** Reports that an event loop has taken a frame of this session from its queue. */
+  default void releaseFrame(byte[] frame) {}
+
+  /** Charges the tenant for a call's reply until it is written, or returns the refusal. */
+  default @Nullable Failure reserveReply(long requestId, long sizeBytes) {
+    return null;
+  }
 }

@@ -2,6 +2,8 @@ package dev.pawl.sandbox;
 
 import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 
+import java.util.Arrays;
+
 /**
  * A module's code and initial state. No array is modified after construction.
  *
@@ -27,6 +29,8 @@ record CompiledModule(
     int[][] tables,
     byte[][] dataSegments)
     implements GuestModule {
+  /** The header of an array, and the reference to it. */
+  private static final long ARRAY_BYTES = 24;
 
   @Override
   public boolean hasCallback(Callback callback) {
@@ -36,6 +40,17 @@ record CompiledModule(
   @Override
   public int getImageBytes() {
     return image.getContentBytes();
+  }
+
+  @Override
+  public long getLoadedBytes() {
+    return (long) Long.BYTES * (code.length + globals.length)
+        + (long) Integer.BYTES * functionTypeIds.length
+        + getImageBytes()
+        + Arrays.stream(tables)
+            .mapToLong(table -> ARRAY_BYTES + (long) Integer.BYTES * table.length)
+            .sum()
+        + Arrays.stream(dataSegments).mapToLong(segment -> ARRAY_BYTES + segment.length).sum();
   }
 
   @Override

@@ -10,6 +10,11 @@ public interface GuestModule {
     return 0;
   }
 
+  /** Returns the approximate memory that the module takes, with its image. */
+  default long getLoadedBytes() {
+    return 0;
+  }
+
   /** Reads the objects that a callback starts with, to bring them into the CPU cache. */
   default int touch() {
     return 0;

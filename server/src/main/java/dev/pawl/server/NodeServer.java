@@ -7,11 +7,13 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.protocol.Pool;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.core.LoopResources;
@@ -54,6 +56,7 @@ final class NodeServer implements AutoCloseable {
 
   private final NodeConfig config;
   private final Clock clock;
+  private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory());
   private final List<EventLoop> loops;
   private final Transport transport;
   private final NodeStorage storage;
@@ -70,7 +73,7 @@ final class NodeServer implements AutoCloseable {
                     new EventLoop(
                         "pawl-loop-" + index, index != Loops.CONTROL_LOOP_INDEX, onFatalError))
             .toList();
-    transport = new Transport(createTransportConfig(config), loops);
+    transport = new Transport(createTransportConfig(config), pools, loops);
     config.peers().forEach(transport::setPeerAddress);
     try {
       storage =
@@ -122,7 +125,8 @@ final class NodeServer implements AutoCloseable {
     }
     Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      new HttpServer(config, node, loops, storage).listen(transport.getSockets(), httpAddress);
+      new HttpServer(config, node, loops, storage, pools)
+          .listen(transport.getSockets(), httpAddress);
     }
     LOG.info(
         "Node {} listens on {} {} TLS, with {} loops, {} MiB of memory and its data in {}",
@@ -212,6 +216,11 @@ final class NodeServer implements AutoCloseable {
     @Override
     public Executor getBackgroundExecutor() {
       return backgroundExecutor;
+    }
+
+    @Override
+    public Pool getModulePool() {
+      return pools.modules();
     }
 
     @Override

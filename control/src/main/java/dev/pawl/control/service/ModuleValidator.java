@@ -5,7 +5,9 @@ import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
@@ -29,7 +31,7 @@ public final class ModuleValidator {
   record ValidModule(BinaryRow binary, VersionRules.Code code) {}
 
   private record Upload(
-      byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {}
+      int tenantId, byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {}
 
   /** A tenant's deployments that have no answer yet. */
   private static final class Backlog {
@@ -38,12 +40,16 @@ public final class ModuleValidator {
   }
 
   private final GuestRuntime runtime;
+  private final Pool pool;
   private final Executor backgroundExecutor;
   private final Executor loopExecutor;
   private final Map<Integer, Backlog> backlogsByTenant = new HashMap<>();
 
-  public ModuleValidator(GuestRuntime runtime, Executor backgroundExecutor, Executor loopExecutor) {
+  /** Every node loads every module, so a deploy must fit in {@code pool}. */
+  public ModuleValidator(
+      GuestRuntime runtime, Pool pool, Executor backgroundExecutor, Executor loopExecutor) {
     this.runtime = runtime;
+    this.pool = pool;
     this.backgroundExecutor = backgroundExecutor;
     this.loopExecutor = loopExecutor;
   }
@@ -77,7 +83,7 @@ public final class ModuleValidator {
             backlogsByTenant.remove(tenantId);
           }
         };
-    backlog.unvalidated.add(new Upload(wasm, responder.whenAnswered(release), onValid));
+    backlog.unvalidated.add(new Upload(tenantId, wasm, responder.whenAnswered(release), onValid));
     if (backlog.unvalidated.size() == 1) {
       validateFirst(backlog.unvalidated);
     }
@@ -112,7 +118,17 @@ public final class ModuleValidator {
               ExecutionLevel.CURRENT.ordinal(),
               module.getImageBytes(),
               module.hasCallback(Callback.UPGRADE));
-      return () -> upload.onValid().accept(new ValidModule(binary, code), responder);
+      long sizeBytes = upload.wasm().length + module.getLoadedBytes();
+      Failure refusal = pool.acquireOrRefuse(upload.tenantId(), sizeBytes);
+      if (refusal != null) {
+        return () ->
+            responder.fail(
+                ErrorCode.QUOTA_EXCEEDED,
+                refusal.message() + "; remove a module, or raise memory-mib");
+      }
+      Runnable release = () -> pool.release(upload.tenantId(), sizeBytes);
+      return () ->
+          upload.onValid().accept(new ValidModule(binary, code), responder.whenAnswered(release));
     } catch (InvalidModuleException e) {
       return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {

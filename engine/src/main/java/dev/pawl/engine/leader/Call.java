@@ -16,6 +16,9 @@ final class Call {
     boolean finish(@Nullable Failure failure);
   }
 
+  /** The charge for an open call covers a smaller reply. */
+  private static final int MIN_RESERVED_BYTES = 256;
+
   private final ClientSession session;
   private final long requestId;
   private final LeaderContext leader;
@@ -40,6 +43,15 @@ final class Call {
 
   boolean isUnanswered() {
     return openCalls.contains(this);
+  }
+
+  /** Charges the caller for a large reply and its encoded copy, before they exist, or throws. */
+  void reserveReply(long sizeBytes) {
+    Failure refusal =
+        sizeBytes < MIN_RESERVED_BYTES ? null : session.reserveReply(requestId, 2 * sizeBytes);
+    if (refusal != null) {
+      throw refusal.toException();
+    }
   }
 
   /** Answers a read, once a majority confirms that this leader's state is the newest. */

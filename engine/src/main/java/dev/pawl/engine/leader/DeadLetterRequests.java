@@ -6,12 +6,15 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
 import dev.pawl.engine.state.RetainedLog;
+import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
@@ -47,6 +50,14 @@ final class DeadLetterRequests {
   }
 
   void listDeadLetters(Call call, ActiveStream stream, long cursor) {
+    StreamState held = leader.state().getStreams().find(stream.id());
+    if (held != null) {
+      // A page ends with the letter that fills it.
+      call.reserveReply(
+          Math.min(
+              held.getUsage().get(Resource.DEAD_LETTER_BYTES),
+              MAX_PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES));
+    }
     readDeadLetters(
         stream.id(),
         Math.max(0, cursor),

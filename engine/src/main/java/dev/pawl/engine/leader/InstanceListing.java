@@ -33,6 +33,7 @@ final class InstanceListing {
   Task.Progress runStep(ActiveStream stream) {
     ActiveModule module = stream.getModule(moduleName);
     if (scan.isAtEndOfBatch() || pageBytes >= MAX_PAGE_BYTES) {
+      call.reserveReply(pageBytes);
       call.replyAfterConfirmation(new InstancePage(instances, scan.createToken()));
       return Task.Progress.DONE;
     }

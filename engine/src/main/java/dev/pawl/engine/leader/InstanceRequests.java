@@ -37,8 +37,10 @@ final class InstanceRequests {
         target,
         request.module(),
         request.key(),
-        (stream, module, key, instance) ->
-            call.replyAfterConfirmation(describe(leader.state(), key, instance)));
+        (stream, module, key, instance) -> {
+          call.reserveReply(instance.length);
+          call.replyAfterConfirmation(describe(leader.state(), key, instance));
+        });
   }
 
   void changeInstance(Call call, ActiveStream target, ChangeInstance request) {

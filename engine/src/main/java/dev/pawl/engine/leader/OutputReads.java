@@ -132,6 +132,7 @@ final class OutputReads {
     Consumer<OutputPage> reply =
         isLinearizable(request) ? call::replyAfterConfirmation : call::replyAfterCommit;
     RetainedLog.Page page = listed.select(startCursor, MAX_PAGE_BYTES);
+    call.reserveReply(page.getSizeBytes());
     long lastSequence = retained.getLastSequence();
     long checkedPosition =
         startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class RetainedLog implements RowKind {
   /** The entries that follow a sequence, up to and including {@code throughSequence}. */
   public record Page(List<Retained> entries, long throughSequence) {
+    public long getSizeBytes() {
+      return entries.stream().mapToLong(Retained::getChargedBytes).sum();
+    }
+
     /** Returns the part that follows a sequence, up to the entry that reaches {@code maxBytes}. */
     public Page select(long afterSequence, long maxBytes) {
       List<Retained> selected = new ArrayList<>();

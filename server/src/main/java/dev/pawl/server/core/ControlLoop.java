@@ -155,6 +155,7 @@ final class ControlLoop implements NodeLoop {
     validator =
         new ModuleValidator(
             environment.getGuestRuntime(),
+            environment.getModulePool(),
             environment.getBackgroundExecutor(),
             resources.executor());
   }
@@ -199,6 +200,7 @@ final class ControlLoop implements NodeLoop {
   }
 
   void onClientFrame(ClientSession session, byte[] frame) {
+    session.releaseFrame(frame);
     Responder responder = Responder.of(session, frame);
     try {
       Frames.Call call = Frames.decodeRequest(frame);

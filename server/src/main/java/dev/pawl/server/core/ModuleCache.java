@@ -5,6 +5,7 @@ import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
@@ -22,8 +23,27 @@ import org.slf4j.LoggerFactory;
 final class ModuleCache implements ModuleProvider {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
 
-  private static final class Slot {
+  /** A binary that tenants share is charged to the first. */
+  private final class Slot {
+    final int tenantId;
     volatile @Nullable GuestModule module;
+    private long chargedBytes;
+    private boolean isRemoved;
+
+    Slot(int tenantId) {
+      this.tenantId = tenantId;
+    }
+
+    synchronized void setModule(GuestModule loaded, int binaryBytes) {
+      module = loaded;
+      chargedBytes = isRemoved ? 0 : binaryBytes + loaded.getLoadedBytes();
+      pool.charge(tenantId, chargedBytes);
+    }
+
+    synchronized void release() {
+      isRemoved = true;
+      pool.release(tenantId, chargedBytes);
+    }
   }
 
   private record Key(String sha256, ExecutionLevel level) {}
@@ -31,10 +51,12 @@ final class ModuleCache implements ModuleProvider {
   private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
 
   private final GuestRuntime runtime;
+  private final Pool pool;
   private final Executor backgroundExecutor;
   private final Map<Key, Slot> slotsByKey = new ConcurrentHashMap<>();
 
-  ModuleCache(GuestRuntime runtime, Executor backgroundExecutor) {
+  ModuleCache(GuestRuntime runtime, Pool pool, Executor backgroundExecutor) {
+    this.pool = pool;
     this.runtime = runtime;
     this.backgroundExecutor = backgroundExecutor;
   }
@@ -52,7 +74,7 @@ final class ModuleCache implements ModuleProvider {
     for (ModuleDefinition.Version version : stream.getVersions()) {
       Key key = new Key(version.sha256(), LEVELS[version.executionLevel()]);
       BinaryRow binary = catalog.findBinary(version.sha256());
-      Slot slot = new Slot();
+      Slot slot = new Slot(stream.definition().tenantId());
       if (binary != null && slotsByKey.putIfAbsent(key, slot) == null) {
         backgroundExecutor.execute(() -> compile(binary, key.level(), slot));
       }
@@ -61,13 +83,16 @@ final class ModuleCache implements ModuleProvider {
 
   void removeBinary(String sha256) {
     for (ExecutionLevel level : LEVELS) {
-      slotsByKey.remove(new Key(sha256, level));
+      Slot slot = slotsByKey.remove(new Key(sha256, level));
+      if (slot != null) {
+        slot.release();
+      }
     }
   }
 
   private void compile(BinaryRow binary, ExecutionLevel level, Slot slot) {
     try {
-      slot.module = runtime.load(binary.wasm(), level);
+      slot.setModule(runtime.load(binary.wasm(), level), binary.wasm().length);
     } catch (InvalidModuleException e) {
       LOG.error("This build refuses deployed module {}, so its messages wait", binary.sha256(), e);
     }

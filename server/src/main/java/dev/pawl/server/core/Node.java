@@ -46,7 +46,8 @@ public final class Node {
     }
     Clock clock = environment.getClock();
     GuestRuntime runtime = environment.getGuestRuntime();
-    ModuleCache modules = new ModuleCache(runtime, environment.getBackgroundExecutor());
+    ModuleCache modules =
+        new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
     EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
     List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {

@@ -4,6 +4,7 @@ import dev.pawl.control.node.PeerDirectory;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -16,6 +17,11 @@ public interface NodeEnvironment extends PeerDirectory {
 
   /** Returns the executor that validates and compiles modules off the loops. */
   Executor getBackgroundExecutor();
+
+  /** Returns the pool of binaries and compiled code. A simulated node has no such bound. */
+  default Pool getModulePool() {
+    return new Pool("module_bytes", Long.MAX_VALUE);
+  }
 
   /** Called on loop 0. */
   ProcessUsage getProcessUsage();

@@ -82,6 +82,7 @@ final class PartitionLoop implements NodeLoop {
   }
 
   void onClientFrame(ClientSession session, byte[] frame) {
+    session.releaseFrame(frame);
     if (Frames.getType(frame) == Frames.SEND) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }

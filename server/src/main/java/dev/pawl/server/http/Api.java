@@ -11,6 +11,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.console.ConsoleFile;
 import dev.pawl.server.core.Node;
@@ -55,7 +56,7 @@ final class Api {
   private final Metrics metrics;
   private final List<Route> routes;
 
-  Api(Node node, ClientCache clients, ReplicaSampler sampler, Metrics metrics) {
+  Api(Node node, ClientCache clients, ReplicaSampler sampler, Metrics metrics, Pool streams) {
     this.node = node;
     this.clients = clients;
     this.sampler = sampler;
@@ -68,7 +69,7 @@ final class Api {
             Route.of(
                 "GET",
                 STREAM + "/outputs",
-                bindClient(new OutputEndpoints()::streamOutputs),
+                bindClient(new OutputEndpoints(streams)::streamOutputs),
                 "subscription",
                 "follow"),
             Route.of(

@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.ClientOptions;
+import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.TlsFiles;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import java.util.function.LongSupplier;
  * bounded, and an idle one is closed. Thread-safe.
  */
 final class ClientCache {
-  private static final int MAX_CLIENTS = 128;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -35,10 +35,11 @@ final class ClientCache {
 
   private final NodeConfig config;
   private final LongSupplier clusterId;
-  private final SharedLimit activeTokens = new SharedLimit("tokens in use at once", MAX_CLIENTS);
+  private final Pool activeTokens;
   private final Map<String, Entry> entriesByToken = new HashMap<>();
 
-  ClientCache(NodeConfig config, LongSupplier clusterId) {
+  ClientCache(NodeConfig config, LongSupplier clusterId, Pool activeTokens) {
+    this.activeTokens = activeTokens;
     this.config = config;
     this.clusterId = clusterId;
   }
@@ -50,7 +51,7 @@ final class ClientCache {
       activeTokens.acquire(tenantId, 1);
     }
     if (entry == null) {
-      if (entriesByToken.size() == MAX_CLIENTS) {
+      if (entriesByToken.size() == activeTokens.getCapacity()) {
         evictLeastRecentlyUsed();
       }
       TlsFiles tls = config.tls();

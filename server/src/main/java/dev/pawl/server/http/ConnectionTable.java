@@ -2,6 +2,8 @@ package dev.pawl.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.Pools;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,16 +20,18 @@ import java.util.SequencedSet;
  * connection beyond the limit replaces the longest idle one of the owner that has the most.
  */
 final class ConnectionTable {
-  static final int MAX_CONNECTIONS = 2048;
-
-  /** Below {@link #MAX_CONNECTIONS}, so that a full table always has idle connections. */
-  static final int MAX_REQUESTS = 1536;
+  /** Above the limit on requests, so that a full table always has idle connections. */
+  static final int MAX_CONNECTIONS = Pools.MAX_HTTP_REQUESTS + 512;
 
   private static final int ANONYMOUS = -1;
 
-  private final SharedLimit requests = new SharedLimit("concurrent requests", MAX_REQUESTS);
+  private final Pool requests;
   private final Map<HttpConnection, Integer> ownerIds = new HashMap<>();
   private final Map<Integer, SequencedSet<HttpConnection>> idleByOwnerId = new HashMap<>();
+
+  ConnectionTable(Pool requests) {
+    this.requests = requests;
+  }
 
   synchronized void add(HttpConnection connection) {
     if (ownerIds.size() == MAX_CONNECTIONS) {

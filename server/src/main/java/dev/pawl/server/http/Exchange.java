@@ -7,8 +7,10 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Utf8;
+import dev.pawl.server.config.Pools;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -38,13 +40,13 @@ import org.jspecify.annotations.Nullable;
  * handler asks for it, so an unauthenticated request takes no memory for one.
  */
 final class Exchange implements AutoCloseable {
-  static final int MAX_BODY_BYTES = 8 << 20;
+  static final int MAX_BODY_BYTES = Pools.MAX_HTTP_BODY_BYTES;
 
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final HttpConnection connection;
   private final ConnectionTable connections;
-  private final SharedLimit bodyBytes;
+  private final Pool bodyBytes;
   private final HttpRequest request;
 
   /** Yields one character for each byte, since Netty's own UTF-8 decoding replaces invalid ones. */
@@ -61,7 +63,7 @@ final class Exchange implements AutoCloseable {
   private boolean isStreaming;
 
   /** Waits for the connection's next request. */
-  Exchange(HttpConnection connection, ConnectionTable connections, SharedLimit bodyBytes)
+  Exchange(HttpConnection connection, ConnectionTable connections, Pool bodyBytes)
       throws IOException {
     this.connection = connection;
     this.connections = connections;

@@ -1,7 +1,9 @@
 package dev.pawl.server.http;
 
+import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
 import dev.pawl.server.transport.Sockets;
 import dev.pawl.storage.NodeStorage;
@@ -21,29 +23,29 @@ public final class HttpServer {
   /** Holds a cursor of the largest cluster. */
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /** Request bodies may fill one part in this many of the heap. */
-  private static final int BODY_HEAP_DIVISOR = 32;
-
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Api api;
-  private final ConnectionTable connections = new ConnectionTable();
-  private final SharedLimit bodyBytes =
-      new SharedLimit(
-          "bytes of request bodies",
-          Math.max(
-              Runtime.getRuntime().maxMemory() / BODY_HEAP_DIVISOR, 2 * Exchange.MAX_BODY_BYTES));
+  private final ConnectionTable connections;
+  private final Pool bodyBytes;
 
   /** {@code loops} are the executors of the node's loops, by index. */
   public HttpServer(
-      NodeConfig config, Node node, List<? extends Executor> loops, NodeStorage storage) {
+      NodeConfig config,
+      Node node,
+      List<? extends Executor> loops,
+      NodeStorage storage,
+      Pools pools) {
+    connections = new ConnectionTable(pools.httpRequests());
+    bodyBytes = pools.httpBodies();
     ReplicaSampler sampler = new ReplicaSampler(node, loops);
     api =
         new Api(
             node,
-            new ClientCache(config, node::getClusterId),
+            new ClientCache(config, node::getClusterId, pools.httpTokens()),
             sampler,
-            new Metrics(node, loops.size(), sampler, storage));
+            new Metrics(node, loops.size(), sampler, storage, pools),
+            pools.httpStreams());
   }
 
   /** Serves {@code address} until {@code sockets} is closed. */

@@ -3,7 +3,9 @@ package dev.pawl.server.http;
 import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.metrics.TenantMetrics;
+import dev.pawl.protocol.Pool;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageMetrics;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,8 +28,9 @@ final class Metrics {
   private final List<EngineMetrics> engines;
   private final ReplicaSampler sampler;
   private final NodeStorage storage;
+  private final Pools pools;
 
-  Metrics(Node node, int loopCount, ReplicaSampler sampler, NodeStorage storage) {
+  Metrics(Node node, int loopCount, ReplicaSampler sampler, NodeStorage storage, Pools pools) {
     engines =
         IntStream.range(0, loopCount)
             .boxed()
@@ -34,6 +38,7 @@ final class Metrics {
             .toList();
     this.sampler = sampler;
     this.storage = storage;
+    this.pools = pools;
   }
 
   String formatSample() {
@@ -58,7 +63,17 @@ final class Metrics {
         sumEngines(EngineMetrics::getQueuedBytes));
     writeReplicas(text, sampler.getStatuses());
     writeStorage(text, storage.getMetrics());
+    writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
+    writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
     return text.toString();
+  }
+
+  private void writePools(
+      StringBuilder text, String name, String help, ToLongFunction<Pool> selector) {
+    writeHeader(text, name, "gauge", help);
+    for (Pool pool : pools.toList()) {
+      writeValue(text, name + "{pool=\"" + pool.getName() + "\"}", selector.applyAsLong(pool));
+    }
   }
 
   private void writeTenantCounter(

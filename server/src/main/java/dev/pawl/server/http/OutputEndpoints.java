@@ -9,6 +9,7 @@ import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.Pool;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,16 +24,13 @@ final class OutputEndpoints {
   private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
   private static final JsonFactory JSON = new JsonFactory();
 
-  private static final long BUFFER_BYTES = 8 << 20;
+  private static final long BUFFER_BYTES = 1 << 20;
 
-  /** Leaves a tenant with its share of streams some requests for sends and commits. */
-  private static final int MAX_STREAMS = ConnectionTable.MAX_REQUESTS * 2 / 3;
+  private final Pool streams;
 
-  /** A stream holds a full buffer, and as much that it is writing. Streams get half of the heap. */
-  private final SharedLimit streams =
-      new SharedLimit(
-          "output streams",
-          Math.clamp(Runtime.getRuntime().maxMemory() / 2 / (2 * BUFFER_BYTES), 1, MAX_STREAMS));
+  OutputEndpoints(Pool streams) {
+    this.streams = streams;
+  }
 
   void streamOutputs(Exchange exchange, TokenClient client) throws IOException {
     String lastEventId = exchange.findHeader("Last-Event-ID");

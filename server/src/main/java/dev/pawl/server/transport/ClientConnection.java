@@ -10,25 +10,36 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An authenticated client. The node stops reading from it while the loops are behind with its
- * requests or it is behind with its replies, and closes it if the replies to the requests that were
- * already read exceed the queue's bound. Any thread calls the {@link ClientSession} methods.
+ * An authenticated client, whose frames, calls and replies are charged to its tenant's share of the
+ * node's {@link Pools}. The node stops reading from it while its next frame does not fit or it is
+ * behind with its replies, and closes it if its unread replies exceed their bound. Any thread calls
+ * the {@link ClientSession} methods.
  */
 final class ClientConnection implements ClientSession, Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long PING_REQUEST_ID = 0;
   private static final int PING_BYTES = encodePing(PING_REQUEST_ID).length;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 200;
+  private static final int POOL_RETRY_MILLIS = 10;
+
+  /** What a queued frame costs besides its bytes, so that small frames are bounded too. */
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  /** Longer than a call waits for anything. Some calls of a closed connection get no answer. */
+  private static final int ABANDONED_CALL_MILLIS = 60_000;
 
   private static final Failure REVOKED =
       Failure.of(ErrorCode.UNAUTHENTICATED, "the token was revoked");
@@ -38,13 +49,24 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private final Channel channel;
   private final Authentication authentication;
   private final FrameQueue replies;
-  private final ReadWindow readWindow;
+  private final Pools pools;
+  private final int tenantId;
+  private final OpenCalls calls;
+
+  /** The charge for the frames that no event loop has taken yet. */
+  private final AtomicLong queuedFrameBytes = new AtomicLong();
+
+  private final AtomicBoolean isWaitingForLoops = new AtomicBoolean();
 
   /** A token may revoke itself, so these requests are answered before the connection closes. */
   private final Set<Long> unansweredChangeIds = new HashSet<>();
 
   private volatile boolean isOpen = true;
-  private boolean isHeartbeatScheduled;
+  private boolean isPaused;
+  private boolean isRetryScheduled;
+  private int retryCount;
+  private long partialFrameBytes;
+  private long unreadReplyBytes;
 
   ClientConnection(Transport transport, Connection connection, Authentication authentication) {
     this.transport = transport;
@@ -52,12 +74,9 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     this.authentication = authentication;
     channel = connection.getChannel();
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
-    readWindow =
-        new ReadWindow(
-            TransportConfig.CLIENT_READ_WINDOW_BYTES,
-            transport.getLoops(),
-            channel.eventLoop(),
-            this::updateReading);
+    pools = transport.getPools();
+    tenantId = authentication.principal().tenantId();
+    calls = new OpenCalls(pools, tenantId);
   }
 
   @Override
@@ -72,11 +91,31 @@ final class ClientConnection implements ClientSession, Connection.Listener {
 
   @Override
   public void send(byte[] frame) {
+    if (Frames.getType(frame) != Frames.SEND_RESULT) {
+      calls.markAnswered(Frames.getRequestId(frame));
+    }
     if (Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
       channel.eventLoop().execute(() -> sendCatalogAnswer(frame));
     } else if (isOpen) {
       replies.addClientFrame(frame);
     }
+    if (!isOpen) {
+      calls.releaseAnswered();
+    }
+  }
+
+  @Override
+  public void releaseFrame(byte[] frame) {
+    pools.frames().release(tenantId, frame.length + FRAME_OVERHEAD_BYTES);
+    queuedFrameBytes.addAndGet(-(frame.length + FRAME_OVERHEAD_BYTES));
+    if (isWaitingForLoops.get() && isWaitingForLoops.getAndSet(false)) {
+      channel.eventLoop().execute(this::resumeReading);
+    }
+  }
+
+  @Override
+  public @Nullable Failure reserveReply(long requestId, long sizeBytes) {
+    return calls.reserveReply(requestId, sizeBytes);
   }
 
   @Override
@@ -92,6 +131,21 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     }
   }
 
+  /** Charges a frame before it is allocated, or pauses the connection. */
+  boolean tryAdmitFrame(int length) {
+    long costBytes = (long) length + FRAME_OVERHEAD_BYTES;
+    long queuedBytes = queuedFrameBytes.get();
+    if ((queuedBytes == 0 || queuedBytes + costBytes <= TransportConfig.CLIENT_READ_WINDOW_BYTES)
+        && pools.frames().tryAcquire(tenantId, costBytes)) {
+      partialFrameBytes = costBytes;
+      return true;
+    }
+    isPaused = true;
+    isWaitingForLoops.set(true);
+    updateReading();
+    return false;
+  }
+
   @Override
   public void onFrame(byte[] frame) {
     if (frame.length < Frames.HEADER_BYTES) {
@@ -102,16 +156,39 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if (frame.length == PING_BYTES && Arrays.equals(frame, encodePing(requestId))) {
       // Answered here, so that a client does not take a busy loop for a dead node.
       sendPingReply(requestId);
-    } else if (!isOpen) {
-      replies.addClientFrame(Frames.encodeFailure(requestId, Frames.getGroupId(frame), REVOKED));
     } else {
-      if (Frames.getType(frame) == Frames.CHANGE
-          && Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
-        unansweredChangeIds.add(requestId);
+      Failure refusal = checkRequest(frame);
+      if (refusal == null) {
+        submitFrame(frame);
+        return;
       }
-      transport.getHandler().onClientFrame(this, frame);
-      readWindow.onFrameSubmitted(frame.length);
+      calls.markAnswered(requestId);
+      replies.addClientFrame(Frames.encodeFailure(requestId, Frames.getGroupId(frame), refusal));
     }
+    releasePartialFrame();
+  }
+
+  private @Nullable Failure checkRequest(byte[] frame) {
+    if (!isOpen) {
+      return REVOKED;
+    }
+    boolean isCall = Frames.getType(frame) == Frames.CALL || Frames.getType(frame) == Frames.CHANGE;
+    return isCall ? calls.openCall(frame) : null;
+  }
+
+  private void submitFrame(byte[] frame) {
+    if (Frames.getType(frame) == Frames.CHANGE
+        && Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
+      unansweredChangeIds.add(Frames.getRequestId(frame));
+    }
+    queuedFrameBytes.addAndGet(partialFrameBytes);
+    partialFrameBytes = 0;
+    transport.getHandler().onClientFrame(this, frame);
+  }
+
+  private void releasePartialFrame() {
+    pools.frames().release(tenantId, partialFrameBytes);
+    partialFrameBytes = 0;
   }
 
   @Override
@@ -123,6 +200,12 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   public void onClosed(@Nullable String failure) {
     isOpen = false;
     replies.clear();
+    releasePartialFrame();
+    chargeUnreadReplies();
+    pools.connections().release(tenantId, 1);
+    if (calls.hasUnanswered()) {
+      var _ = channel.eventLoop().schedule(calls::releaseAll, ABANDONED_CALL_MILLIS, MILLISECONDS);
+    }
     transport.removeClient(this);
     if (failure != null) {
       LOG.info("Closed the client connection from {}: {}", channel.remoteAddress(), failure);
@@ -149,32 +232,54 @@ final class ClientConnection implements ClientSession, Connection.Listener {
 
   private void writeReplies() {
     replies.writeTo(channel);
-    long maxQueuedBytes = transport.getConfig().maxQueuedBytes();
-    if (replies.getQueuedBytes() > maxQueuedBytes) {
-      connection.abort("it has not read more than " + maxQueuedBytes + " bytes of replies");
+    chargeUnreadReplies();
+    if (replies.getQueuedBytes() > transport.getConfig().maxQueuedBytes()
+        || (unreadReplyBytes > 0
+            && pools.replies().getUsedAmount() > pools.replies().getCapacity())) {
+      connection.abort("it has not read " + unreadReplyBytes + " bytes of replies");
     }
     updateReading();
   }
 
+  /** Replaces the reservations of answered calls by what the socket has not taken. */
+  private void chargeUnreadReplies() {
+    long sizeBytes =
+        channel.isWritable() || !channel.isActive()
+            ? 0
+            : replies.getQueuedBytes() + channel.bytesBeforeWritable();
+    if (sizeBytes != unreadReplyBytes) {
+      pools.replies().charge(tenantId, sizeBytes - unreadReplyBytes);
+      unreadReplyBytes = sizeBytes;
+    }
+    calls.releaseAnswered();
+  }
+
   private void updateReading() {
-    channel.config().setAutoRead(readWindow.isOpen() && channel.isWritable());
-    if (!readWindow.isOpen() && !isHeartbeatScheduled && isOpen) {
-      isHeartbeatScheduled = true;
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(this::sendHeartbeat, HEARTBEAT_INTERVAL_MILLIS, MILLISECONDS);
+    channel.config().setAutoRead(!isPaused && channel.isWritable());
+    if (isPaused && !isRetryScheduled && channel.isActive()) {
+      isRetryScheduled = true;
+      var _ = channel.eventLoop().schedule(this::retryReading, POOL_RETRY_MILLIS, MILLISECONDS);
     }
   }
 
   /**
-   * Answers the ping that backpressure may keep this node from reading. Otherwise the client would
-   * reconnect, and send everything again to a node that is already behind.
+   * Also answers the ping that the pause may keep this node from reading. Otherwise the client
+   * would reconnect, and send everything again to a node that is already behind.
    */
-  private void sendHeartbeat() {
-    isHeartbeatScheduled = false;
-    if (isOpen) {
+  private void retryReading() {
+    isRetryScheduled = false;
+    if (++retryCount % (HEARTBEAT_INTERVAL_MILLIS / POOL_RETRY_MILLIS) == 0 && isOpen) {
       sendPingReply(PING_REQUEST_ID);
+    }
+    resumeReading();
+  }
+
+  private void resumeReading() {
+    isPaused = false;
+    try {
+      connection.readFrames();
+    } catch (RuntimeException e) {
+      connection.abort(Connection.describe(e));
     }
     updateReading();
   }

@@ -9,7 +9,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -32,6 +34,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Channel channel;
   private final FrameReader reader = new FrameReader();
+  private final Queue<ByteBuf> unreadInput = new ArrayDeque<>();
   private final Future<?> handshakeTimeout;
   private @Nullable Listener listener;
   private @Nullable String failure;
@@ -86,10 +89,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-    while (failure == null && input.isReadable()) {
-      byte[] frame = reader.read(input);
+    unreadInput.add(input.retain());
+    readFrames();
+  }
+
+  /** Reads until a frame is not admitted. The listener must then stop the channel's reads. */
+  void readFrames() {
+    while (!unreadInput.isEmpty()) {
+      ByteBuf input = unreadInput.element();
+      byte[] frame = failure == null ? reader.read(input) : null;
       if (frame != null) {
         getListener().onFrame(frame);
+      } else if (failure == null && input.isReadable()) {
+        return;
+      } else {
+        unreadInput.remove().release();
       }
     }
   }
@@ -103,6 +117,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     handshakeTimeout.cancel(false);
+    unreadInput.forEach(ByteBuf::release);
+    unreadInput.clear();
     getListener().onClosed(failure);
   }
 

@@ -3,6 +3,7 @@ package dev.pawl.server.transport;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,11 @@ final class FrameReader {
   private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
   private byte @Nullable [] frame;
   private int filledBytes;
+  private IntPredicate admission = _ -> true;
 
-  void expectClientFrames(int maxFrameBytes) {
+  /** No frame is allocated until {@code admission} accepts its length. */
+  void expectClientFrames(int maxFrameBytes, IntPredicate admission) {
+    this.admission = admission;
     this.maxFrameBytes = maxFrameBytes;
   }
 
@@ -39,7 +43,7 @@ final class FrameReader {
 
   /**
    * Consumes {@code input} up to the end of the next frame, and returns that frame, or null if it
-   * is incomplete.
+   * is incomplete. It leaves input unread without returning a frame only if that is not admitted.
    *
    * @throws MalformedDataException before any allocation, if the length is out of range
    */
@@ -52,6 +56,10 @@ final class FrameReader {
       if (length == 0 || length > maxFrameBytes) {
         throw new MalformedDataException(
             "frame length %d is not in 1..%d".formatted(length, maxFrameBytes));
+      }
+      if (!admission.test((int) length)) {
+        filledBytes = headerBytes;
+        return null;
       }
       frame = new byte[(int) length];
     }

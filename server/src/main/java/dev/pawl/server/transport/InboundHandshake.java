@@ -3,6 +3,7 @@ package dev.pawl.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Hello;
@@ -96,6 +97,15 @@ final class InboundHandshake implements Connection.Listener {
 
   private void acceptClient(long requestId, Authentication authentication) {
     if (connection.getChannel().isActive()) {
+      Failure refusal =
+          transport
+              .getPools()
+              .connections()
+              .acquireOrRefuse(authentication.principal().tenantId(), 1);
+      if (refusal != null) {
+        refuseClient(requestId, refusal.toException());
+        return;
+      }
       Welcome welcome =
           new Welcome(
               transport.getConfig().nodeId(),

@@ -3,6 +3,7 @@ package dev.pawl.server.transport;
 import dev.pawl.protocol.Limits;
 import dev.pawl.replication.PeerTransport;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -31,6 +32,7 @@ public final class Transport implements AutoCloseable {
 
   private final TransportConfig config;
   private final List<? extends Executor> loops;
+  private final Pools pools;
   private final Sockets sockets;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, InboundPeer> inboundPeers = new ConcurrentHashMap<>();
@@ -40,8 +42,10 @@ public final class Transport implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** Creates a transport whose handler queues each frame on one of {@code loops}. */
-  public Transport(TransportConfig config, List<? extends Executor> loops) throws IOException {
+  public Transport(TransportConfig config, Pools pools, List<? extends Executor> loops)
+      throws IOException {
     this.config = config;
+    this.pools = pools;
     this.loops = loops;
     sockets = new Sockets(config.threadCount(), config.tls());
   }
@@ -101,6 +105,10 @@ public final class Transport implements AutoCloseable {
     return config;
   }
 
+  Pools getPools() {
+    return pools;
+  }
+
   List<? extends Executor> getLoops() {
     return loops;
   }
@@ -136,7 +144,7 @@ public final class Transport implements AutoCloseable {
 
   void acceptClient(Authentication authentication, Connection connection) {
     ClientConnection client = new ClientConnection(this, connection, authentication);
-    connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES);
+    connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES, client::tryAdmitFrame);
     connection.completeHandshake(client);
     clients.add(client);
     client.closeIfRevoked();

@@ -19,7 +19,7 @@ public record TransportConfig(
     int threadCount,
     long maxQueuedBytes,
     long handshakeTimeoutMillis) {
-  /** The size of a client connection's {@link ReadWindow}. */
+  /** The frames of one client connection that may wait for the event loops. */
   static final long CLIENT_READ_WINDOW_BYTES = 8 << 20;
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Pool;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -79,7 +80,8 @@ class RepeatedRequestTest {
     channel.writeInbound(request);
 
     Api.handle(
-        new Exchange(connection, new ConnectionTable(), new SharedLimit("bytes", 1)),
+        new Exchange(
+            connection, new ConnectionTable(new Pool("requests", 1)), new Pool("bytes", 1)),
         createFailingRoutes(code));
 
     FullHttpResponse response = channel.readOutbound();
@@ -93,7 +95,7 @@ class RepeatedRequestTest {
         _ -> {
           throw new PawlException(code, "injected failure");
         };
-    return new Api(null, null, null, null)
+    return new Api(null, null, null, null, null)
         .getRoutes().stream()
             .map(
                 route ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.pawl.protocol.Pool;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -69,7 +70,9 @@ class SlowReaderTest {
     reader.connect(listener.localAddress());
     reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
     connection = accepted.join();
-    exchange = new Exchange(connection, new ConnectionTable(), new SharedLimit("bytes", 1));
+    exchange =
+        new Exchange(
+            connection, new ConnectionTable(new Pool("requests", 1)), new Pool("bytes", 1));
   }
 
   @AfterEach

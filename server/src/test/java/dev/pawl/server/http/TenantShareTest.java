@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.server.config.Pools;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -51,7 +52,7 @@ class TenantShareTest extends HttpTestBase {
       count++;
     }
     assertThat(status).isEqualTo(TOO_MANY_REQUESTS);
-    assertThat(count).isBetween(1, ConnectionTable.MAX_REQUESTS / 2);
+    assertThat(count).isBetween(1, Pools.MAX_HTTP_REQUESTS / 2);
     other.callSuccessfully("POST", "/messages", MESSAGE);
 
     closeSockets();

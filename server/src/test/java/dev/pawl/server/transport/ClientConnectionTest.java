@@ -189,8 +189,8 @@ class ClientConnectionTest {
             });
     Thread.ofPlatform().start(writer);
 
-    assertThat(Polling.waitUntil(TIMEOUT, () -> node.clientFrames.size() >= 8)).isTrue();
-    assertThat(Polling.waitUntil(Duration.ofMillis(500), () -> node.clientFrames.size() > 10))
+    assertThat(Polling.waitUntil(TIMEOUT, () -> node.clientFrames.size() >= 7)).isTrue();
+    assertThat(Polling.waitUntil(Duration.ofMillis(500), () -> node.clientFrames.size() > 7))
         .isFalse();
     for (int heartbeatCount = 0; heartbeatCount < 2; heartbeatCount++) {
       assertThat(Frames.getType(readFrame())).isEqualTo(Frames.REPLY);

@@ -8,6 +8,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.TlsFiles;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.local.Ports;
@@ -31,6 +32,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
   final BlockingQueue<PeerFrame> peerFrames = new LinkedBlockingQueue<>();
   final BlockingQueue<ClientFrame> clientFrames = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
+  final Pools pools = Pools.divideHeap(1 << 30);
   final Address address;
   final Transport transport;
   volatile long clusterId;
@@ -42,7 +44,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
   TestNode(TransportConfig config, int loopCount) throws IOException {
     address = config.address();
     Executor loop = task -> loopExecutor.execute(task);
-    transport = new Transport(config, Collections.nCopies(loopCount, loop));
+    transport = new Transport(config, pools, Collections.nCopies(loopCount, loop));
     try {
       transport.start(this);
     } catch (IOException e) {
@@ -85,6 +87,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
 
   @Override
   public void onClientFrame(ClientSession session, byte[] frame) {
+    loopExecutor.execute(() -> session.releaseFrame(frame));
     clientFrames.add(new ClientFrame(session, frame));
   }
 

@@ -1,0 +1,32 @@
+# Pools
+
+## Problem
+
+One tenant within its default quotas could end every node of release 0.1.0. Each connection had bounds (8 MiB inbound, at least 80 MiB of replies), but nothing
+bounded the connections, or the pages being built for them, or compiled code.
+
+## Decisions
+
+The HTTP port already had the right rule, that a tenant holds no more than it leaves free. That class became `Pool`, and `Pools` sizes all of them.
+
+| Resource | Option | Verdict |
+|---|---|---|
+| Inbound frames | Refuse the frame | Rejected: the client would send it again, to a node that is behind |
+| | Grow the buffer as bytes arrive | Rejected: a client can send all but the last byte |
+| | Charge the announced length, and pause the socket | Chosen. The loop that takes the frame releases it, which replaced a barrier task through every loop for each MiB |
+| Replies | Charge when queued | Not enough: 1,500 pages of 1 MiB wait at the commit gate first |
+| | Reserve the largest page when the request arrives | Rejected: an idle long poll would hold 1.25 MiB |
+| | Reserve once the page's entries are chosen, before their bodies are read | Chosen. Open calls have another pool, or a tenant's polls could leave no room for any of their answers |
+| Compiled code | Evict and compile again | Not built: the catalog keeps every binary in memory on every node, so a deploy needs a limit anyway |
+| | Refuse the deploy | Chosen. It assumes that no node has much less memory than the catalog's leader |
+
+An event stream's buffer fell from 8 to 1 MiB. A consumer discarded the pages that did not fit and read them again, so it now reads only as many lagging partitions at once
+as its buffer holds.
+
+`ExhaustionTest` repeats the attacks on nodes of 512 MiB. Its timers and empty outputs needed no pool, since [both are stored queues](stored-queue.md).
+
+## Not done
+
+- The capacities of the pools, instances and caches add up to more than the heap, so many tenants that fill all of them at once can still end a node.
+- A frame that stalls keeps its charge until its connection closes.
+- The cost of the pools' locks at millions of messages per second is not measured.

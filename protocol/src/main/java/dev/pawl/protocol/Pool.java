@@ -1,0 +1,81 @@
+package dev.pawl.protocol;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A resource of a node that tenants share. A tenant may hold no more than it leaves free: half of
+ * the capacity when it is alone, a third when another has as much, and so on. Its first acquisition
+ * only has to fit. All cluster-wide tokens count as one tenant. Thread-safe.
+ */
+public final class Pool {
+  private final String name;
+  private final long capacity;
+  private final Map<Integer, Long> amountsByTenantId = new HashMap<>();
+  private long freeAmount;
+
+  /** {@code name} appears in metrics and refusals, and ends with the unit. */
+  public Pool(String name, long capacity) {
+    this.name = name;
+    this.capacity = capacity;
+    freeAmount = capacity;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public long getCapacity() {
+    return capacity;
+  }
+
+  public synchronized long getUsedAmount() {
+    return capacity - freeAmount;
+  }
+
+  /** Charges {@code amount}, if it is within the tenant's share. */
+  public synchronized boolean tryAcquire(int tenantId, long amount) {
+    long heldAmount = getHeldAmount(tenantId);
+    if (amount > freeAmount || (heldAmount > 0 && heldAmount + amount > freeAmount - amount)) {
+      return false;
+    }
+    charge(tenantId, amount);
+    return true;
+  }
+
+  /** Charges {@code amount}, or returns the refusal. */
+  public synchronized @Nullable Failure acquireOrRefuse(int tenantId, long amount) {
+    if (tryAcquire(tenantId, amount)) {
+      return null;
+    }
+    return Failure.of(
+        getHeldAmount(tenantId) > 0 ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.UNAVAILABLE,
+        ("the tenant holds %d of the node's pool %s and needs %d more, but may hold no more than it"
+                + " leaves free, and %d of %d are free")
+            .formatted(getHeldAmount(tenantId), name, amount, Math.max(freeAmount, 0), capacity));
+  }
+
+  /** Charges {@code amount}, or throws. */
+  public void acquire(int tenantId, long amount) {
+    Failure refusal = acquireOrRefuse(tenantId, amount);
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+  }
+
+  /** Charges an amount that cannot be refused, and so may exceed the capacity. */
+  public synchronized void charge(int tenantId, long amount) {
+    freeAmount -= amount;
+    amountsByTenantId.merge(tenantId, amount, Long::sum);
+    amountsByTenantId.remove(tenantId, 0L);
+  }
+
+  public void release(int tenantId, long amount) {
+    charge(tenantId, -amount);
+  }
+
+  private long getHeldAmount(int tenantId) {
+    return amountsByTenantId.getOrDefault(tenantId, 0L);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.pawl.server.config;
+
+import static dev.pawl.server.config.Resources.MIB;
+
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.Pool;
+import java.util.List;
+
+/**
+ * The parts of a node's heap that clients can fill.
+ *
+ * @param frames frames from clients, from their allocation until an event loop takes them
+ * @param calls requests other than sends, until they are answered
+ * @param catalogCalls those among them that wait for the catalog, which one thread serves
+ * @param replies replies that are being built, or that their client has not read
+ * @param modules the binaries and compiled code of all versions
+ */
+public record Pools(
+    Pool connections,
+    Pool frames,
+    Pool calls,
+    Pool catalogCalls,
+    Pool replies,
+    Pool modules,
+    Pool httpRequests,
+    Pool httpTokens,
+    Pool httpBodies,
+    Pool httpStreams) {
+  public static final int MAX_HTTP_REQUESTS = 1536;
+  public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
+
+  private static final int MAX_HTTP_TOKENS = 128;
+  private static final int MAX_CATALOG_CALLS = 256;
+
+  /** A connection's TLS buffers, and one read from its socket. */
+  private static final long CONNECTION_BYTES = 128 << 10;
+
+  /** An event stream's full buffer, as much that it is writing, and one encoded output. */
+  private static final long HTTP_STREAM_BYTES = 8 * MIB;
+
+  /** Two of the largest request fit, so that one tenant cannot hold a whole pool. */
+  private static final long MIN_BYTES = 3L * Limits.MAX_CLIENT_FRAME_BYTES;
+
+  public static Pools divideHeap(long heapBytes) {
+    return new Pools(
+        new Pool("connections", Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024)),
+        new Pool("frame_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
+        new Pool("call_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
+        new Pool("catalog_calls", MAX_CATALOG_CALLS),
+        new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
+        new Pool("module_bytes", heapBytes / 4),
+        new Pool("http_requests", MAX_HTTP_REQUESTS),
+        new Pool("http_tokens", MAX_HTTP_TOKENS),
+        new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
+        // A tenant with its share of streams has requests left for sends and commits.
+        new Pool(
+            "http_streams",
+            Math.clamp(heapBytes / 4 / HTTP_STREAM_BYTES, 1, MAX_HTTP_REQUESTS * 2 / 3)));
+  }
+
+  public List<Pool> toList() {
+    return List.of(
+        connections,
+        frames,
+        calls,
+        catalogCalls,
+        replies,
+        modules,
+        httpRequests,
+        httpTokens,
+        httpBodies,
+        httpStreams);
+  }
+}
