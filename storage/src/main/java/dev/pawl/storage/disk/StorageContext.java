@@ -10,6 +10,7 @@ public record StorageContext(
     Threads threads,
     Clock clock,
     Volume volume,
+    DiskContention contention,
     BackgroundTasks tasks,
     DamageCounter damageCounter) {
   public static StorageContext create(Platform platform, Consumer<Throwable> onFatalError)
@@ -19,6 +20,7 @@ public record StorageContext(
         platform.threads(),
         platform.clock(),
         new Volume(platform.files()),
+        new DiskContention(platform.clock()),
         new BackgroundTasks(onFatalError),
         new DamageCounter());
   }

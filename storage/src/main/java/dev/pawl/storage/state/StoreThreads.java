@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
@@ -30,10 +31,12 @@ final class StoreThreads implements AutoCloseable {
   private final List<Threads.Pool> pools;
   private final Threads threads;
   private final BackgroundTasks tasks;
+  private final DiskContention contention;
   private volatile boolean isClosed;
 
   StoreThreads(StorageContext context) {
     threads = context.threads();
+    contention = context.contention();
     tasks = context.tasks();
     pools = Stream.of(Pool.values()).map(this::createPool).toList();
   }
@@ -58,11 +61,12 @@ final class StoreThreads implements AutoCloseable {
     threads.sleep(duration);
   }
 
-  /** Leaves the disk to the WAL for as long as a write used it, unless other writes are queued. */
+  /** Leaves the disk to the WAL for as long as a write used it, unless other writes are queued. While the WAL is slow, it pauses in any case, and for longer. */
   void yieldDisk(Duration writeDuration) {
     boolean hasBacklog =
         getPool(Pool.WRITE).hasQueuedTasks() || getPool(Pool.MERGE).hasQueuedTasks();
-    pause(hasBacklog ? Duration.ZERO : Collections.min(List.of(writeDuration, MAX_YIELD)));
+    Duration minPause = hasBacklog ? Duration.ZERO : Collections.min(List.of(writeDuration, MAX_YIELD));
+    pause(Collections.max(List.of(minPause, contention.getPause(writeDuration))));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.FileHandle;
@@ -39,6 +40,7 @@ final class FramePipeline implements AutoCloseable {
   private final WalDirectory directory;
   private final WalMetrics metrics;
   private final Clock clock;
+  private final DiskContention contention;
   private final BackgroundTasks tasks;
   private final Threads.Pool threads;
   private final Threads.Signal confirmations;
@@ -51,6 +53,7 @@ final class FramePipeline implements AutoCloseable {
     this.directory = directory;
     this.metrics = metrics;
     clock = context.clock();
+    contention = context.contention();
     tasks = context.tasks();
     threads = context.threads().createPool("wal-syncer", MAX_IN_FLIGHT_COUNT);
     confirmations = context.threads().createSignal();
@@ -123,7 +126,9 @@ final class FramePipeline implements AutoCloseable {
     while (!unconfirmedWrites.isEmpty() && unconfirmedWrites.getFirst().isSynced) {
       Write confirmed = unconfirmedWrites.removeFirst();
       freeBuffers.add(confirmed.buffer);
-      metrics.recordCommit(clock.getMonotonicNanos() - confirmed.startNanos);
+      long latencyNanos = clock.getMonotonicNanos() - confirmed.startNanos;
+      metrics.recordCommit(latencyNanos);
+      contention.recordCommit(latencyNanos);
       confirmed.callbacks.forEach(Runnable::run);
     }
     if (unconfirmedWrites.isEmpty()) {
