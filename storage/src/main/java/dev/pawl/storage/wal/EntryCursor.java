@@ -65,12 +65,12 @@ final class EntryCursor {
     if (decoded == null) {
       return null;
     }
-    if (!(decoded.record() instanceof WalRecord.Append(int groupId, LogEntry entry))
-        || groupId != group.getGroupId()
+    if (!(decoded.record() instanceof WalRecord.Entry record)
+        || record.groupId() != group.getGroupId()
         || decoded.childPositions().length != Long.numberOfTrailingZeros(ordinal)) {
       throw createMismatchException(position);
     }
-    path.addLast(new Node(ordinal, position, entry, decoded.childPositions()));
+    path.addLast(new Node(ordinal, position, record.entry(), decoded.childPositions()));
     return path.getLast();
   }
 

@@ -82,7 +82,7 @@ final class GroupIndex {
   }
 
   void apply(WalRecord record, long position) {
-    if (record instanceof WalRecord.Append) {
+    if (record instanceof WalRecord.Entry) {
       rootPositions[getNextChildCount()] = position;
     } else if (record instanceof WalRecord.Delete) {
       openLog = null;
@@ -112,6 +112,18 @@ final class GroupIndex {
     if (state.raiseBase(ordinal) && openLog != null) {
       openLog.onBaseRaised(state.getOrdinal(state.getBaseIndex()));
     }
+  }
+
+  /** Asks the loop to copy the unreleased entries forward, if the log stays as it is. */
+  void requestRelocation() {
+    if (openLog != null) {
+      openLog.onRelocationRequested(state.getLastOrdinal());
+    }
+  }
+
+  /** See {@link WalLog#getRelocatedBytes}. */
+  long getRelocatedBytes() {
+    return openLog == null ? 0 : openLog.getRelocatedBytes();
   }
 
   /** Asks the group to release its entries up to {@code ordinal}. */

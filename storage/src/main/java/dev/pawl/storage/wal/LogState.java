@@ -151,6 +151,23 @@ final class LogState {
     }
   }
 
+  void skipOrdinal() {
+    lastOrdinal++;
+  }
+
+  /** Gives the entries from {@code firstIndex} the last ordinals, which must have been skipped. */
+  void relocateEntries(long firstIndex) {
+    long count = lastIndex - firstIndex + 1;
+    if (firstIndex <= baseIndex || count < 1 || lastOrdinal - count < getOrdinal(lastIndex)) {
+      throw new IllegalArgumentException("the entries from " + firstIndex + " have no copies");
+    }
+    LogState original = copy();
+    lastOrdinal -= count;
+    for (long index = firstIndex; index <= original.lastIndex; index++) {
+      append(index, original.getTerm(index));
+    }
+  }
+
   void setHardState(byte[] hardState) {
     this.hardState = hardState;
   }

@@ -5,7 +5,8 @@ import org.agrona.collections.Hashing;
 
 /**
  * Keeps the log within the newest {@code logBytes} of the WAL. It asks groups to flush before their
- * entries leave that window, and raises their bases afterwards. Writer thread only.
+ * entries leave that window, and raises their bases afterwards. A stalled group cannot flush, so it
+ * is asked for a {@link Relocation}. Writer thread only.
  */
 final class LogWindow {
   /** Groups flush at 64 different depths, so that their flushes do not coincide. */
@@ -13,6 +14,9 @@ final class LogWindow {
 
   private static final double MIN_FLUSH_DEPTH = 0.5;
   private static final double MAX_FLUSH_DEPTH = 0.85;
+
+  /** A group counts as stalled if it has no entry in this newest fraction of the log. */
+  private static final double IDLE_DEPTH = 0.25;
 
   private final WalIndex index;
   private final Segments segments;
@@ -44,6 +48,10 @@ final class LogWindow {
     long extendedStart = Math.max(minStart, segments.findFirstWithinBytes(extendedBytes));
     long newStart = targetStart;
     List<GroupIndex> groups = index.getGroups();
+    // Copies widen the window, or they could push each other out of it without end.
+    long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();
+    long pinnedEnd = Math.max(oldStart, segments.findFirstWithinBytes(logBytes + 2 * relocatedBytes));
+    long idleStart = Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
     for (int slot = 0; slot < groups.size(); slot++) {
       GroupIndex group = groups.get(slot);
       long flushStart = segments.findFirstWithinBytes(getFlushDepthBytes(group.getGroupId()));
@@ -51,6 +59,10 @@ final class LogWindow {
       group.raiseBase(
           getStartOrdinal(group.hasExtendedRetention() ? extendedStart : targetStart, slot));
       LogState state = group.getState();
+      if (state.getLastIndexUpTo(getStartOrdinal(pinnedEnd, slot)) > state.getReleasedIndex()
+          && state.getLastOrdinal() == getStartOrdinal(idleStart, slot)) {
+        group.requestRelocation();
+      }
       while (newStart > oldStart
           && state.getLastIndexUpTo(getStartOrdinal(newStart, slot)) > state.getBaseIndex()) {
         newStart--;

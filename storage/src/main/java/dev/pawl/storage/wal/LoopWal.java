@@ -1,5 +1,7 @@
 package dev.pawl.storage.wal;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.util.ArrayList;
@@ -24,6 +26,10 @@ public final class LoopWal {
   private final WalReaders readers;
   private final Map<Integer, LogState> unopenedStates;
   private final Map<Integer, WalLog> openLogs = new HashMap<>();
+
+  /** Only the first one runs, which bounds their memory. */
+  private final SequencedMap<Integer, Relocation> relocationsByGroupId = new LinkedHashMap<>();
+
   private List<WalRecord> records = new ArrayList<>();
 
   LoopWal(
@@ -66,6 +72,24 @@ public final class LoopWal {
 
   void reportDamage(int groupId, DamagedDataException damage) {
     damageListener.onLogDamaged(groupId, damage);
+  }
+
+  boolean hasRelocation(int groupId) {
+    return relocationsByGroupId.containsKey(groupId);
+  }
+
+  void addRelocation(int groupId, Relocation relocation) {
+    relocationsByGroupId.put(groupId, relocation);
+    if (relocationsByGroupId.size() == 1) {
+      relocation.readNextChunk();
+    }
+  }
+
+  void finishRelocation() {
+    relocationsByGroupId.pollFirstEntry();
+    if (!relocationsByGroupId.isEmpty()) {
+      relocationsByGroupId.sequencedValues().getFirst().readNextChunk();
+    }
   }
 
   WalReaders getReaders() {

@@ -16,6 +16,8 @@ import java.util.Arrays;
  * 65    reset       group, base index, base term
  * 66    delete      group, new generation
  * 67    checkpoint  see WalIndex
+ * 68    relocate    group, first index
+ * 128.. copy        as an entry, with `kind` - 128 children
  * </pre>
  */
 final class RecordCodec {
@@ -23,6 +25,8 @@ final class RecordCodec {
   private static final int RESET = 65;
   private static final int DELETE = 66;
   private static final int CHECKPOINT = 67;
+  private static final int RELOCATE = 68;
+  private static final int COPY_FLAG = 128;
 
   /** A decoded record; only an entry has {@code childPositions}. */
   record Decoded(WalRecord record, long[] childPositions) {}
@@ -33,10 +37,11 @@ final class RecordCodec {
   static byte[] encode(WalRecord record, GroupIndex group, long position, WireWriter writer) {
     long groupId = Integer.toUnsignedLong(record.groupId());
     switch (record) {
-      case WalRecord.Append append -> {
-        LogEntry entry = append.entry();
+      case WalRecord.Entry entryRecord -> {
+        LogEntry entry = entryRecord.entry();
         int childCount = group.getNextChildCount();
-        writer.writeByte(childCount).writeVarint(groupId);
+        int flags = record instanceof WalRecord.Copy ? COPY_FLAG : 0;
+        writer.writeByte(flags | childCount).writeVarint(groupId);
         writer.writeVarint(entry.index()).writeVarint(entry.term()).writeByte(entry.type());
         for (int level = 0; level < childCount; level++) {
           writer.writeVarint(position - group.getRootPosition(level));
@@ -51,6 +56,7 @@ final class RecordCodec {
         writer.writeByte(RESET).writeVarint(groupId);
         writer.writeVarint(reset.baseIndex()).writeVarint(reset.baseTerm());
       }
+      case WalRecord.Relocate relocate -> writer.writeByte(RELOCATE).writeVarint(groupId).writeVarint(relocate.firstIndex());
       case WalRecord.Delete delete ->
           writer.writeByte(DELETE).writeVarint(groupId).writeVarint(delete.newGeneration());
     }
@@ -59,16 +65,19 @@ final class RecordCodec {
 
   static Decoded decode(WireReader body, long position) {
     int kind = body.readByte();
-    if (kind > DELETE) {
+    int childCount = kind & ~COPY_FLAG;
+    boolean isEntry = childCount < HARD_STATE;
+    if (!isEntry && kind > DELETE && kind != RELOCATE) {
       throw new MalformedDataException("unexpected record kind " + kind);
     }
     int groupId = (int) body.readVarint();
-    long[] childPositions = new long[kind < HARD_STATE ? kind : 0];
+    long[] childPositions = new long[isEntry ? childCount : 0];
     WalRecord record =
         switch (kind) {
           case HARD_STATE -> new WalRecord.SaveHardState(groupId, readPayload(body));
           case RESET -> new WalRecord.Reset(groupId, body.readVarint(), body.readVarint());
           case DELETE -> new WalRecord.Delete(groupId, body.readCount());
+          case RELOCATE -> new WalRecord.Relocate(groupId, body.readVarint());
           default -> {
             long index = body.readVarint();
             long term = body.readVarint();
@@ -76,7 +85,8 @@ final class RecordCodec {
             for (int level = 0; level < childPositions.length; level++) {
               childPositions[level] = position - body.readVarint();
             }
-            yield new WalRecord.Append(groupId, new LogEntry(index, term, type, readPayload(body)));
+            LogEntry entry = new LogEntry(index, term, type, readPayload(body));
+ yield kind < COPY_FLAG ? new WalRecord.Append(groupId, entry) : new WalRecord.Copy(groupId, entry);
           }
         };
     return new Decoded(record, childPositions);

@@ -12,6 +12,8 @@ final class WalLog implements GroupLog {
   private final LogState state;
   private final LoopWal wal;
   private volatile long flushOrdinal;
+  private volatile long relocatedBytes;
+  private long relocationOrdinal;
   private boolean deleted;
 
   WalLog(int groupId, LogState state, LoopWal wal) {
@@ -67,6 +69,9 @@ final class WalLog implements GroupLog {
 
   @Override
   public void release(long index) {
+    if (index > state.getReleasedIndex()) {
+      relocatedBytes = 0;
+    }
     state.release(index);
     if (!deleted) {
       wal.updateGroup(groupId, group -> group.getState().release(index));
@@ -137,6 +142,33 @@ final class WalLog implements GroupLog {
     flushOrdinal = ordinal;
   }
 
+  /** Called by the writer thread. Each state of the log gets one attempt. */
+  void onRelocationRequested(long lastOrdinal) {
+    wal.execute(
+        () -> {
+          if (lastOrdinal > relocationOrdinal && lastOrdinal == state.getLastOrdinal() && !wal.hasRelocation(groupId)) {
+            relocationOrdinal = lastOrdinal;
+            wal.addRelocation(
+                groupId, new Relocation(groupId, this, wal, state.getReleasedIndex(), lastOrdinal));
+          }
+        });
+  }
+
+  boolean isUnchanged(long releasedIndex, long lastOrdinal) {
+    return !deleted
+        && state.getReleasedIndex() == releasedIndex
+        && state.getLastOrdinal() == lastOrdinal;
+  }
+
+  /** Returns the size of the last relocation, or 0 after a release. Any thread may call it. */
+  long getRelocatedBytes() {
+    return relocatedBytes;
+  }
+
+  void setRelocatedBytes(long relocatedBytes) {
+    this.relocatedBytes = relocatedBytes;
+  }
+
   /** The state store covers a released entry, so the log can start after it. */
   private void containDamage(
       long ordinal, DamagedDataException damage, Consumer<List<LogEntry>> callback) {
@@ -148,7 +180,7 @@ final class WalLog implements GroupLog {
     }
   }
 
-  private void write(WalRecord record) {
+  void write(WalRecord record) {
     record.applyTo(state);
     if (!deleted) {
       wal.add(record);

@@ -8,10 +8,31 @@ sealed interface WalRecord {
 
   void applyTo(LogState state);
 
-  record Append(int groupId, LogEntry entry) implements WalRecord {
+  /** A record that takes the group's next ordinal. */
+  sealed interface Entry extends WalRecord {
+    LogEntry entry();
+  }
+
+  record Append(int groupId, LogEntry entry) implements Entry {
     @Override
     public void applyTo(LogState state) {
       state.append(entry.index(), entry.term());
+    }
+  }
+
+  /** A second copy of an entry, which is unused until a {@link Relocate} follows. */
+  record Copy(int groupId, LogEntry entry) implements Entry {
+    @Override
+    public void applyTo(LogState state) {
+      state.skipOrdinal();
+    }
+  }
+
+  /** Replaces the entries from {@code firstIndex} by the copies that precede this record. */
+  record Relocate(int groupId, long firstIndex) implements WalRecord {
+    @Override
+    public void applyTo(LogState state) {
+      state.relocateEntries(firstIndex);
     }
   }
 

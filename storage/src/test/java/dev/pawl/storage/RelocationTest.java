@@ -1,0 +1,107 @@
+package dev.pawl.storage;
+
+import static dev.pawl.storage.TestNode.describeEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stalled group never releases its entries, while a busy one fills the log. */
+class RelocationTest {
+  private static final int STALLED_GROUP_ID = 1;
+  private static final int BUSY_GROUP_ID = 2;
+  private static final int LOG_BYTES = 512 << 10;
+
+  private final List<LogEntry> entries = new ArrayList<>();
+  private SimulatedNode node;
+
+  @Test
+  void stalledGroupPinsNoSegment() {
+    createNode(1, 10);
+    for (int round = 0; round < 200; round++) {
+      appendToBusyGroup();
+      assertThat(getMetrics().walSizeBytes()).isLessThan(2 * LOG_BYTES);
+    }
+    checkEntries();
+    node.restart();
+    checkEntries();
+  }
+
+  @Test
+  void copiesThatExceedTheLogAreNotCopiedAgainOnAnIdleNode() {
+    createNode(1, 20_000);
+    node.appendEntries(3, 1, 100, 20_000);
+    node.syncLogs();
+    node.runFor(Duration.ofSeconds(5));
+    long writtenBytes = getMetrics().walWrittenBytes();
+    node.runFor(Duration.ofSeconds(30));
+    assertThat(getMetrics().walWrittenBytes()).isEqualTo(writtenBytes);
+    checkEntries();
+  }
+
+  /** The entries take two chunks, and each trial interrupts their relocation at a later point. */
+  @ParameterizedTest
+  @ValueSource(strings = {"power loss", "overwrite", "release", "deletion"})
+  void interruptedRelocationChangesNoEntry(String interruption) {
+    for (int trial = 0; trial < 12; trial++) {
+      createNode(trial, 15_000);
+      node.appendEntries(BUSY_GROUP_ID, 1, 10, 30_000);
+      node.syncLogs();
+      long endBytes = getMetrics().walWrittenBytes() + trial * 250_000L;
+      node.waitUntil(() -> getMetrics().walWrittenBytes() >= endBytes);
+      switch (interruption) {
+        case "overwrite" -> {
+          entries.subList(50, entries.size()).clear();
+          entries.add(TestNode.createEntry(51, 3, 10));
+          node.getLog(STALLED_GROUP_ID).append(entries.getLast());
+        }
+        case "release" -> {
+          node.getLog(STALLED_GROUP_ID).release(50);
+          entries.subList(0, 50).clear();
+        }
+        case "deletion" -> {
+          node.getStorage().deleteGroup(STALLED_GROUP_ID);
+          entries.clear();
+          entries.addAll(node.appendEntries(STALLED_GROUP_ID, 3, 2, 10));
+        }
+        default -> node.restart();
+      }
+      node.syncLogs();
+      node.runFor(Duration.ofSeconds(1));
+      checkEntries();
+      node.restart();
+      checkEntries();
+    }
+  }
+
+  private void createNode(long seed, int payloadBytes) {
+    node = new SimulatedNode(seed);
+    node.getDisk().setConfig(new StorageConfig(Duration.ofDays(1), 0, LOG_BYTES));
+    entries.clear();
+    entries.addAll(node.appendEntries(STALLED_GROUP_ID, 1, 40, payloadBytes));
+    entries.addAll(node.appendEntries(STALLED_GROUP_ID, 2, 60, payloadBytes));
+    node.syncLogs();
+  }
+
+  private void appendToBusyGroup() {
+    long index = node.appendEntries(BUSY_GROUP_ID, 1, 1, 30_000).getLast().index();
+    node.syncLogs();
+    node.getLog(BUSY_GROUP_ID).release(index);
+    node.runFor(Duration.ofMillis(10));
+  }
+
+  private void checkEntries() {
+    assertThat(node.getLog(STALLED_GROUP_ID).getLastIndex()).isEqualTo(entries.getLast().index());
+    List<LogEntry> actual = node.readEntries(STALLED_GROUP_ID, entries.getFirst().index(), 8 << 20);
+    assertThat(describeEntries(actual)).isEqualTo(describeEntries(entries));
+    assertThat(node.getDamagedFileCount()).isZero();
+  }
+
+  private StorageMetrics getMetrics() {
+    return node.getDisk().getStorage().getMetrics();
+  }
+}
