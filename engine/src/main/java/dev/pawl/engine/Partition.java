@@ -154,6 +154,11 @@ final class Partition implements StateMachine {
   }
 
   @Override
+  public long getUncollectedBytes() {
+    return state.getInstances().getUncollectedBytes();
+  }
+
+  @Override
   public boolean continueCollecting() {
     return state.getInstances().continueCollecting();
   }

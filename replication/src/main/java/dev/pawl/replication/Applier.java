@@ -267,6 +267,7 @@ final class Applier implements Replica {
       flusher.collect(stateMachine, appliedIndex, appliedMembership, appliedEpochs);
     }
     flusher.writeIfCommitted(stateMachine);
+    flusher.reserveSpace(stateMachine);
   }
 
   private Leader requireLeader() {

@@ -117,7 +117,15 @@ final class Flusher {
     }
   }
 
+  /** Tells the storage how much the changes in memory will take, so that intake leaves it free. */
+  void reserveSpace(StateMachine stateMachine) {
+    long uncollectedBytes = Math.max(unflushedBytes, stateMachine.getUncollectedBytes());
+    long collectedBytes = collected == null ? 0 : collected.batch().getSizeBytes();
+    group.store.setUnflushedBytes(uncollectedBytes + collectedBytes + unwrittenBytes);
+  }
+
   void close() {
+    group.store.setUnflushedBytes(0);
     isClosed = true;
     host.flushQueue.remove(group);
     releaseUnwrittenBytes();

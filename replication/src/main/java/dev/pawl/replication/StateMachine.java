@@ -65,6 +65,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** Returns about how many bytes of changes are not in a batch yet, if that may exceed the size of their entries. */
+  default long getUncollectedBytes() {
+    return 0;
+  }
+
   /** Reads of the store now see the last collected batch. */
   void onChangesStored();
 

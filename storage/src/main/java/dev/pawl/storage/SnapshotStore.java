@@ -16,6 +16,9 @@ public interface SnapshotStore extends StoreReader {
   /** Makes earlier writes durable soon, instead of when the store would choose to. */
   void requestSync();
 
+  /** Sets about how much space the group's unwritten changes need. Intake leaves that much free. */
+  void setUnflushedBytes(long bytes);
+
   /** Opens a consistent copy of the key space as of all earlier writes. */
   SnapshotSource openSnapshot();
 

@@ -254,6 +254,10 @@ public final class InstanceCache implements RowKind {
     collector.begin(batch);
   }
 
+  public long getUncollectedBytes() {
+    return collector.getUncollectedBytes();
+  }
+
   /** Collects some more of the flush's instances, and returns whether none is left. */
   public boolean continueCollecting() {
     return collector.collectSlice();

@@ -27,6 +27,12 @@ final class InstanceCollector {
   private int maxSliceInstanceCount;
   private int sweepSlot;
 
+  /** The size of the pages that have turned dirty since the last flush began. */
+  private long dirtiedBytes;
+
+  /** The expected size of the instances in {@link #batch}. */
+  private long expectedBatchBytes;
+
   /** Keeps the compiler from removing the reads; see {@link Prefetcher}. */
   @SuppressWarnings("unused")
   private int sink;
@@ -35,7 +41,19 @@ final class InstanceCollector {
     this.table = table;
   }
 
+  void markDirty(byte[] instance, long pages) {
+    long oldPages = Instances.getDirtyPages(instance);
+    dirtiedBytes += getPageBytes(instance, pages & ~oldPages);
+    Instances.setDirtyPages(instance, oldPages | pages);
+  }
+
+  long getUncollectedBytes() {
+    return dirtiedBytes + (batch == null ? 0 : Math.max(0, expectedBatchBytes - batch.getSizeBytes()));
+  }
+
   void begin(WriteBatch newBatch) {
+    expectedBatchBytes = dirtiedBytes;
+    dirtiedBytes = 0;
     batch = newBatch;
     uncollectedCount = table.markDirtyAsUncollected();
     maxSliceInstanceCount = Math.ceilDiv(uncollectedCount, MIN_SLICE_COUNT);
@@ -84,11 +102,15 @@ final class InstanceCollector {
   /** Returns about how many bytes the batch has gained. */
   private int collect(int slot) {
     byte[] instance = table.get(slot);
-    int dirtyBytes = Long.bitCount(Instances.getDirtyPages(instance)) * Delta.PAGE_BYTES;
+    int dirtyBytes = getPageBytes(instance, Instances.getDirtyPages(instance));
     rows.write(instance, requireNonNull(batch));
     Instances.setDirtyPages(instance, 0);
     table.clearFlags(slot, InstanceTable.UNCOLLECTED);
     uncollectedCount--;
-    return Math.min(dirtyBytes, instance.length);
+    return dirtyBytes;
+  }
+
+  private static int getPageBytes(byte[] instance, long pages) {
+    return Math.min(Long.bitCount(pages) * Delta.PAGE_BYTES, instance.length);
   }
 }

@@ -236,8 +236,8 @@ final class InstanceRecordApplier {
     return state.getStreams().edit(record.getTenantId(), record.getStreamId());
   }
 
-  private static byte[] markDirty(byte[] instance, long pages) {
-    Instances.setDirtyPages(instance, Instances.getDirtyPages(instance) | pages);
+  private byte[] markDirty(byte[] instance, long pages) {
+    collector.markDirty(instance, pages);
     return instance;
   }
 }

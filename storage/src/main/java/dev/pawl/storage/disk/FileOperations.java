@@ -12,7 +12,11 @@ public final class FileOperations {
   /** Creates a file of {@code sizeBytes}. Returns false, leaving no file, if it does not fit. */
   public static boolean tryCreateFile(FileSystem files, Path path, long sizeBytes)
       throws IOException {
-    files.createFile(path);
+    try {
+      files.createFile(path);
+    } catch (NoSpaceException full) {
+      return false;
+    }
     boolean isAllocated = files.tryAllocate(path, 0, sizeBytes);
     if (!isAllocated) {
       files.delete(path);

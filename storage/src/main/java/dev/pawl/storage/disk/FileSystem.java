@@ -43,7 +43,7 @@ public interface FileSystem {
   /** Creates a directory that only its owner can access. */
   void createDirectory(Path directory) throws IOException;
 
-  /** Creates an empty file. */
+  /** Creates an empty file, or throws {@link NoSpaceException} if its inode does not fit. */
   void createFile(Path file) throws IOException;
 
   /** Allocates a file's blocks in [{@code offset}, {@code end}), and returns whether they fit. */

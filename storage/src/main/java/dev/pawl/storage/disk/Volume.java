@@ -1,5 +1,6 @@
 package dev.pawl.storage.disk;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 
 /** The size and free space of the file system that holds a node's directory. Thread-safe. */
@@ -9,6 +10,7 @@ public final class Volume {
 
   private final long totalBytes;
   private final FileSystem files;
+  private final AtomicLong unflushedBytes = new AtomicLong();
   private volatile long freeBytes;
 
   Volume(FileSystem files) throws IOException {
@@ -29,19 +31,33 @@ public final class Volume {
     return freeBytes;
   }
 
-  /** Returns whether intake may continue. The reserve is for replication, flushes and merges. */
+  /** Counts what groups will write at their next flush; {@code bytes} may be negative. */
+  public void addUnflushedBytes(long bytes) {
+    unflushedBytes.addAndGet(bytes);
+  }
+
+  /** Returns what flushes and merges may take. The rest lets the WAL and deletions commit. */
+  public long getBulkWriteBytes() {
+    return freeBytes - getReserveBytes() / 4;
+  }
+
+  /** Returns whether intake may continue. The reserve is for replication and merges. */
   public boolean hasFreeSpace() {
-    return freeBytes > getReserveBytes();
+    return getFreeBytesAfterFlushes() > getReserveBytes();
   }
 
   /** Returns how many bytes of history to delete early, because others share the volume. */
   public long getHistoryDeficitBytes() {
-    return Math.clamp(totalBytes / 5, 3 * getReserveBytes(), MAX_HEADROOM_BYTES) - freeBytes;
+    return Math.clamp(totalBytes / 5, 3 * getReserveBytes(), MAX_HEADROOM_BYTES) - getFreeBytesAfterFlushes();
   }
 
   /** Returns how many bytes of WAL to free even if groups must flush for it. */
   public long getLogDeficitBytes() {
-    return 2 * getReserveBytes() - freeBytes;
+    return 2 * getReserveBytes() - getFreeBytesAfterFlushes();
+  }
+
+  private long getFreeBytesAfterFlushes() {
+    return freeBytes - unflushedBytes.get();
   }
 
   private long getReserveBytes() {

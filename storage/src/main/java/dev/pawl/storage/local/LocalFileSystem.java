@@ -1,5 +1,7 @@
 package dev.pawl.storage.local;
 
+import java.nio.file.FileSystemException;
+import dev.pawl.storage.disk.NoSpaceException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public class LocalFileSystem implements FileSystem {
   /** Closing any descriptor of a file drops the process's lock, so none is opened twice. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  private static final long MIN_FREE_BYTES = 1 << 20;
 
   private final FileStore store;
   private final Map<Path, Boolean> directSupportByDirectory = new ConcurrentHashMap<>();
@@ -91,7 +95,15 @@ public class LocalFileSystem implements FileSystem {
 
   @Override
   public void createFile(Path file) throws IOException {
-    Files.createFile(file);
+    try {
+      Files.createFile(file);
+    } catch (FileSystemException error) {
+      // The JDK reports ENOSPC only as a text, which the locale may translate.
+      if ("No space left on device".equals(error.getReason()) || getFreeBytes() < MIN_FREE_BYTES) {
+        throw new NoSpaceException(file);
+      }
+      throw error;
+    }
   }
 
   @Override

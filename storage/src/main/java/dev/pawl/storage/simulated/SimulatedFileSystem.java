@@ -1,5 +1,6 @@
 package dev.pawl.storage.simulated;
 
+import dev.pawl.storage.disk.NoSpaceException;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
@@ -68,6 +69,9 @@ final class SimulatedFileSystem implements FileSystem {
   @Override
   public void createFile(Path file) throws IOException {
     device.perform(Operation.METADATA, threads);
+    if (getFreeBytes() < BLOCK_BYTES) {
+      throw new NoSpaceException(file);
+    }
     tree.create(file, new FileInode(clock.getEpochMillis()));
   }
 

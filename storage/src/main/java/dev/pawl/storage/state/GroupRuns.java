@@ -22,6 +22,8 @@ final class GroupRuns {
   private final StoreThreads threads;
   private final DamagedGroups damagedGroups;
   private volatile boolean isDamaged;
+  private volatile boolean isDeletionPending;
+  private long unflushedBytes;
 
   // Guarded by this. The committer holds the references to the runs.
   private List<Run> runs;
@@ -63,10 +65,34 @@ final class GroupRuns {
     return runs;
   }
 
+  /** Only the group's loop calls it. */
+  void setUnflushedBytes(long bytes) {
+    if (!isDeletionPending && bytes != unflushedBytes) {
+      files.addUnflushedBytes(bytes - unflushedBytes);
+      unflushedBytes = bytes;
+    }
+  }
+
+  /** Announces {@link #delete}, so that no write before it waits. Only the group's loop calls it. */
+  void beginDeletion() {
+    setUnflushedBytes(0);
+    isDeletionPending = true;
+  }
+
+  /** Returns whether further writes have no effect. */
+  boolean isAbandoned() {
+    return isDamaged || isDeletionPending;
+  }
+
+  /** Returns whether a batch need not wait for a merge or for space. */
+  boolean canWrite(long batchBytes) throws IOException {
+    return isAbandoned() || (getRuns().size() < MAX_RUN_COUNT && batchBytes <= files.getMaxRunBytes());
+  }
+
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
   void write(BatchBuffer batch) throws IOException {
-    while (getRuns().size() >= MAX_RUN_COUNT && !isDamaged) {
-      threads.pause(StoreThreads.POLL_INTERVAL);
+    if (isAbandoned()) {
+      return;
     }
     List<Run> written;
     try (RunWriter writer = new RunWriter(files, batch.getSizeBytes())) {
@@ -135,7 +161,7 @@ final class GroupRuns {
   }
 
   private void replaceRuns(int start, int end, List<Run> replacement) {
-    if (!isDeleted && !isDamaged) {
+    if (!isAbandoned()) {
       List<Run> changed = new ArrayList<>(runs);
       changed.subList(start, end).clear();
       changed.addAll(start, replacement);
@@ -152,8 +178,12 @@ final class GroupRuns {
       retainedRuns = retainRuns();
     }
     Optional<Merge> merge = MergePolicy.chooseMerge(retainedRuns);
-    boolean lacksSpace = merge.isPresent() && !files.hasSpaceToMerge(merge.get().expectedBytes());
-    if (merge.isPresent() && !lacksSpace) {
+    long maxBytes = files.getMaxRunBytes() / 2;
+    boolean lacksSpace = merge.isPresent() && merge.get().expectedBytes() > maxBytes;
+    if (lacksSpace || (merge.isEmpty() && files.isSpaceLow())) {
+      merge = MergePolicy.chooseMergeForSpace(retainedRuns, maxBytes);
+    }
+    if (merge.isPresent()) {
       try {
         finishMerge(merge.get().getInputs(), merge.get().writeOutput(files, threads));
       } catch (DamagedDataException damage) {
@@ -164,7 +194,7 @@ final class GroupRuns {
     synchronized (this) {
       isMerging = !isDamaged && (lacksSpace || needsMergeCheck);
       if (isMerging) {
-        Duration delay = lacksSpace ? RETRY_DELAY : Duration.ZERO;
+        Duration delay = needsMergeCheck ? Duration.ZERO : RETRY_DELAY;
         threads.schedule(StoreThreads.Pool.MERGE, delay, this::mergeOnce);
       }
     }

@@ -56,8 +56,9 @@ final class GroupStore implements SnapshotStore {
 
   @Override
   public void write(WriteBatch batch, Runnable onVisible, Runnable onDurable) {
-    executor.submit(
+    executor.submitWhenReady(
         Pool.WRITE,
+        () -> group.canWrite(batch.getSizeBytes()),
         () -> {
           group.write(batch.getBuffer());
           loop.execute(onVisible);
@@ -68,6 +69,11 @@ final class GroupStore implements SnapshotStore {
   @Override
   public void requestSync() {
     executor.submit(Pool.READ, committer::requestCommit);
+  }
+
+  @Override
+  public void setUnflushedBytes(long bytes) {
+    group.setUnflushedBytes(bytes);
   }
 
   @Override
@@ -143,10 +149,11 @@ final class GroupStore implements SnapshotStore {
     public void writeChunk(List<KeyValue> chunk, Runnable onWritten) {
       checkNotFinished();
       List<KeyValue> ownedChunk = List.copyOf(chunk);
-      executor.submit(
-          Pool.WRITE,
-          () -> {
-            for (KeyValue next : ownedChunk) {
+      executor.submitWhenReady(
+        Pool.WRITE,
+        () -> group.isAbandoned() || files.hasBulkSpace(),
+        () -> {
+          for (KeyValue next : ownedChunk) {
               addRow(next.key(), next.value());
             }
             loop.execute(onWritten);

@@ -20,6 +20,8 @@ final class MergePolicy {
   /** A merge for space may write this many bytes for each byte that it frees. */
   private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 2;
 
+  private static final int LIVE_BYTES_PER_GARBAGE_BYTE_WHEN_FULL = 16;
+
   /** Runs that are smaller count as this size, because their cost is that of a file. */
   private static final long MIN_RUN_BYTES = 16 << 10;
 
@@ -43,29 +45,46 @@ final class MergePolicy {
   static Optional<Merge> chooseMerge(List<Run> runs) {
     MergePolicy policy = new MergePolicy(runs);
     if (runs.size() > TARGET_RUN_COUNT) {
-      return Optional.of(policy.chooseWindow(2, policy::getSkew));
+      return policy.chooseWindow(2, Long.MAX_VALUE, policy::getSkew);
     }
     boolean hasExcessGarbage =
         sum(policy.garbageBytes, 0, runs.size()) >= MIN_GARBAGE_BYTES
             && policy.getNetCost(0, runs.size()) <= 0;
     return hasExcessGarbage
-        ? Optional.of(policy.chooseWindow(1, policy::getNetCost))
+        ? policy.chooseWindow(1, Long.MAX_VALUE, policy::getNetCost)
         : Optional.empty();
   }
 
-  /** Returns the merge of at least {@code minRunCount} adjacent runs with the lowest cost. */
-  private Merge chooseWindow(int minRunCount, WindowCost cost) {
-    int bestStart = 0;
-    int bestEnd = runs.size();
+  /** Returns a merge for a nearly full volume, whose output is at most {@code maxBytes}. */
+  static Optional<Merge> chooseMergeForSpace(List<Run> runs, long maxBytes) {
+    MergePolicy policy = new MergePolicy(runs);
+    Optional<Merge> merge =
+        policy
+            .chooseWindow(1, maxBytes, policy::getNetCostWhenFull)
+            .filter(it -> policy.getNetCostWhenFull(it.start(), it.end()) < -MIN_GARBAGE_BYTES);
+    return merge.isEmpty() && runs.size() > TARGET_RUN_COUNT
+        ? policy.chooseWindow(2, maxBytes, policy::getSkew)
+        : merge;
+  }
+
+  /** Returns the cheapest merge of {@code minRunCount} or more runs into at most {@code maxBytes}. */
+  private Optional<Merge> chooseWindow(int minRunCount, long maxBytes, WindowCost cost) {
+    Merge best = null;
     for (int start = 0; start < runs.size(); start++) {
-      for (int end = start + minRunCount; end <= runs.size(); end++) {
-        if (cost.compute(start, end) < cost.compute(bestStart, bestEnd)) {
-          bestStart = start;
-          bestEnd = end;
+      for (int end = runs.size(); end >= start + minRunCount; end--) {
+        long outputBytes = sum(liveBytes, start, end);
+        if (outputBytes <= maxBytes
+            && (best == null || cost.compute(start, end) < cost.compute(best.start(), best.end()))) {
+          best = new Merge(runs, start, end, outputBytes);
         }
       }
     }
-    return new Merge(runs, bestStart, bestEnd, sum(liveBytes, bestStart, bestEnd));
+    return Optional.ofNullable(best);
+  }
+
+  private double getNetCostWhenFull(int start, int end) {
+    return (double) sum(liveBytes, start, end) / LIVE_BYTES_PER_GARBAGE_BYTE_WHEN_FULL
+        - (double) sum(garbageBytes, start, end);
   }
 
   /** Returns the bytes that a merge would write, less what its freed bytes are worth. */

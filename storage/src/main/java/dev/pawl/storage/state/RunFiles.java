@@ -48,6 +48,9 @@ final class RunFiles {
   /** A run's file is at most this many times larger than the run. */
   private static final double MAX_SIZE_RATIO = 1.5;
 
+  /** A run of at most this size, such as a deletion's, may use the last of the volume. */
+  private static final long SMALL_RUN_BYTES = 256 << 10;
+
   private static final double MAX_SPARE_FRACTION = 0.2;
   private static final Duration MAX_SPARE_AGE = Duration.ofSeconds(30);
   private static final Duration TRIM_INTERVAL = Duration.ofMillis(100);
@@ -192,8 +195,22 @@ final class RunFiles {
     return writtenBytes.get();
   }
 
-  boolean hasSpaceToMerge(long outputBytes) {
-    return 2 * outputBytes <= volume.getFreeBytes();
+  void addUnflushedBytes(long bytes) {
+    volume.addUnflushedBytes(bytes);
+  }
+
+  /** Returns the size of the largest run that may be written now. */
+  long getMaxRunBytes() throws IOException {
+    volume.refresh();
+    return Math.max(SMALL_RUN_BYTES, volume.getBulkWriteBytes());
+  }
+
+  boolean hasBulkSpace() throws IOException {
+    return getMaxRunBytes() > SMALL_RUN_BYTES;
+  }
+
+  boolean isSpaceLow() {
+    return volume.getLogDeficitBytes() > 0;
   }
 
   /** Opens the spare whose size is nearest to {@code expectedBytes}, or else a new file. */
@@ -247,7 +264,7 @@ final class RunFiles {
   private void trimSpares() throws IOException {
     long budgetBytes = TRIM_BYTES_PER_INTERVAL;
     while (budgetBytes > 0) {
-      RunFile spare = takeExcessSpare(volume.getLogDeficitBytes() > 0);
+      RunFile spare = takeExcessSpare(isSpaceLow());
       if (spare == null) {
         break;
       }
@@ -368,7 +385,7 @@ final class RunFiles {
     /** Allocates ahead of {@code requiredBytes}, unless the volume is nearly full. */
     private boolean tryExtend(long requiredBytes) throws IOException {
       long aheadBytes = Math.max(expectedBytes, RunWriter.alignUp(requiredBytes + offset / 16));
-      long sizeBytes = aheadBytes < volume.getFreeBytes() / 2 ? aheadBytes : requiredBytes;
+      long sizeBytes = aheadBytes < volume.getBulkWriteBytes() ? aheadBytes : requiredBytes;
       if (!files.tryAllocate(file.path, file.sizeBytes, sizeBytes)) {
         return false;
       }

@@ -183,6 +183,7 @@ public final class StateStore implements AutoCloseable {
 
   public void deleteStore(int groupId, int newGeneration) {
     Group old = getOrCreateGroup(groupId);
+    old.runs.beginDeletion();
     old.executor.submit(
         StoreThreads.Pool.READ,
         () -> {

@@ -1,0 +1,95 @@
+package dev.pawl.storage;
+
+import static dev.pawl.storage.TestNode.createBatch;
+import static dev.pawl.storage.TestNode.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The simulated volume has a reserve of 64 MiB, of which large runs leave 16 MiB. */
+class FullVolumeTest {
+  private static final int MIB = 1 << 20;
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private final SimulatedNode node = new SimulatedNode(1);
+  private final List<Integer> durableGroupIds = new ArrayList<>();
+
+  @BeforeEach
+  void startNode() {
+    node.getStorage();
+    node.runFor(SECOND);
+  }
+
+  @Test
+  void intakeLeavesRoomForUnflushedChanges() {
+    node.getDisk().setFreeBytes(200 * MIB);
+    node.runFor(SECOND);
+    node.getStore(1).setUnflushedBytes(100 * MIB);
+    assertThat(node.getStorage().hasFreeSpace()).isTrue();
+    node.getStore(2).setUnflushedBytes(40 * MIB);
+    assertThat(node.getStorage().hasFreeSpace()).isFalse();
+    node.getStorage().deleteGroup(1);
+    assertThat(node.getStorage().hasFreeSpace()).isTrue();
+  }
+
+  @Test
+  void deletionOfAFifthOfAGroupCommitsAndUnblocksLargeFlushes() {
+    WriteBatch batch = new WriteBatch();
+    for (int index = 1000; index < 2000; index++) {
+      batch.put(encodeText((index < 1200 ? "deleted" : "kept") + index), new byte[10_000]);
+    }
+    node.writeDurably(3, batch);
+    node.writeDurably(4, createBatch("key", "x".repeat(20 * MIB)));
+    node.getDisk().setFreeBytes(14 * MIB);
+    List.of(1, 2, 4).forEach(id -> write(id, createBatch("key", "x".repeat(19 * MIB))));
+    node.runFor(SECOND);
+    assertThat(durableGroupIds).isEmpty();
+
+    node.appendEntries(3, 1, 200, 1000);
+    node.syncLogs();
+    node.getStorage().deleteGroup(4);
+    node.runFor(SECOND);
+    assertThat(durableGroupIds).doesNotContain(1, 2);
+    WriteBatch deletion = new WriteBatch();
+    deletion.deleteRange(KeyRange.ofPrefix(encodeText("deleted")));
+    node.writeDurably(3, deletion);
+
+    node.waitUntil(() -> durableGroupIds.contains(1) || durableGroupIds.contains(2));
+    assertThat(node.readRows(3)).hasSize(800);
+  }
+
+  @Test
+  void groupsThatWaitForMergesHoldNoWriteThread() {
+    node.getDisk().setFreeBytes(16 * MIB);
+    for (int index = 0; index < 33; index++) {
+      write(1, createBatch("key" + index, "x".repeat(100_000)));
+      write(2, createBatch("key" + index, "x".repeat(100_000)));
+    }
+    node.runFor(SECOND.multipliedBy(5));
+    node.writeDurably(3, createBatch("key", "value"));
+    assertThat(durableGroupIds).hasSize(64);
+
+    node.getDisk().setFull(false);
+    node.waitUntil(() -> durableGroupIds.size() == 66);
+  }
+
+  @Test
+  void waitsWhenNotEvenAnEmptyFileFits() {
+    node.getDisk().setFreeBytes(0);
+    write(1, createBatch("key", "value"));
+    node.runFor(SECOND);
+    assertThat(durableGroupIds).isEmpty();
+
+    node.getDisk().setFull(false);
+    node.waitUntil(() -> durableGroupIds.contains(1));
+  }
+
+  private void write(int groupId, WriteBatch batch) {
+    node.getStore(groupId).write(batch, () -> {}, () -> durableGroupIds.add(groupId));
+    node.getStore(groupId).requestSync();
+  }
+}
