@@ -88,7 +88,7 @@ final class FrameReader {
     return switch (type) {
       case FrameWriter.POLL_REQUEST -> new PollRequest(readNonNegative(), readNonNegative());
       case FrameWriter.POLL_RESPONSE ->
-          new PollResponse(readNonNegative(), VoterState.readFrom(fields));
+          new PollResponse(readNonNegative(), VoterState.readFrom(fields), fields.readBoolean());
       case FrameWriter.VOTE_REQUEST ->
           new VoteRequest(readPhase(), readPosition(), Electorate.readFrom(fields));
       case FrameWriter.VOTE_RESPONSE ->

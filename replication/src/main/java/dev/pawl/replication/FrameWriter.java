@@ -107,6 +107,7 @@ final class FrameWriter {
       case PollResponse response -> {
         fields.writeByte(POLL_RESPONSE).writeVarint(response.round());
         response.state().writeTo(fields);
+        fields.writeBoolean(response.hasLatentDamage());
       }
       case VoteRequest request -> {
         fields.writeByte(VOTE_REQUEST).writeByte(Message.VotePhase.ALL.indexOf(request.phase()));

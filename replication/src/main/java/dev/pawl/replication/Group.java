@@ -51,6 +51,7 @@ final class Group {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
+  private final RebuildPoll rebuildPoll = new RebuildPoll(this);
   private @Nullable Membership targetMembership;
   private int leaderId = Replica.NO_NODE;
   private int announcedLeaderId = Replica.NO_NODE;
@@ -145,6 +146,8 @@ final class Group {
     }
     switch (message) {
       case PollRequest request -> onPollRequest(envelope, request);
+      case PollResponse response when response.round() == RebuildPoll.ROUND ->
+          rebuildPoll.onPollResponse(envelope.senderId(), response);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
       case FetchRequest request -> fetchService.onRequest(envelope, request);
       case VoteRequest request -> election.onVoteRequest(envelope, request);
@@ -183,6 +186,7 @@ final class Group {
       return;
     }
     recovery.onHeartbeatInterval();
+    rebuildPoll.onHeartbeatInterval();
     if (applier != null) {
       applier.onHeartbeatInterval();
     }

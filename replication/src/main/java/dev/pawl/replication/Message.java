@@ -29,10 +29,10 @@ sealed interface Message {
     };
   }
 
-  /** A recovering replica asks for the receiver's term. */
+  /** A recovering or damaged replica asks for the receiver's term and state. */
   record PollRequest(long round, long membershipVersion) implements Message {}
 
-  record PollResponse(long round, VoterState state) implements Message {}
+  record PollResponse(long round, VoterState state, boolean hasLatentDamage) implements Message {}
 
   /** The phases of an election, in order. */
   enum VotePhase {

@@ -36,7 +36,7 @@ class FrameTest {
   private static final List<Message> MESSAGES =
       List.of(
           new PollRequest(1, 2),
-          new PollResponse(3, new VoterState(true, false, true, false, 17)),
+          new PollResponse(3, new VoterState(true, false, true, false, 17), true),
           new VoteRequest(VotePhase.CONFIRMATION, POSITION, ELECTORATE),
           new VoteResponse(
               VotePhase.PRE_VOTE, 4, true, new VoterState(false, true, true, false, 0)),

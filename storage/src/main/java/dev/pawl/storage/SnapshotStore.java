@@ -16,6 +16,12 @@ public interface SnapshotStore extends StoreReader {
   /** Makes earlier writes durable soon, instead of when the store would choose to. */
   void requestSync();
 
+  /** Returns whether some rows are damaged that no read has needed yet. */
+  boolean hasLatentDamage();
+
+  /** Reports latent damage to the {@linkplain Storage#setDamageListener listener}. */
+  void reportLatentDamage();
+
   /** Sets about how much space the group's unwritten changes need. Intake leaves that much free. */
   void setUnflushedBytes(long bytes);
 

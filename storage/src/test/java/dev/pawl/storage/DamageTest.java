@@ -107,6 +107,8 @@ class DamageTest {
     node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
 
     node.runFor(SCRUB_DURATION);
+    assertThat(node.damagedGroupIds).isEmpty();
+    reportLatentDamage();
 
     assertThat(node.damagedGroupIds).containsExactly(1);
     assertThat(node.getDamagedFileCount()).isEqualTo(1);
@@ -145,6 +147,7 @@ class DamageTest {
     node.getDisk().failNextReads(run, Integer.MAX_VALUE);
 
     node.runFor(SCRUB_DURATION);
+    reportLatentDamage();
 
     node.restart();
     checkOnlyFirstGroupIsEmpty();
@@ -177,7 +180,7 @@ class DamageTest {
     node.runFor(SCRUB_DURATION);
     assertThat(node.damagedGroupIds).isEmpty();
 
-    node.getStore(1);
+    reportLatentDamage();
 
     node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
     assertThat(node.getLog(1).getLastIndex()).isZero();
@@ -187,6 +190,7 @@ class DamageTest {
   void damagedRowsAreKeptUntilTheirGroupIsRebuilt() {
     node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
     node.runFor(SCRUB_DURATION);
+    reportLatentDamage();
 
     node.getDisk().getStorage().deleteQuarantinedData();
     node.getStorage().deleteQuarantinedData(2);
@@ -232,6 +236,28 @@ class DamageTest {
       assertThat(kept).map(node.getDisk()::readFile).contains(damagedBytes);
       assertThat(kept).anyMatch(path -> path.endsWith("MANIFEST"));
     }
+  }
+
+  @Test
+  void groupWithLatentDamageKeepsWritingAndMerging() {
+    node.flipBit("data/state", TestNode.encodeText(FIRST_ROWS.get("key")));
+    for (int index = 0; index < 100; index++) {
+      node.writeDurably(1, createBatch("other" + index, "value"));
+    }
+
+    assertThat(node.getStore(1).hasLatentDamage()).isTrue();
+    byte[] value =
+        node.awaitResult(
+            callback -> node.getStore(1).read(view -> view.get(TestNode.encodeText("other0")), callback));
+    assertThat(value).isEqualTo(TestNode.encodeText("value"));
+    assertThat(node.damagedGroupIds).isEmpty();
+  }
+
+  private void reportLatentDamage() {
+    assertThat(node.getStore(1).hasLatentDamage()).isTrue();
+    assertThat(node.getStore(2).hasLatentDamage()).isFalse();
+    node.getStore(1).reportLatentDamage();
+    node.runFor(Duration.ofSeconds(1));
   }
 
   private void checkNothingIsLostInARestart() {

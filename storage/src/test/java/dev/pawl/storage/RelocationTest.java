@@ -51,7 +51,7 @@ class RelocationTest {
       createNode(trial, 15_000);
       node.appendEntries(BUSY_GROUP_ID, 1, 10, 30_000);
       node.syncLogs();
-      long endBytes = getMetrics().walWrittenBytes() + trial * 250_000L;
+      long endBytes = getMetrics().walWrittenBytes() + trial * 130_000L;
       node.waitUntil(() -> getMetrics().walWrittenBytes() >= endBytes);
       switch (interruption) {
         case "overwrite" -> {

@@ -39,7 +39,7 @@ class DiskDamageTest {
   }
 
   @Test
-  void soleReplicaWaitsForTheOperatorAndKeepsItsDamagedFiles() {
+  void soleReplicaServesUntilItNeedsItsDamagedRowsAndThenWaitsForTheOperator() {
     TestCluster cluster = createCluster(1);
     SimulatedDisk disk = cluster.getDisk(1);
     List<Path> partitionRuns =
@@ -49,6 +49,11 @@ class DiskDamageTest {
     partitionRuns.forEach(run -> disk.flipBit(run, FIRST_ROW_OFFSET));
 
     cluster.events.runFor(SCRUB_MILLIS);
+    assertThat(disk.getStorage().getMetrics().damagedFileCount()).isPositive();
+    assertThat(listFiles(disk, "damaged-")).isEmpty();
+    cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+    cluster.kill(1);
+    cluster.start(1);
 
     ClusterStatus status = cluster.waitUntil(it -> !it.blockers().isEmpty());
     assertThat(status.blockers().getFirst().command()).contains("--accept-data-loss");
@@ -56,6 +61,27 @@ class DiskDamageTest {
     cluster.waitUntilHealthy();
     cluster.events.runFor(10_000);
     assertThat(listFiles(disk, "damaged-")).isNotEmpty();
+  }
+
+  @Test
+  void damagedReplicaKeepsItsGroupAvailableUntilADeadPeerReturns() {
+    TestCluster cluster = createCluster(3);
+    SimulatedDisk disk = cluster.getDisk(1);
+    cluster.kill(3);
+    damageAllRuns(disk);
+
+    cluster.events.runFor(SCRUB_MILLIS);
+    assertThat(disk.getStorage().getMetrics().damagedFileCount()).isEqualTo(3);
+    assertThat(listFiles(disk, "damaged-")).isEmpty();
+    cluster.callCatalog(new CreateTenant("second"));
+
+    cluster.start(3);
+    cluster.events.runFor(FLUSH_MILLIS);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.events.runFor(SCRUB_MILLIS);
+    assertThat(disk.getStorage().getMetrics().damagedFileCount()).isZero();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(2);
   }
 
   private static TestCluster createCluster(int nodeCount) {

@@ -13,6 +13,11 @@ public final class DamageCounter {
   /** {@code response} says what the node does about the damage. */
   public void record(DamagedDataException damage, String response) {
     count.incrementAndGet();
+    logResponse(damage, response);
+  }
+
+  /** Logs a further response to damage that is already counted. */
+  public void logResponse(DamagedDataException damage, String response) {
     LOGGER.error("{}. Cause: {}", response, damage.getMessage());
   }
 

@@ -28,7 +28,7 @@ final class DamagedGroups {
    * has deleted the group, the next start finds these files missing, and so the damage again.
    */
   void quarantineGroup(
-      Manifest.Group group, List<RunFiles.RunFile> runFiles, DamagedDataException damage)
+      Manifest.Group group, List<RunFiles.RunFile> runFiles, DamagedDataException damage, boolean isCounted)
       throws IOException {
     Path directory = quarantine.createDirectory();
     byte[] manifest = new Manifest(files.getOwner(), 0, List.of(group)).encode();
@@ -42,6 +42,15 @@ final class DamagedGroups {
     String response =
         "Moved damaged data to %s; group %d starts empty, to be rebuilt from peers"
             .formatted(directory, group.groupId());
+    if (isCounted) {
+      context.damageCounter().logResponse(damage, response);
+    } else {
+      context.damageCounter().record(damage, response);
+    }
+  }
+
+  void recordLatentDamage(int groupId, DamagedDataException damage) {
+    String response = "Group " + groupId + " has damaged rows; it stays in use until peers can rebuild it";
     context.damageCounter().record(damage, response);
   }
 

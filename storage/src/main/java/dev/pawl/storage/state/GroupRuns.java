@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,9 @@ final class GroupRuns {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
+  record LatentDamage(Run run, DamagedDataException cause) {}
+
   private final int groupId;
   private final int generation;
   private final RunFiles files;
@@ -23,6 +27,7 @@ final class GroupRuns {
   private final DamagedGroups damagedGroups;
   private volatile boolean isDamaged;
   private volatile boolean isDeletionPending;
+  private volatile @Nullable LatentDamage latentDamage;
   private long unflushedBytes;
 
   // Guarded by this. The committer holds the references to the runs.
@@ -138,6 +143,27 @@ final class GroupRuns {
     }
   }
 
+  @Nullable LatentDamage findLatentDamage() {
+    return latentDamage;
+  }
+
+  /** Keeps the group in use. It has no effect if {@code run} was replaced, and its file reused. */
+  synchronized void recordLatentDamage(Run run, DamagedDataException damage) {
+    if (!isDamaged && runs.subList(0, countIntactRuns(runs)).contains(run)) {
+      if (latentDamage == null) {
+        damagedGroups.recordLatentDamage(groupId, damage);
+      }
+      latentDamage = new LatentDamage(run, damage);
+    }
+  }
+
+  void quarantineLatentDamage() throws IOException {
+    LatentDamage damage = latentDamage;
+    if (damage != null) {
+      quarantineRuns(damage.cause);
+    }
+  }
+
   /** Moves all runs aside and tells the listener, unless the group is deleted or has done so. */
   void quarantineRuns(DamagedDataException damage) throws IOException {
     List<Run> retainedRuns;
@@ -152,12 +178,18 @@ final class GroupRuns {
     damagedGroups.quarantineGroup(
         new Manifest.Group(groupId, generation, descriptors),
         retainedRuns.stream().map(Run::getFile).toList(),
-        damage);
+        damage, latentDamage != null);
     retainedRuns.forEach(Run::release);
     synchronized (this) {
       isQuarantined = true;
       damageListener.run();
     }
+  }
+
+  /** Returns how many of {@code candidates} are newer than all latent damage. */
+  private int countIntactRuns(List<Run> candidates) {
+    LatentDamage damage = latentDamage;
+    return damage == null ? candidates.size() : Math.max(0, candidates.indexOf(damage.run));
   }
 
   private void replaceRuns(int start, int end, List<Run> replacement) {
@@ -167,6 +199,9 @@ final class GroupRuns {
       changed.addAll(start, replacement);
       runs = List.copyOf(changed);
       committer.publish(groupId, generation, runs);
+      if (latentDamage != null && !runs.contains(latentDamage.run)) {
+        latentDamage = null;
+      }
     }
     replacement.forEach(Run::release);
   }
@@ -177,17 +212,22 @@ final class GroupRuns {
       needsMergeCheck = false;
       retainedRuns = retainRuns();
     }
-    Optional<Merge> merge = MergePolicy.chooseMerge(retainedRuns);
+    if (retainedRuns.size() >= MAX_RUN_COUNT) {
+      // Writes would wait for a merge that the damage prevents.
+      quarantineLatentDamage();
+    }
+    List<Run> intactRuns = retainedRuns.subList(0, countIntactRuns(retainedRuns));
+    Optional<Merge> merge = MergePolicy.chooseMerge(intactRuns);
     long maxBytes = files.getMaxRunBytes() / 2;
     boolean lacksSpace = merge.isPresent() && merge.get().expectedBytes() > maxBytes;
     if (lacksSpace || (merge.isEmpty() && files.isSpaceLow())) {
-      merge = MergePolicy.chooseMergeForSpace(retainedRuns, maxBytes);
+      merge = MergePolicy.chooseMergeForSpace(intactRuns, maxBytes);
     }
     if (merge.isPresent()) {
       try {
-        finishMerge(merge.get().getInputs(), merge.get().writeOutput(files, threads));
+        finishMerge(merge.get().getInputs(), merge.get().withRuns(retainedRuns).writeOutput(files, threads));
       } catch (DamagedDataException damage) {
-        quarantineRuns(damage);
+        recordLatentDamage(retainedRuns.getFirst(), damage);
       }
     }
     retainedRuns.forEach(Run::release);

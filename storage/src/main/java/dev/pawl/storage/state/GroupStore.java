@@ -77,6 +77,16 @@ final class GroupStore implements SnapshotStore {
   }
 
   @Override
+  public boolean hasLatentDamage() {
+    return group.findLatentDamage() != null;
+  }
+
+  @Override
+  public void reportLatentDamage() {
+    executor.submit(Pool.READ, group::quarantineLatentDamage);
+  }
+
+  @Override
   public SnapshotSource openSnapshot() {
     Source source = new Source();
     executor.submit(Pool.READ, () -> source.runs = group.retainRuns());

@@ -14,6 +14,11 @@ import java.util.List;
  * @param expectedBytes an estimate of the output's size
  */
 record Merge(List<Run> runs, int start, int end, long expectedBytes) {
+  /** Returns this merge within {@code allRuns}, which start with {@link #runs}. */
+  Merge withRuns(List<Run> allRuns) {
+    return new Merge(allRuns, start, end, expectedBytes);
+  }
+
   List<Run> getInputs() {
     return runs.subList(start, end);
   }

@@ -127,7 +127,7 @@ public final class StateStore implements AutoCloseable {
    */
   public void start() throws IOException {
     for (StoreRecovery.Damage damage : recoveredDamages) {
-      damagedGroups.quarantineGroup(damage.group(), damage.files(), damage.cause());
+      damagedGroups.quarantineGroup(damage.group(), damage.files(), damage.cause(), false);
     }
     if (isFormat1) {
       committer.commitNow();

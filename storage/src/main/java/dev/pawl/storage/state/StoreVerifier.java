@@ -43,10 +43,7 @@ final class StoreVerifier implements Scrubber.Pass {
         try {
           verifyRun(scrubber, run, () -> scrubber.isRunning() && group.getRuns().contains(run));
         } catch (DamagedDataException damage) {
-          // No reference is held, so the file of a run that was replaced may have been reused.
-          if (group.getRuns().contains(run)) {
-            group.quarantineRuns(damage);
-          }
+          group.recordLatentDamage(run, damage);
         }
       }
     }

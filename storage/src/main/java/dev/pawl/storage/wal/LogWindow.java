@@ -14,6 +14,7 @@ final class LogWindow {
 
   private static final double MIN_FLUSH_DEPTH = 0.5;
   private static final double MAX_FLUSH_DEPTH = 0.85;
+  private static final double RELOCATION_DEPTH = 1.25;
 
   /** A group counts as stalled if it has no entry in this newest fraction of the log. */
   private static final double IDLE_DEPTH = 0.25;
@@ -50,7 +51,7 @@ final class LogWindow {
     List<GroupIndex> groups = index.getGroups();
     // Copies widen the window, or they could push each other out of it without end.
     long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();
-    long pinnedEnd = Math.max(oldStart, segments.findFirstWithinBytes(logBytes + 2 * relocatedBytes));
+    long pinnedEnd = Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * RELOCATION_DEPTH) + 2 * relocatedBytes));
     long idleStart = Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
     for (int slot = 0; slot < groups.size(); slot++) {
       GroupIndex group = groups.get(slot);
