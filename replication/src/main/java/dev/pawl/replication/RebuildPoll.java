@@ -36,7 +36,10 @@ final class RebuildPoll {
       if (intactNodeIds.containsAll(otherIds)) {
         group.store.reportLatentDamage();
       } else {
-        otherIds.forEach(id -> group.send(id, Envelope.UNKNOWN_BOOT, new PollRequest(ROUND, membership.version())));
+        otherIds.forEach(
+            id ->
+                group.send(
+                    id, Envelope.UNKNOWN_BOOT, new PollRequest(ROUND, membership.version())));
       }
     }
     intactNodeIds.clear();

@@ -114,7 +114,9 @@ final class Recovery {
   }
 
   void onPollRequest(Envelope envelope, PollRequest request) {
-    group.reply(envelope, new PollResponse(request.round(), getVoterState(), group.store.hasLatentDamage()));
+    group.reply(
+        envelope,
+        new PollResponse(request.round(), getVoterState(), group.store.hasLatentDamage()));
     // The sender may have been down, or still loading, when this replica last asked it.
     isRoundDue |= !poll.hasAnswered(envelope.senderId()) && isAwaited(envelope.senderId());
   }

@@ -65,7 +65,10 @@ public interface StateMachine {
     return true;
   }
 
-  /** Returns about how many bytes of changes are not in a batch yet, if that may exceed the size of their entries. */
+  /**
+   * Returns about how many bytes of changes are not in a batch yet, if that may exceed the size of
+   * their entries.
+   */
   default long getUncollectedBytes() {
     return 0;
   }

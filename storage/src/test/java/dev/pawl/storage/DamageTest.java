@@ -248,7 +248,8 @@ class DamageTest {
     assertThat(node.getStore(1).hasLatentDamage()).isTrue();
     byte[] value =
         node.awaitResult(
-            callback -> node.getStore(1).read(view -> view.get(TestNode.encodeText("other0")), callback));
+            callback ->
+                node.getStore(1).read(view -> view.get(TestNode.encodeText("other0")), callback));
     assertThat(value).isEqualTo(TestNode.encodeText("value"));
     assertThat(node.damagedGroupIds).isEmpty();
   }

@@ -73,8 +73,8 @@ class DiskSpaceTest {
 
     node.restart();
 
-    // Sealed segments fill the budget to within one segment, and one more is being written.
-    node.waitUntil(() -> node.getFileBytes("wal", ".wal") <= 3 * MIB + (64 << 10));
+    // Sealed segments fill the budget to within one segment, and two are active or prepared.
+    node.waitUntil(() -> node.getFileBytes("wal", ".wal") <= 3 * MIB + 2 * (64 << 10));
     assertThat(node.getFileBytes("wal", ".wal")).isGreaterThan(3 * MIB);
     List<LogEntry> history = node.readHistory(1, 8000);
     // Headers and padding take up to a quarter of these 64 KiB segments.

@@ -48,7 +48,8 @@ final class InstanceCollector {
   }
 
   long getUncollectedBytes() {
-    return dirtiedBytes + (batch == null ? 0 : Math.max(0, expectedBatchBytes - batch.getSizeBytes()));
+    return dirtiedBytes
+        + (batch == null ? 0 : Math.max(0, expectedBatchBytes - batch.getSizeBytes()));
   }
 
   void begin(WriteBatch newBatch) {

@@ -1,7 +1,7 @@
 package dev.pawl.storage.disk;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The size and free space of the file system that holds a node's directory. Thread-safe. */
 public final class Volume {
@@ -48,7 +48,8 @@ public final class Volume {
 
   /** Returns how many bytes of history to delete early, because others share the volume. */
   public long getHistoryDeficitBytes() {
-    return Math.clamp(totalBytes / 5, 3 * getReserveBytes(), MAX_HEADROOM_BYTES) - getFreeBytesAfterFlushes();
+    return Math.clamp(totalBytes / 5, 3 * getReserveBytes(), MAX_HEADROOM_BYTES)
+        - getFreeBytesAfterFlushes();
   }
 
   /** Returns how many bytes of WAL to free even if groups must flush for it. */

@@ -1,9 +1,9 @@
 package dev.pawl.storage.simulated;
 
-import dev.pawl.storage.disk.NoSpaceException;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.NoSpaceException;
 import dev.pawl.storage.simulated.Device.Operation;
 import java.io.Closeable;
 import java.io.IOException;

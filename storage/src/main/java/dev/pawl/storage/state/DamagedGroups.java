@@ -28,7 +28,10 @@ final class DamagedGroups {
    * has deleted the group, the next start finds these files missing, and so the damage again.
    */
   void quarantineGroup(
-      Manifest.Group group, List<RunFiles.RunFile> runFiles, DamagedDataException damage, boolean isCounted)
+      Manifest.Group group,
+      List<RunFiles.RunFile> runFiles,
+      DamagedDataException damage,
+      boolean isCounted)
       throws IOException {
     Path directory = quarantine.createDirectory();
     byte[] manifest = new Manifest(files.getOwner(), 0, List.of(group)).encode();
@@ -50,7 +53,8 @@ final class DamagedGroups {
   }
 
   void recordLatentDamage(int groupId, DamagedDataException damage) {
-    String response = "Group " + groupId + " has damaged rows; it stays in use until peers can rebuild it";
+    String response =
+        "Group " + groupId + " has damaged rows; it stays in use until peers can rebuild it";
     context.damageCounter().record(damage, response);
   }
 

@@ -1,6 +1,5 @@
 package dev.pawl.storage.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The runs of one generation of a group, newest first, and their merging. Thread-safe. */
 final class GroupRuns {
@@ -78,7 +78,9 @@ final class GroupRuns {
     }
   }
 
-  /** Announces {@link #delete}, so that no write before it waits. Only the group's loop calls it. */
+  /**
+   * Announces {@link #delete}, so that no write before it waits. Only the group's loop calls it.
+   */
   void beginDeletion() {
     setUnflushedBytes(0);
     isDeletionPending = true;
@@ -91,7 +93,8 @@ final class GroupRuns {
 
   /** Returns whether a batch need not wait for a merge or for space. */
   boolean canWrite(long batchBytes) throws IOException {
-    return isAbandoned() || (getRuns().size() < MAX_RUN_COUNT && batchBytes <= files.getMaxRunBytes());
+    return isAbandoned()
+        || (getRuns().size() < MAX_RUN_COUNT && batchBytes <= files.getMaxRunBytes());
   }
 
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
@@ -178,7 +181,8 @@ final class GroupRuns {
     damagedGroups.quarantineGroup(
         new Manifest.Group(groupId, generation, descriptors),
         retainedRuns.stream().map(Run::getFile).toList(),
-        damage, latentDamage != null);
+        damage,
+        latentDamage != null);
     retainedRuns.forEach(Run::release);
     synchronized (this) {
       isQuarantined = true;
@@ -225,7 +229,9 @@ final class GroupRuns {
     }
     if (merge.isPresent()) {
       try {
-        finishMerge(merge.get().getInputs(), merge.get().withRuns(retainedRuns).writeOutput(files, threads));
+        finishMerge(
+            merge.get().getInputs(),
+            merge.get().withRuns(retainedRuns).writeOutput(files, threads));
       } catch (DamagedDataException damage) {
         recordLatentDamage(retainedRuns.getFirst(), damage);
       }

@@ -160,10 +160,10 @@ final class GroupStore implements SnapshotStore {
       checkNotFinished();
       List<KeyValue> ownedChunk = List.copyOf(chunk);
       executor.submitWhenReady(
-        Pool.WRITE,
-        () -> group.isAbandoned() || files.hasBulkSpace(),
-        () -> {
-          for (KeyValue next : ownedChunk) {
+          Pool.WRITE,
+          () -> group.isAbandoned() || files.hasBulkSpace(),
+          () -> {
+            for (KeyValue next : ownedChunk) {
               addRow(next.key(), next.value());
             }
             loop.execute(onWritten);

@@ -67,14 +67,17 @@ final class MergePolicy {
         : merge;
   }
 
-  /** Returns the cheapest merge of {@code minRunCount} or more runs into at most {@code maxBytes}. */
+  /**
+   * Returns the cheapest merge of {@code minRunCount} or more runs into at most {@code maxBytes}.
+   */
   private Optional<Merge> chooseWindow(int minRunCount, long maxBytes, WindowCost cost) {
     Merge best = null;
     for (int start = 0; start < runs.size(); start++) {
       for (int end = runs.size(); end >= start + minRunCount; end--) {
         long outputBytes = sum(liveBytes, start, end);
         if (outputBytes <= maxBytes
-            && (best == null || cost.compute(start, end) < cost.compute(best.start(), best.end()))) {
+            && (best == null
+                || cost.compute(start, end) < cost.compute(best.start(), best.end()))) {
           best = new Merge(runs, start, end, outputBytes);
         }
       }

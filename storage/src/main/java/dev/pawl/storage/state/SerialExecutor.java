@@ -1,14 +1,15 @@
 package dev.pawl.storage.state;
 
-import java.util.concurrent.Callable;
 import dev.pawl.storage.disk.BackgroundTasks;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs one group's tasks one at a time and in order, each on its pool. Thread-safe. */
 final class SerialExecutor {
-  private record QueuedTask(StoreThreads.Pool pool, Callable<Boolean> isReady, BackgroundTasks.Task task) {}
+  private record QueuedTask(
+      StoreThreads.Pool pool, Callable<Boolean> isReady, BackgroundTasks.Task task) {}
 
   private final StoreThreads threads;
   private final Queue<QueuedTask> tasks = new ConcurrentLinkedQueue<>();
@@ -23,7 +24,8 @@ final class SerialExecutor {
   }
 
   /** Until {@code isReady} holds, the task delays the group's later ones, but holds no thread. */
-  void submitWhenReady(StoreThreads.Pool pool, Callable<Boolean> isReady, BackgroundTasks.Task task) {
+  void submitWhenReady(
+      StoreThreads.Pool pool, Callable<Boolean> isReady, BackgroundTasks.Task task) {
     tasks.add(new QueuedTask(pool, isReady, task));
     if (taskCount.getAndIncrement() == 0) {
       startNextTask();

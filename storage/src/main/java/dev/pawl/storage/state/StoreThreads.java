@@ -1,7 +1,7 @@
 package dev.pawl.storage.state;
 
-import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import java.time.Duration;
@@ -61,11 +61,15 @@ final class StoreThreads implements AutoCloseable {
     threads.sleep(duration);
   }
 
-  /** Leaves the disk to the WAL for as long as a write used it, unless other writes are queued. While the WAL is slow, it pauses in any case, and for longer. */
+  /**
+   * Leaves the disk to the WAL for as long as a write used it, unless other writes are queued.
+   * While the WAL is slow, it pauses in any case, and for longer.
+   */
   void yieldDisk(Duration writeDuration) {
     boolean hasBacklog =
         getPool(Pool.WRITE).hasQueuedTasks() || getPool(Pool.MERGE).hasQueuedTasks();
-    Duration minPause = hasBacklog ? Duration.ZERO : Collections.min(List.of(writeDuration, MAX_YIELD));
+    Duration minPause =
+        hasBacklog ? Duration.ZERO : Collections.min(List.of(writeDuration, MAX_YIELD));
     pause(Collections.max(List.of(minPause, contention.getPause(writeDuration))));
   }
 

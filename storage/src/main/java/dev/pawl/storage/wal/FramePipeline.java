@@ -1,8 +1,8 @@
 package dev.pawl.storage.wal;
 
-import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.DiskContention;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;

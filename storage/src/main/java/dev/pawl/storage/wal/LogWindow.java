@@ -51,8 +51,13 @@ final class LogWindow {
     List<GroupIndex> groups = index.getGroups();
     // Copies widen the window, or they could push each other out of it without end.
     long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();
-    long pinnedEnd = Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * RELOCATION_DEPTH) + 2 * relocatedBytes));
-    long idleStart = Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
+    long pinnedEnd =
+        Math.max(
+            oldStart,
+            segments.findFirstWithinBytes(
+                (long) (logBytes * RELOCATION_DEPTH) + 2 * relocatedBytes));
+    long idleStart =
+        Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
     for (int slot = 0; slot < groups.size(); slot++) {
       GroupIndex group = groups.get(slot);
       long flushStart = segments.findFirstWithinBytes(getFlushDepthBytes(group.getGroupId()));

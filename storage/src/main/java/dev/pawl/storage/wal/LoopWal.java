@@ -1,14 +1,14 @@
 package dev.pawl.storage.wal;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -56,7 +56,8 @@ final class RecordCodec {
         writer.writeByte(RESET).writeVarint(groupId);
         writer.writeVarint(reset.baseIndex()).writeVarint(reset.baseTerm());
       }
-      case WalRecord.Relocate relocate -> writer.writeByte(RELOCATE).writeVarint(groupId).writeVarint(relocate.firstIndex());
+      case WalRecord.Relocate relocate ->
+          writer.writeByte(RELOCATE).writeVarint(groupId).writeVarint(relocate.firstIndex());
       case WalRecord.Delete delete ->
           writer.writeByte(DELETE).writeVarint(groupId).writeVarint(delete.newGeneration());
     }
@@ -86,7 +87,9 @@ final class RecordCodec {
               childPositions[level] = position - body.readVarint();
             }
             LogEntry entry = new LogEntry(index, term, type, readPayload(body));
- yield kind < COPY_FLAG ? new WalRecord.Append(groupId, entry) : new WalRecord.Copy(groupId, entry);
+            yield kind < COPY_FLAG
+                ? new WalRecord.Append(groupId, entry)
+                : new WalRecord.Copy(groupId, entry);
           }
         };
     return new Decoded(record, childPositions);

@@ -146,7 +146,9 @@ final class WalLog implements GroupLog {
   void onRelocationRequested(long lastOrdinal) {
     wal.execute(
         () -> {
-          if (lastOrdinal > relocationOrdinal && lastOrdinal == state.getLastOrdinal() && !wal.hasRelocation(groupId)) {
+          if (lastOrdinal > relocationOrdinal
+              && lastOrdinal == state.getLastOrdinal()
+              && !wal.hasRelocation(groupId)) {
             relocationOrdinal = lastOrdinal;
             wal.addRelocation(
                 groupId, new Relocation(groupId, this, wal, state.getReleasedIndex(), lastOrdinal));
