@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * soon as an entry has been on only one disk for the fallback timeout.
  */
 final class Deferral {
-  private static final long FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MIN_FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long TRIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TRIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -32,10 +32,10 @@ final class Deferral {
 
   private boolean hasTrialCommit;
 
-  /** An entry that is on one disk, and must commit by {@link #fallbackNanos}. */
+  /** An entry that has been on one disk since {@link #waitStartNanos}. */
   private long awaitedIndex;
 
-  private long fallbackNanos;
+  private long waitStartNanos;
 
   /** {@code followers} are the two other voters, in the order in which they campaign. */
   Deferral(Group group, List<Replicator> followers) {
@@ -69,7 +69,7 @@ final class Deferral {
     if (!immediate.isStreaming()
         || !immediate.isNormal()
         || host.getNowNanos() >= periodEndNanos
-        || pollFallbackTimeout(immediate)) {
+        || pollFallbackTimeout(immediate, getFallbackTimeoutNanos(deferred))) {
       startTrial();
     }
   }
@@ -87,7 +87,7 @@ final class Deferral {
     Replicator slower = missedCommitDifference > 0 ? first : second;
     long localLagNanos =
         host.walSyncer.getDelayNanos() - host.peers.get(slower.nodeId).syncDelayNanos;
-    if (localLagNanos > FALLBACK_TIMEOUT_NANOS / 2) {
+    if (localLagNanos > getFallbackTimeoutNanos(slower) / 2) {
       startTrial();
     } else {
       deferred = slower;
@@ -101,15 +101,22 @@ final class Deferral {
    * The timeout starts at an entry's first sync, not at its append. If all disks are slow, a third
    * copy would only add to their load.
    */
-  private boolean pollFallbackTimeout(Replicator immediate) {
+  private boolean pollFallbackTimeout(Replicator immediate, long timeoutNanos) {
     if (awaitedIndex <= log.getCommitIndex()) {
       awaitedIndex = Math.max(log.getDurableIndex(), immediate.getMatchIndex());
-      fallbackNanos = host.getNowNanos() + FALLBACK_TIMEOUT_NANOS;
+      waitStartNanos = host.getNowNanos();
     }
+    long fallbackNanos = waitStartNanos + timeoutNanos;
     if (awaitedIndex > log.getCommitIndex()) {
       host.scheduler.wakeAt(group, fallbackNanos);
     }
     return host.getNowNanos() >= fallbackNanos;
+  }
+
+  /** Saturated disks differ by a whole sync, and {@code follower} would need two for its copy. */
+  private long getFallbackTimeoutNanos(Replicator follower) {
+    long copyNanos = 2 * host.peers.get(follower.nodeId).syncDelayNanos;
+    return Math.max(MIN_FALLBACK_TIMEOUT_NANOS, Math.min(copyNanos, host.heartbeatIntervalNanos));
   }
 
   private boolean hasMissedCommit(Replicator follower) {

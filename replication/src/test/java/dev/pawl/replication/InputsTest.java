@@ -82,6 +82,21 @@ class InputsTest {
   }
 
   @Test
+  void fallbackWaitsLongerIfTheDeferredFollowersDiskIsSlowToo() {
+    deferred.disk.setExtraLatencyNanos(50 * EventQueue.NANOS_PER_MILLI);
+    commitOneCommand();
+    cluster.runFor(300);
+
+    immediate.disk.setHung(true);
+    cluster.submit(GROUP, HashChainMachine::write);
+    cluster.runFor(60);
+    immediate.disk.setHung(false);
+    cluster.runFor(300);
+
+    assertThat(countWholeEntries(deferred)).isZero();
+  }
+
+  @Test
   void replicaWithAnEmptyDiskGetsTheInputsInTheLeadersLog() {
     immediate.loseDisk(GROUP);
     cluster.waitUntil("the replica has recovered", () -> immediate.isNormal(GROUP));
