@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  * <p>During a <i>trial</i>, both followers receive every entry at once. The one that more of its
  * commits did not need is then deferred, until the next trial. That starts periodically, and as
  * soon as an entry has been on only one disk for the fallback timeout.
+ *
+ * <p>Under light load, a frame and a sync cost far more than the entries in them. So committed
+ * entries wait until they fill a batch, or for up to half a heartbeat interval.
  */
 final class Deferral {
   private static final long MIN_FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long TRIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TRIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final Group group;
   private final HostContext host;
@@ -37,6 +41,12 @@ final class Deferral {
 
   private long waitStartNanos;
 
+  /** The last entry that the deferred follower may receive. Later commits form the open batch. */
+  private long releasedIndex;
+
+  private long batchBytes;
+  private long batchDeadlineNanos;
+
   /** {@code followers} are the two other voters, in the order in which they campaign. */
   Deferral(Group group, List<Replicator> followers) {
     this.group = group;
@@ -47,11 +57,16 @@ final class Deferral {
     startTrial();
   }
 
-  boolean isDeferred(Replicator follower) {
-    return follower.equals(deferred);
+  /** Returns the last entry to send to {@code follower} now. */
+  long getLastSendableIndex(Replicator follower) {
+    return follower.equals(deferred) ? releasedIndex : log.getLastIndex();
   }
 
-  void onCommitAdvanced() {
+  void onCommitAdvanced(long committedBytes) {
+    if (batchBytes == 0) {
+      batchDeadlineNanos = host.scheduler.getNextMultipleNanos(host.heartbeatIntervalNanos / 2);
+    }
+    batchBytes += committedBytes;
     if (deferred == null) {
       hasTrialCommit = true;
       missedCommitDifference += Boolean.compare(hasMissedCommit(first), hasMissedCommit(second));
@@ -59,6 +74,7 @@ final class Deferral {
   }
 
   void process() {
+    releaseBatchIfDue();
     if (deferred == null && hasTrialCommit && host.getNowNanos() >= periodEndNanos) {
       finishTrial();
     }
@@ -71,6 +87,17 @@ final class Deferral {
         || host.getNowNanos() >= periodEndNanos
         || pollFallbackTimeout(immediate, getFallbackTimeoutNanos(deferred))) {
       startTrial();
+    }
+  }
+
+  private void releaseBatchIfDue() {
+    if (deferred == null
+        || batchBytes >= Math.min(MAX_BATCH_BYTES, host.chunkBytes)
+        || host.getNowNanos() >= batchDeadlineNanos) {
+      releasedIndex = log.getCommitIndex();
+      batchBytes = 0;
+    } else if (batchBytes > 0) {
+      host.scheduler.wakeAt(group, batchDeadlineNanos);
     }
   }
 

@@ -119,12 +119,14 @@ final class Leader {
     if (index < firstIndex || index <= log.getCommitIndex()) {
       return;
     }
+    long committedBytes = 0;
     for (long i = Math.max(firstIndex, log.getCommitIndex() + 1); i <= index; i++) {
-      uncommittedBytes -= EntryCache.getSizeBytes(Objects.requireNonNull(log.getCache().get(i)));
+      committedBytes += EntryCache.getSizeBytes(Objects.requireNonNull(log.getCache().get(i)));
     }
+    uncommittedBytes -= committedBytes;
     log.advanceCommitIndex(index);
     if (deferral != null) {
-      deferral.onCommitAdvanced();
+      deferral.onCommitAdvanced(committedBytes);
     }
   }
 
@@ -210,9 +212,11 @@ final class Leader {
       deferral.process();
     }
     for (Replicator replicator : replicatorsByNodeId.values()) {
-      boolean isDeferred =
-          deferral != null && deferral.isDeferred(replicator) && !handover.isInProgress();
-      replicator.process(confirmationRound, isDeferred);
+      long lastIndex =
+          deferral == null || handover.isInProgress()
+              ? log.getLastIndex()
+              : deferral.getLastSendableIndex(replicator);
+      replicator.process(confirmationRound, lastIndex);
     }
     fetcher.process();
   }

@@ -136,9 +136,9 @@ final class Replicator {
    * Sends what is due.
    *
    * @param confirmationRound the leader's latest
-   * @param isDeferred whether to send only committed entries; see {@link Deferral}
+   * @param lastIndex the last entry to send; see {@link Deferral}
    */
-  void process(long confirmationRound, boolean isDeferred) {
+  void process(long confirmationRound, long lastIndex) {
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
@@ -146,7 +146,6 @@ final class Replicator {
       }
     }
     boolean hasMore = isStreaming();
-    long lastIndex = isDeferred ? log.getCommitIndex() : log.getLastIndex();
     while (hasMore && nextIndex <= lastIndex && window.hasRoom()) {
       hasMore = trySendEntries(lastIndex, confirmationRound);
     }

@@ -66,6 +66,11 @@ final class Scheduler {
     return true;
   }
 
+  /** Returns the next time that is a multiple of {@code intervalNanos} for all loops of a node. */
+  long getNextMultipleNanos(long intervalNanos) {
+    return nowNanos + intervalNanos - Math.floorMod(monotonicNanos, intervalNanos);
+  }
+
   /** Adds a group that is not queued yet to the next turn. */
   void enqueue(Group group) {
     activeGroups.add(group);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.MalformedDataException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -159,6 +161,26 @@ class ReplicaHostTest {
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("format version 9");
     cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void oneFollowerGetsLightTrafficInTenBatchesPerSecond() {
+    TestCluster lightlyLoaded = new TestCluster(1, 3, ReplicationConfig.DEFAULT);
+    lightlyLoaded.bootstrap(GROUP, lightlyLoaded.getNodes());
+    lightlyLoaded.commitCommands(100);
+    lightlyLoaded.startLoad(5);
+
+    Set<Long> shortestLogEnds = new HashSet<>();
+    for (int elapsedMillis = 0; elapsedMillis < 1_000; elapsedMillis++) {
+      lightlyLoaded.runFor(1);
+      shortestLogEnds.add(
+          lightlyLoaded.getNodes().stream()
+              .mapToLong(it -> it.getStatus(GROUP).lastIndex())
+              .min()
+              .orElseThrow());
+    }
+
+    assertThat(shortestLogEnds).hasSizeBetween(10, 11);
   }
 
   @Test
