@@ -180,6 +180,10 @@ final class ReplicaLog {
 
   /** Appends {@code entry}, replacing the uncommitted entries from its index. */
   void append(LogEntry entry) {
+    append(entry, entry);
+  }
+
+  void append(LogEntry entry, LogEntry storedEntry) {
     if (entry.index() <= commitIndex) {
       throw new IllegalStateException(
           "entry %d would overwrite commit index %d".formatted(entry.index(), commitIndex));
@@ -192,7 +196,7 @@ final class ReplicaLog {
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       saveMembershipEntry(entry);
     }
-    wal.append(entry);
+    wal.append(storedEntry);
     walSyncer.onAppended(EntryCache.getSizeBytes(entry));
     cache.add(entry);
     onWrite.run();
