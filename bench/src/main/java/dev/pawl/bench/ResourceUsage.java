@@ -1,5 +1,8 @@
 package dev.pawl.bench;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.pawl.protocol.Stage;
 import java.util.List;
 
 /**
@@ -15,7 +18,16 @@ public record ResourceUsage(
     long clientCpuNanos,
     List<MachineMonitor.Window> windows) {
 
-  /** Combines the views of two clients, both of which measured all servers. */
+  /** Returns each window's p99, by the name of the stage. */
+ Map<String, List<Double>> listStageP99Millis() {
+  Map<String, List<Double>> millisByStage = new LinkedHashMap<>();
+  for (Stage stage : Stage.values()) {
+    millisByStage.put(stage.toString(), windows.stream().map(window -> window.stageP99Millis().getOrDefault(stage, 0.0)).toList());
+  }
+  return millisByStage;
+ }
+
+/** Combines the views of two clients, both of which measured all servers. */
   ResourceUsage merge(ResourceUsage other) {
     return new ResourceUsage(
         Math.max(nodeCount, other.nodeCount),

@@ -1,5 +1,6 @@
 package dev.pawl.bench;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -84,6 +85,7 @@ public final class ResultFormat {
     if (!result.meetsLimits()) {
       addRow(rows, "slowest window", "%s", describeSlowestWindow(result));
     }
+addRow(rows, "stages, p99", "%s", describeStages(result));
     addVerification(
         rows,
         result.verified(),
@@ -96,13 +98,21 @@ public final class ResultFormat {
     return String.join("\n", rows);
   }
 
-  /** Shows whether a miss coincided with a busy host or a slow disk. */
+  private static String describeStages(BenchmarkResult result) {
+ int index = getSlowestWindowIndex(result);
+ return result.windowStageP99Millis().entrySet().stream().map(stage -> "%s %.1f ms".formatted(stage.getKey(), stage.getValue().get(index))).collect(Collectors.joining(", ", "", " in the slowest window"));
+ }
+
+ private static int getSlowestWindowIndex(BenchmarkResult result) {
+   return result.windowAckP99Millis().indexOf(Collections.max(result.windowAckP99Millis()));
+ }
+
+/** Shows whether a miss coincided with a busy host or a slow disk. */
   public static String describeSlowestWindow(BenchmarkResult result) {
-    List<Double> latencies = result.windowAckP99Millis();
-    int index = latencies.indexOf(Collections.max(latencies));
+    int index = getSlowestWindowIndex(result);
     return "p99 %.1f ms, with %.1f%% steal time and a sync p99 of %.1f ms"
         .formatted(
-            latencies.get(index),
+            result.windowAckP99Millis().get(index),
             result.windowStealPercent().get(index),
             result.windowSyncP99Millis().get(index));
   }

@@ -1,5 +1,7 @@
 package dev.pawl.bench;
 
+import dev.pawl.protocol.Stage;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -96,16 +98,20 @@ class MeasurementTest {
   void windowShowsStealTimeAndSlowSyncsSinceItsStart() {
     long[] counts = new long[DurationBuckets.COUNT];
     counts[DurationBuckets.getIndex(900_000)] = 50;
-    var start = new MachineCounters(1_000, 500, Arrays.stream(counts).boxed().toList());
+    var start = createCounters(1_000, 500, counts);
     counts[DurationBuckets.getIndex(300)] = 980;
     counts[DurationBuckets.getIndex(40_000)] = 20;
-    var end = new MachineCounters(3_000, 650, Arrays.stream(counts).boxed().toList());
+    var end = createCounters(3_000, 650, counts);
 
     MachineMonitor.Window window = MachineMonitor.Window.between(start, end);
 
     assertThat(window.stealPercent()).isEqualTo(7.5);
     assertThat(window.syncP99Millis()).isBetween(40.0, 45.0);
-  }
+assertThat(window.stageP99Millis().get(Stage.COMMIT)).isBetween(40.0, 45.0); }
+
+private static MachineCounters createCounters(long cpuTicks, long stealTicks, long[] counts) {
+List<Long> list = Arrays.stream(counts).boxed().toList();
+return new MachineCounters(cpuTicks, stealTicks, list, List.of(new StageHistogram(Stage.COMMIT, 0, list))); }
 
   @Test
   void clientsMergeTheirHistograms() throws IOException {

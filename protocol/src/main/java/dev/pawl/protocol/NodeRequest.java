@@ -69,8 +69,14 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    *
    * @param cpuTicks the time of all of the machine's processors, {@code stealTicks} included
    * @param syncCounts the WAL's commits by duration, in {@link DurationBuckets}
+   * @param stages one histogram for each {@link Stage}, in their order
    */
-  record MachineCounters(long cpuTicks, long stealTicks, List<Long> syncCounts) {}
+  record MachineCounters(long cpuTicks, long stealTicks, List<Long> syncCounts, List<StageHistogram> stages) {
+    public MachineCounters withStages(List<StageHistogram> newStages) { return new MachineCounters(cpuTicks, stealTicks, syncCounts, newStages); }
+  }
+
+  /** The sampled batches by their time in a stage, in {@link DurationBuckets}. */
+  record StageHistogram(Stage stage, long sumMicros, List<Long> counts) {}
 
   /** Reads this node's counters of the tenants that the token may read. */
   @Operation(roles = READ, effect = NONE)

@@ -235,7 +235,7 @@ public final class ReplicaHost {
   public void endTurn() {
     Scheduler scheduler = context.scheduler;
     beginEvent();
-    long stallNanos = scheduler.getStallMonitor().beginTurn();
+    long stallNanos = scheduler.getStallMonitor().beginTurn(scheduler.getNowNanos());
     if (stallNanos > 0) {
       groupsById.values().forEach(group -> group.onStall(stallNanos));
     }

@@ -33,8 +33,13 @@ final class StallMonitor {
 
   private static final long PROBE_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final Clock clock;
-  private long turnStartCpuNanos;
+  /**
+   * Reading the CPU clock is a system call. A reading this old overstates a delay's CPU time by less
+   * than what makes the shortest stall count as busy.
+   */
+  private static final long CPU_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+ private final Clock clock; private long sampledCpuNanos; private long nextCpuSampleNanos;
   private long probeUntilNanos;
   private long lastStallEndNanos;
   private long burstNanos;
@@ -52,7 +57,7 @@ final class StallMonitor {
   void onRun(long dueNanos, long nowNanos) {
     long stallNanos = nowNanos - dueNanos;
     if (stallNanos < MIN_STALL_NANOS
-        || clock.getThreadCpuNanos() - turnStartCpuNanos > stallNanos / BUSY_DIVISOR) {
+        || clock.getThreadCpuNanos() - sampledCpuNanos > stallNanos / BUSY_DIVISOR) {
       return;
     }
     long drainedNanos = (dueNanos - lastStallEndNanos) / BURST_DRAIN_DIVISOR;
@@ -77,8 +82,7 @@ final class StallMonitor {
   }
 
   /** Returns the total length of the stalls since the previous turn began. */
-  long beginTurn() {
-    turnStartCpuNanos = clock.getThreadCpuNanos();
+  long beginTurn(long nowNanos) { if (nowNanos >= nextCpuSampleNanos) { sampledCpuNanos = clock.getThreadCpuNanos(); nextCpuSampleNanos = nowNanos + CPU_SAMPLE_INTERVAL_NANOS; }
     long stallNanos = unreportedNanos;
     unreportedNanos = 0;
     return stallNanos;

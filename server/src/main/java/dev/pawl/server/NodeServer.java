@@ -1,5 +1,7 @@
 package dev.pawl.server;
 
+import dev.pawl.server.core.TickConfig;
+import dev.pawl.server.loop.LoopGroup;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.placement.Loops;
@@ -57,7 +59,8 @@ final class NodeServer implements AutoCloseable {
   private final NodeConfig config;
   private final Clock clock;
   private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory());
-  private final List<EventLoop> loops;
+  private final List<LoopGroup> loopGroups;
+private final List<EventLoop> loops;
   private final Transport transport;
   private final NodeStorage storage;
   private final Node node;
@@ -66,13 +69,9 @@ final class NodeServer implements AutoCloseable {
   NodeServer(NodeConfig config, Clock clock, Consumer<Throwable> onFatalError) throws IOException {
     this.config = config;
     this.clock = clock;
-    loops =
-        IntStream.range(0, config.resources().loopCount())
-            .mapToObj(
-                index ->
-                    new EventLoop(
-                        "pawl-loop-" + index, index != Loops.CONTROL_LOOP_INDEX, onFatalError))
-            .toList();
+    // The catalog's long turns, such as a deployment's, must not delay a partition.
+ loopGroups = List.of(new LoopGroup("pawl-control-", 1, onFatalError), new LoopGroup("pawl-loop-", config.resources().loopCount() - 1, onFatalError));
+ loops = loopGroups.stream().flatMap(group -> group.getLoops().stream()).toList();
     transport = new Transport(createTransportConfig(config), pools, loops);
     config.peers().forEach(transport::setPeerAddress);
     try {
@@ -116,14 +115,14 @@ final class NodeServer implements AutoCloseable {
     for (int index = 0; index < loops.size(); index++) {
       NodeLoop nodeLoop = node.getLoop(index);
       loops
-          .get(index)
-          .start(
+          .get(index).setTurnHandler(
               () -> {
                 nodeLoop.endTurn();
                 return nodeLoop.getNextDeadlineNanos();
               });
     }
-    Address httpAddress = config.httpAddress();
+    loopGroups.forEach(LoopGroup::start);
+Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
       new HttpServer(config, node, loops, storage, pools)
           .listen(transport.getSockets(), httpAddress);
@@ -141,8 +140,7 @@ final class NodeServer implements AutoCloseable {
   @Override
   public void close() {
     boolean isEveryLoopStopped = true;
-    for (EventLoop loop : loops) {
-      isEveryLoopStopped &= loop.stop();
+    for (LoopGroup group : loopGroups) { isEveryLoopStopped &= group.stop();
     }
     // A loop that is still running could use the sockets and files that closing releases.
     if (isEveryLoopStopped) {
@@ -192,8 +190,7 @@ final class NodeServer implements AutoCloseable {
         config.toSpec(),
         config.operatorToken(),
         resources.instanceMemoryBytes(),
-        replication,
-        control);
+        replication, control, TickConfig.DEFAULT);
   }
 
   private final class Environment implements NodeEnvironment {

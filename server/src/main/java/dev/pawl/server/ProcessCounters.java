@@ -39,9 +39,9 @@ public final class ProcessCounters {
               .limit(STEAL_INDEX + 1)
               .mapToLong(Long::parseLong)
               .toArray();
-      return new MachineCounters(Arrays.stream(ticks).sum(), ticks[STEAL_INDEX], syncCounts);
+      return new MachineCounters(Arrays.stream(ticks).sum(), ticks[STEAL_INDEX], syncCounts, List.of());
     } catch (IOException _) {
-      return new MachineCounters(0, 0, syncCounts);
+      return new MachineCounters(0, 0, syncCounts, List.of());
     }
   }
 

@@ -134,7 +134,7 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(
-            environment,
+            environment, partitionLoops.getStageLatencies(),
             identities,
             new AddressProposals(identities, formation),
             catalogCopy,

@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.engine.Engine;
@@ -49,15 +50,17 @@ public final class Node {
     ModuleCache modules =
         new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
     EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
-    List<PartitionLoop> hostingLoops = new ArrayList<>();
+    IntakeTick tick = new IntakeTick(settings.tick(), clock.getMonotonicNanos());
+StageLatencies stageLatencies = new StageLatencies();
+List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
       Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
       hostingLoops.add(
-          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine));
+          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine, new IntakeQueue(clock, tick, resources.executor()), new StageSampler(clock, stageLatencies)));
     }
     controlExecutor = loops.getFirst().executor();
-    partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor);
+    partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);
     controlLoop =
         new ControlLoop(settings, bootId, environment, loops.getFirst(), partitionLoops, modules);
     authenticator =
@@ -80,7 +83,9 @@ public final class Node {
     return catalog.isEmpty() ? null : catalog;
   }
 
-  /** Returns whether this node has every change to the catalog from before its start. */
+  public List<StageHistogram> getStageHistograms() { return partitionLoops.getStageLatencies().getHistograms(); }
+
+/** Returns whether this node has every change to the catalog from before its start. */
   public boolean isCatalogCurrent() {
     return controlLoop.getCatalogCopy().isCurrent();
   }

@@ -26,9 +26,9 @@ public interface NodeEnvironment extends PeerDirectory {
   /** Called on loop 0. */
   ProcessUsage getProcessUsage();
 
-  /** A simulated node has no machine. */
+  /** Returns no stages, which the node adds. A simulated node has no machine. */
   default MachineCounters getMachineCounters() {
-    return new MachineCounters(0, 0, List.of());
+    return new MachineCounters(0, 0, List.of(), List.of());
   }
 
   /** Requires that every session that fails {@link Node#isValid} be closed. Called on loop 0. */

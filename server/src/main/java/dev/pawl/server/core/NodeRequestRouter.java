@@ -41,9 +41,10 @@ final class NodeRequestRouter {
   private final StatusService statusService;
   private final OverrideService overrideService;
   private final TrafficReader trafficReader;
+private final StageLatencies stageLatencies;
 
   NodeRequestRouter(
-      NodeEnvironment environment,
+      NodeEnvironment environment, StageLatencies stageLatencies,
       IdentityStore identities,
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
@@ -52,7 +53,7 @@ final class NodeRequestRouter {
       StatusService statusService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
-    this.environment = environment;
+    this.environment = environment; this.stageLatencies = stageLatencies;
     this.identities = identities;
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
@@ -83,7 +84,7 @@ final class NodeRequestRouter {
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
                   .definition());
-      case GetMachineCounters _ -> responder.reply(environment.getMachineCounters());
+      case GetMachineCounters _ -> responder.reply(environment.getMachineCounters().withStages(stageLatencies.getHistograms()));
       case GetTraffic _ ->
           responder.reply(trafficReader.readTraffic(catalogCopy.getCatalog(), principal));
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);

@@ -15,4 +15,4 @@ public record NodeSettings(
     String operatorToken,
     long memoryBudgetBytes,
     ReplicationConfig replication,
-    ControlConfig control) {}
+    ControlConfig control, TickConfig tick) {}

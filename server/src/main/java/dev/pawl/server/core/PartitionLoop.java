@@ -20,6 +20,8 @@ final class PartitionLoop implements NodeLoop {
   private final Engine engine;
   private final ReplicaHost host;
   private final Reconciler reconciler;
+private final IntakeQueue intake;
+private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private long revision;
 
@@ -30,10 +32,10 @@ final class PartitionLoop implements NodeLoop {
       long bootId,
       Clock clock,
       LoopResources resources,
-      Engine engine) {
+      Engine engine, IntakeQueue intake, StageSampler sampler) {
     int nodeId = settings.spec().id();
     this.resources = resources;
-    this.engine = engine;
+    this.engine = engine; this.intake = intake; this.sampler = sampler;
     host =
         new ReplicaHost(
             nodeId,
@@ -55,12 +57,14 @@ final class PartitionLoop implements NodeLoop {
             resources.storage().getRecoveredGroupIds());
   }
 
-  /** Other threads call only this, {@link #defer} and {@link ReplicaHost#tryDeferFrame}. */
+  /** Other threads call only this, {@link #postClientFrame}, {@link #defer} and {@link ReplicaHost#tryDeferFrame}. */
   void post(Runnable task) {
     resources.executor().execute(task);
   }
 
-  /** Runs {@code task} in the next turn, without causing one. */
+  void postClientFrame(ClientSession session, byte[] frame) { intake.addFrame(session, frame); }
+
+/** Runs {@code task} in the next turn, without causing one. */
   void defer(Runnable task) {
     deferredTasks.add(task);
   }
@@ -81,10 +85,10 @@ final class PartitionLoop implements NodeLoop {
     reconciler.onCatalog(catalog, isCurrent, isInitialBoot);
   }
 
-  void onClientFrame(ClientSession session, byte[] frame) {
+  private void onClientFrame(IntakeQueue.Arrival arrival) { ClientSession session = arrival.session(); byte[] frame = arrival.frame();
     session.releaseFrame(frame);
     if (Frames.getType(frame) == Frames.SEND) {
-      reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
+      reconciler.recordIntake(Frames.getGroupId(frame), frame.length); session = sampler.startBatch(session, arrival.timeNanos());
     }
     engine.onClientFrame(session, frame);
   }
@@ -94,13 +98,13 @@ final class PartitionLoop implements NodeLoop {
     for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
       task.run();
     }
-    engine.endTurn();
+    intake.runDueFrames(this::onClientFrame); engine.endTurn(); sampler.onEntriesProposed();
     host.endTurn();
   }
 
   @Override
   public long getNextDeadlineNanos() {
-    return Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos());
+    return Math.min(intake.getNextDeadlineNanos(), Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos()));
   }
 
   @Override

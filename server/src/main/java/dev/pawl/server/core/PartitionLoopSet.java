@@ -17,11 +17,13 @@ import java.util.function.Function;
 final class PartitionLoopSet implements PartitionLoops {
   private final List<PartitionLoop> loops;
   private final Executor controlExecutor;
+private final StageLatencies stageLatencies;
 
-  PartitionLoopSet(List<PartitionLoop> loops, Executor controlExecutor) {
+  PartitionLoopSet(List<PartitionLoop> loops, Executor controlExecutor, StageLatencies stageLatencies) {
     this.loops = loops;
-    this.controlExecutor = controlExecutor;
-  }
+    this.controlExecutor = controlExecutor; this.stageLatencies = stageLatencies; }
+
+StageLatencies getStageLatencies() { return stageLatencies; }
 
   /** Counts the control loop too. */
   int getLoopCount() {
@@ -39,7 +41,7 @@ final class PartitionLoopSet implements PartitionLoops {
   /** Queues a client frame for the loop of its partition. */
   void postClientFrame(ClientSession session, byte[] frame) {
     PartitionLoop loop = getLoop(Loops.getLoopIndex(Frames.getGroupId(frame), getLoopCount()));
-    loop.post(() -> loop.onClientFrame(session, frame));
+    loop.postClientFrame(session, frame);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.pawl.server.loop;
 
+import java.util.function.LongSupplier;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,11 +17,12 @@ import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-  private final EventLoop loop = new EventLoop("test-loop", true, fatalError::complete);
+  private final LoopGroup group = new LoopGroup("test-loop-", 2, fatalError::complete);
+private final EventLoop loop = group.getLoops().getFirst();
 
   @AfterEach
   void stopLoop() {
-    assertThat(loop.stop()).isTrue();
+    assertThat(group.stop()).isTrue();
   }
 
   @Test
@@ -26,7 +31,7 @@ class EventLoopTest {
     int taskCount = 50_000;
     int[] nextIndexes = new int[producerCount];
     CountDownLatch remaining = new CountDownLatch(producerCount * taskCount);
-    loop.start(EventLoopTest::getDistantDeadline);
+    startLoop(EventLoopTest::getDistantDeadline);
     for (int producer = 0; producer < producerCount; producer++) {
       int producerIndex = producer;
       Thread.ofPlatform()
@@ -49,7 +54,7 @@ class EventLoopTest {
   @Test
   void wakesForEveryTask() throws Exception {
     Semaphore completed = new Semaphore(0);
-    loop.start(EventLoopTest::getDistantDeadline);
+    startLoop(EventLoopTest::getDistantDeadline);
     for (int index = 0; index < 5_000; index++) {
       loop.execute(completed::release);
       assertThat(completed.tryAcquire(30, SECONDS)).as("task %d ran", index).isTrue();
@@ -59,7 +64,7 @@ class EventLoopTest {
   @Test
   void endsTurnAtDeadlineWithoutTasks() throws Exception {
     CountDownLatch turns = new CountDownLatch(5);
-    loop.start(
+    startLoop(
         () -> {
           turns.countDown();
           return System.nanoTime() + MILLISECONDS.toNanos(5);
@@ -71,7 +76,7 @@ class EventLoopTest {
   void endsTurnsWhileQueueNeverEmpties() throws Exception {
     CountDownLatch turns = new CountDownLatch(3);
     loop.execute(this::resubmitTask);
-    loop.start(
+    startLoop(
         () -> {
           turns.countDown();
           return getDistantDeadline();
@@ -82,7 +87,7 @@ class EventLoopTest {
   @Test
   void reportsUncaughtException() throws Exception {
     IllegalStateException error = new IllegalStateException("broken invariant");
-    loop.start(EventLoopTest::getDistantDeadline);
+    startLoop(EventLoopTest::getDistantDeadline);
     loop.execute(
         () -> {
           throw error;
@@ -90,7 +95,23 @@ class EventLoopTest {
     assertThat(fatalError.get(30, SECONDS)).isSameAs(error);
   }
 
-  private void resubmitTask() {
+  @Test
+ void wakesForEveryTaskWhileMovingBetweenThreads() throws Exception {
+   List<LoopThread> threads = group.getLoops().stream().map(EventLoop::getThread).toList();
+   Set<Thread> usedThreads = new HashSet<>();
+   Semaphore completed = new Semaphore(0);
+   startLoop(EventLoopTest::getDistantDeadline);
+   for (int index = 0; index < 5_000; index++) {
+     loop.assignThread(threads.get(index % 2));
+     loop.execute(() -> { usedThreads.add(Thread.currentThread()); completed.release(); });
+     assertThat(completed.tryAcquire(30, SECONDS)).as("task %d ran", index).isTrue();
+   }
+   assertThat(usedThreads).containsExactlyInAnyOrderElementsOf(threads);
+ }
+
+ private void startLoop(LongSupplier turnHandler) { loop.setTurnHandler(turnHandler); group.start(); }
+
+private void resubmitTask() {
     loop.execute(this::resubmitTask);
   }
 

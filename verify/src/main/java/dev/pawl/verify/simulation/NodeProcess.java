@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.server.core.TickConfig;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.ReplicaStatus;
@@ -26,6 +27,10 @@ final class NodeProcess implements NodeEnvironment, Clock {
   private static final GuestRuntime GUEST_RUNTIME = new WasmRuntime();
   private static final long MAX_BACKGROUND_DELAY_MILLIS = 20;
   private static final long MAX_IDLE_NANOS = Environment.toNanos(60_000);
+
+/** Reaches its longest interval at the rates of a simulation. */
+private static final TickConfig EAGER_TICK = new TickConfig(TickConfig.DEFAULT.maxIntervalMillis(), 500, 10);
+
 
   private final Environment environment;
   private final Machine machine;
@@ -64,7 +69,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
             "operator-token",
             scenario.memoryBudgetBytes(),
             scenario.replication(),
-            scenario.control());
+            scenario.control(), monotonicOriginNanos % 2 == 0 ? TickConfig.DEFAULT : EAGER_TICK);
     this.node = new Node(settings, random.nextLong(), this, resources);
   }
 

@@ -1,0 +1,134 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IntakeQueueTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long MAX_INTERVAL_NANOS = TickConfig.DEFAULT.maxIntervalMillis() * MILLISECOND;
+
+  private long nowNanos = -5_000 * MILLISECOND;
+  private int wakeUpCount;
+  private int answerCount;
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getMonotonicNanos() { return nowNanos; }
+
+        @Override
+        public long getEpochMillis() { return nowNanos / MILLISECOND; }
+      };
+  private final ClientSession session =
+      new ClientSession() {
+        @Override
+        public Principal getPrincipal() { return Authentication.OPERATOR.principal(); }
+
+        @Override
+        public void send(byte[] frame) { answerCount++; }
+
+        @Override
+        public boolean isOpen() { return true; }
+      };
+  private final IntakeTick tick = new IntakeTick(TickConfig.DEFAULT, nowNanos);
+  private final IntakeQueue queue = new IntakeQueue(clock, tick, _ -> wakeUpCount++);
+
+  @Test
+  void intervalIsZeroForFewBytesOrRareArrivals() {
+    addLoad(200, MILLISECOND);
+    assertThat(getIntervalNanos()).isZero();
+    addLoad(1_000_000, 10 * MILLISECOND);
+    assertThat(getIntervalNanos()).isZero();
+  }
+
+  @Test
+  void intervalIsZeroForTheFirstBatchAfterLoadHasEnded() {
+    addLoad(10_000, MILLISECOND);
+    assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
+    nowNanos += 1_000 * MILLISECOND;
+    addFrame(1, 1);
+    assertThat(getIntervalNanos()).isZero();
+    assertThat(runTurn(0)).containsExactly(1L);
+    assertThat(queue.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void framesWaitForTheTickWithoutWakingTheLoop() {
+    addLoad(10_000, MILLISECOND);
+    addFrame(1, 1);
+    assertThat(runTurn(0)).containsExactly(1L);
+    addFrame(2, 1);
+    assertThat(runTurn(0)).isEmpty();
+    nowNanos = queue.getNextDeadlineNanos();
+    assertThat(nowNanos % MAX_INTERVAL_NANOS).isZero();
+    assertThat(runTurn(0)).containsExactly(2L);
+    assertThat(wakeUpCount).isEqualTo(1);
+
+    nowNanos = queue.getNextDeadlineNanos();
+    assertThat(runTurn(0)).isEmpty();
+    addFrame(3, 1);
+    assertThat(wakeUpCount).isEqualTo(2);
+    assertThat(runTurn(0)).containsExactly(3L);
+  }
+
+  @Test
+  void longTickContinuesInTheNextTurnAndKeepsEachPartitionsOrder() {
+    for (int requestId = 1; requestId <= 4; requestId++) {
+      addFrame(requestId, 1 + requestId % 2);
+    }
+    assertThat(runTurn(IntakeQueue.BUDGET_NANOS / 2)).containsExactly(2L, 4L);
+    assertThat(queue.getNextDeadlineNanos()).isLessThanOrEqualTo(nowNanos);
+    addFrame(5, 2);
+    assertThat(runTurn(0)).containsExactly(1L, 3L);
+    assertThat(runTurn(0)).containsExactly(5L);
+  }
+
+  @Test
+  void sampledBatchRecordsEachStageOnce() {
+    StageLatencies latencies = new StageLatencies();
+    StageSampler sampler = new StageSampler(clock, latencies);
+    ClientSession sampled = sampler.startBatch(session, nowNanos - MILLISECOND);
+    assertThat(sampler.startBatch(session, nowNanos)).isSameAs(session);
+    nowNanos += 2 * MILLISECOND;
+    sampler.onEntriesProposed();
+    nowNanos += 4 * MILLISECOND;
+    sampled.send(new byte[0]);
+    sampled.send(new byte[0]);
+
+    assertThat(answerCount).isEqualTo(2);
+    assertThat(latencies.getHistograms()).extracting(StageHistogram::sumMicros).containsExactly(1_000L, 2_000L, 4_000L, 7_000L);
+  }
+
+  private void addLoad(int batchBytes, long periodNanos) {
+    for (int count = 0; count < 1_000; count++) {
+      nowNanos += periodNanos;
+      tick.onBatchArrived(batchBytes, nowNanos);
+    }
+  }
+
+  private long getIntervalNanos() {
+    long tickNanos = tick.getNextTickNanos(nowNanos);
+    return tick.getNextTickNanos(tickNanos) - tickNanos;
+  }
+
+  private void addFrame(long requestId, int partitionId) {
+    WireWriter writer = new WireWriter();
+    Frames.writeHeader(writer, Frames.SEND, requestId, partitionId);
+    queue.addFrame(session, writer.toByteArray());
+  }
+
+  /** Returns the request ids of the frames that ran. */
+  private List<Long> runTurn(long nanosPerFrame) {
+    List<Long> requestIds = new ArrayList<>();
+    queue.runDueFrames(arrival -> { requestIds.add(Frames.getRequestId(arrival.frame())); nowNanos += nanosPerFrame; });
+    return requestIds;
+  }
+}
