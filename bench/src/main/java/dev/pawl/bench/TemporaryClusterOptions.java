@@ -29,7 +29,7 @@ final class TemporaryClusterOptions {
   LocalClusterSpec createSpec(CommandLine commandLine) {
     LocalClusterSpec spec;
     try {
-      spec = LocalClusterSpec.ofNodes(nodeCount).withPretouchedHeaps();
+      spec = LocalClusterSpec.ofNodes(nodeCount);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(commandLine, String.valueOf(e.getMessage()));
     }

@@ -1,5 +1,6 @@
 package dev.pawl.server;
 
+import dev.pawl.server.heap.HeapManager;
 import dev.pawl.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,8 @@ public final class NodeMain {
   /** Never returns, unless the node cannot start. */
   public static void runNode(NodeConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
-    NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
+    HeapManager.startThreads();
+NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "pawl-shutdown"));
     while (true) {

@@ -1,5 +1,6 @@
 package dev.pawl.server.config;
 
+import dev.pawl.server.heap.HeapManager;
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -74,7 +75,7 @@ public record Resources(
         loopCount,
         memoryBytes,
         instanceMemoryBytes,
-        settings.find("pretouch-heap", Settings::parseBoolean).orElse(true),
+        settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -130,8 +131,13 @@ public record Resources(
           List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:G1HeapRegionSize=16m"));
       long heapMib = getHeapBytes(memoryBytes) / MIB;
       options.add("-Xms" + heapMib + "m");
+      options.add("-XX:+" + HeapManager.REQUIRED_FLAG);
+      // G1 would leave 5% of the whole heap uncollected, however little of it is in use.
+      options.add("-XX:G1HeapWastePercent=1");
       if (isHeapPretouched) {
-        // Page faults make a collection ten times longer in a VM; see journal/tail-latency.md.
+        // Off by default: it takes seconds and all of the memory, and stalls other processes. It
+        // suits a dedicated machine whose heap grows faster than HeapManager maps it; see
+        // journal/heap-size.md.
         options.add("-XX:+AlwaysPreTouch");
       }
       // The young generation shrinks while much survives, as when instances are loaded.

@@ -46,10 +46,7 @@ public record LocalClusterSpec(
     return new LocalClusterSpec(nodeCount, basePort, partitionCount, useTls, newSettings);
   }
 
-  /** Gives each node its memory at once, as on a machine of its own, which suits benchmarks. */
-  public LocalClusterSpec withPretouchedHeaps() {
-    return withSetting("pretouch-heap", "true");
-  }
+  
 
   /** Gives each node one core and a small heap, which suits tests. */
   public LocalClusterSpec withSmallFootprint() {

@@ -22,14 +22,7 @@ final class WriteBuffers {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MIN_HUGE_BUFFER_BYTES = 128 << 10;
 
-  /** Linux moves the range to huge pages in the background. */
-  private static final int MADV_HUGEPAGE = 14;
-
-  /** Linux 6.1 and later move it at once. */
-  private static final int MADV_COLLAPSE = 25;
-
-  private static final MethodHandle MADVISE =
-      Libc.linkFunction("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+  
 
   private WriteBuffers() {}
 
@@ -40,18 +33,10 @@ final class WriteBuffers {
     MemorySegment memory =
         Arena.ofAuto().allocate((long) Math.ceilDiv(sizeBytes, pageBytes) * pageBytes, pageBytes);
     if (isHuge) {
-      adviseKernel(memory, MADV_HUGEPAGE);
-      adviseKernel(memory, MADV_COLLAPSE);
+      MemoryAdvice.HUGE_PAGE.applyToRange(memory.address(), memory.byteSize()); MemoryAdvice.COLLAPSE.applyToRange(memory.address(), memory.byteSize());
     }
     return memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** A kernel may refuse the advice, which only costs speed. */
-  private static void adviseKernel(MemorySegment memory, int advice) {
-    try {
-      var _ = (int) MADVISE.invokeExact(memory, memory.byteSize(), advice);
-    } catch (Throwable error) {
-      throw new LinkageError("cannot call madvise", error);
-    }
-  }
+  
 }
