@@ -1,5 +1,6 @@
 package dev.pawl.control.controller;
 
+import dev.pawl.control.placement.RepairForecast;
 import static dev.pawl.control.placement.MovePlanner.subtract;
 import static java.util.Objects.requireNonNull;
 
@@ -56,7 +57,11 @@ public final class Controller {
   private final LeaderBalancer leaderBalancer;
   private List<Candidate> candidates = List.of();
   private @Nullable List<List<Integer>> plan;
-  private long planDueMillis;
+  
+/** Null until a node is found down under the present plan. */
+private @Nullable RepairForecast forecast;
+
+private long planDueMillis;
 
   /** Starts the controller. {@code inviteNode} is called for each node that does not report. */
   public Controller(
@@ -70,7 +75,7 @@ public final class Controller {
     this.catalogStatus = catalogStatus;
     monitor = new NodeMonitor(timers, config.replaceAfterMillis());
     leaderBalancer =
-        new LeaderBalancer(timers, writer.getCatalog().getPartitioner().partitionCount());
+        new LeaderBalancer(timers, writer.getCatalog().getPartitioner().partitionCount(), monitor::isUp);
     planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
     Runnable inviteSilentNodes =
         () ->
@@ -130,7 +135,7 @@ public final class Controller {
 
   public void onReport(int nodeId, ControlMessage.Report report) {
     monitor.onReport(nodeId, report);
-    report.loads().forEach(leaderBalancer::onLoad);
+    leaderBalancer.onReport(nodeId, report);
   }
 
   private void onTick(Transaction transaction) {
@@ -149,9 +154,18 @@ public final class Controller {
     if (!misplaced.isEmpty()) {
       startMoves(transaction, layout, misplaced);
     } else if (partitions.stream().allMatch(this::isStable)) {
-      leaderBalancer.balance(transaction, partitions);
-    }
-  }
+      leaderBalancer.balance(transaction, partitions); return; }
+ balanceIfNodeIsDown(transaction); }
+
+private void balanceIfNodeIsDown(Transaction transaction) {
+ Catalog catalog = transaction.getCatalog();
+ List<Assignment> partitions = getPartitions(catalog);
+ if (partitions.stream().allMatch(partition -> partition.settled().stream().allMatch(monitor::isUp))) { return; }
+ if (forecast == null) {
+  forecast = RepairForecast.compute(candidates, partitions.stream().map(Assignment::target).toList(), catalog.getCluster().loopCount());
+ }
+ leaderBalancer.balanceDuringFault(transaction, partitions, forecast);
+}
 
   private void settleAssignments(Transaction transaction) {
     for (Assignment assignment : transaction.getCatalog().getAssignments()) {
@@ -188,7 +202,7 @@ public final class Controller {
   private @Nullable List<List<Integer>> updatePlan(Catalog catalog) {
     List<Candidate> latest = catalog.getNodes().stream().map(monitor::classify).toList();
     if (plan != null && !latest.equals(candidates)) {
-      plan = null;
+      plan = null; forecast = null;
       boolean hasNodeDied =
           latest.stream().anyMatch(node -> node.isDead() && !candidates.contains(node));
       planDueMillis = timers.getMonotonicMillis() + (hasNodeDied ? 0 : PLAN_DELAY_MILLIS);

@@ -1,5 +1,6 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -50,6 +51,7 @@ public final class Reconciler {
   private boolean hasOpenedRecovered;
   private long reconciledRoutingRevision;
   private Catalog currentCatalog = Catalog.EMPTY;
+private Lateness lateness = Lateness.NONE;
 
   public Reconciler(
       int nodeId,
@@ -99,7 +101,10 @@ public final class Reconciler {
     }
   }
 
-  public List<ReplicaStatus> getReplicaStatuses() {
+  /** Takes the time from a sampled batch's arrival to its answer. */
+public void recordLatency(long latencyNanos) { lateness = lateness.plus(Lateness.ofSample(latencyNanos)); }
+
+public List<ReplicaStatus> getReplicaStatuses() {
     return host.getGroupIds().stream().map(host::getStatus).toList();
   }
 
@@ -145,8 +150,8 @@ public final class Reconciler {
         transferCount++;
       }
     }
-    return new ControlMessage.Report(
-        currentCatalog.getVersion(), arrivals, loads, reducedPartitions);
+    Lateness reportedLateness = lateness; lateness = Lateness.NONE; return new ControlMessage.Report(
+        currentCatalog.getVersion(), arrivals, loads, reducedPartitions, reportedLateness);
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

@@ -1,5 +1,6 @@
 package dev.pawl.control.node;
 
+import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
@@ -51,7 +52,7 @@ public final class Reporter {
               parts.stream().mapToLong(ControlMessage.Report::catalogVersion).min().orElseThrow(),
               parts.stream().flatMap(part -> part.arrivals().stream()).toList(),
               parts.stream().flatMap(part -> part.loads().stream()).toList(),
-              parts.stream().flatMap(part -> part.reducedPartitions().stream()).toList()));
+              parts.stream().flatMap(part -> part.reducedPartitions().stream()).toList(), parts.stream().map(ControlMessage.Report::lateness).reduce(Lateness.NONE, Lateness::plus)));
     }
     scheduleReport();
   }

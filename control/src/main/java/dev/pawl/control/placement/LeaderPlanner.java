@@ -1,5 +1,6 @@
 package dev.pawl.control.placement;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +25,9 @@ public final class LeaderPlanner {
 
   private static final int MAX_CHAIN_LENGTH = 12;
 
+/** The cost of holding a replica, relative to the additional cost of leading it. */
+private static final double REPLICA_WEIGHT = 0.6;
+
   private final List<List<Integer>> layout;
   private final IntToDoubleFunction loadOfPartition;
   private final int loopCount;
@@ -32,8 +36,9 @@ public final class LeaderPlanner {
   private final Map<Integer, double[]> loopLoadsByNode = new TreeMap<>();
 
   private final Map<Integer, Set<Integer>> ledPartitionsByNode = new HashMap<>();
+private IntToDoubleFunction costFactorOfNode = _ -> 1;
 
-  /** Starts from {@code layout}. Each partition's load is positive. */
+  /** Starts from {@code layout}, which has the nodes that may lead. Each partition's load is positive. */
   public LeaderPlanner(
       List<List<Integer>> layout, IntToDoubleFunction loadOfPartition, int loopCount) {
     this.layout = new ArrayList<>(layout);
@@ -59,7 +64,19 @@ public final class LeaderPlanner {
     return planner.spreadSuccessors();
   }
 
-  /** Changes leaders while that lowers the squared loads of nodes and loops; returns the layout. */
+  /** Charges the nodes that may lead for their replicas in {@code replicaLayout}. */
+public void chargeReplicas(List<List<Integer>> replicaLayout) {
+ for (int partition = 1; partition <= replicaLayout.size(); partition++) {
+  for (int nodeId : replicaLayout.get(partition - 1)) {
+   if (loopLoadsByNode.containsKey(nodeId)) { chargeNode(nodeId, partition, REPLICA_WEIGHT); }
+  }
+ }
+}
+
+/** Multiplies each node's load by a factor, which is 1 for a node of ordinary speed. */
+public void setCostFactors(IntToDoubleFunction costFactorOfNode) { this.costFactorOfNode = costFactorOfNode; }
+
+/** Changes leaders while that lowers the squared loads of nodes and loops; returns the layout. */
   public List<List<Integer>> balanceLeaders() {
     for (int maxLength : new int[] {1, MAX_CHAIN_LENGTH}) {
       boolean isChanged = true;
@@ -75,10 +92,13 @@ public final class LeaderPlanner {
 
   /** Returns the mean of two ratios: busiest to average node, and busiest to average loop. */
   public double getImbalance() {
-    var nodeLoads =
-        loopLoadsByNode.values().stream().mapToDouble(loads -> loads[0]).summaryStatistics();
-    double maxLoopLoad =
-        loopLoadsByNode.values().stream().flatMapToDouble(Arrays::stream).max().orElseThrow();
+    DoubleSummaryStatistics nodeLoads = new DoubleSummaryStatistics();
+double maxLoopLoad = 0;
+for (Map.Entry<Integer, double[]> node : loopLoadsByNode.entrySet()) {
+ double factor = costFactorOfNode.applyAsDouble(node.getKey());
+ nodeLoads.accept(factor * node.getValue()[0]);
+ maxLoopLoad = Math.max(maxLoopLoad, factor * Arrays.stream(node.getValue()).max().orElseThrow());
+}
     return (nodeLoads.getMax() + maxLoopLoad) / (2 * nodeLoads.getAverage());
   }
 
@@ -142,20 +162,24 @@ public final class LeaderPlanner {
     return result;
   }
 
-  private double getCost(int partition, int nodeId) {
+  /** Returns the node's load halfway through adding the partition, whose own load a factor scales too. */
+private double getCost(int partition, int nodeId) {
     double[] loads = getLoopLoads(nodeId);
-    return loads[0] + loads[Loops.getLoopIndex(partition, loopCount)];
+    double addedLoad = loadOfPartition.applyAsDouble(partition) * loopCount / (loopCount - 1);
+return costFactorOfNode.applyAsDouble(nodeId) * (loads[0] + loads[Loops.getLoopIndex(partition, loopCount)] + addedLoad / 2);
   }
 
   private void addLoad(int partition, int sign) {
-    double load = sign * loadOfPartition.applyAsDouble(partition);
+    
     int leaderId = layout.get(partition - 1).getFirst();
     if (sign > 0) {
       getLedPartitions(leaderId).add(partition);
     } else {
       getLedPartitions(leaderId).remove(partition);
     }
-    double[] loads = getLoopLoads(leaderId);
+    chargeNode(leaderId, partition, sign); }
+
+private void chargeNode(int nodeId, int partition, double weight) { double load = weight * loadOfPartition.applyAsDouble(partition); double[] loads = getLoopLoads(nodeId);
     loads[0] += load / (loopCount - 1);
     loads[Loops.getLoopIndex(partition, loopCount)] += load;
   }

@@ -57,7 +57,7 @@ List<PartitionLoop> hostingLoops = new ArrayList<>();
       LoopResources resources = loops.get(loopIndex);
       Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
       hostingLoops.add(
-          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine, new IntakeQueue(clock, tick, resources.executor()), new StageSampler(clock, stageLatencies)));
+          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine, new IntakeQueue(clock, tick, resources.executor()), stageLatencies));
     }
     controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);

@@ -32,10 +32,10 @@ private final StageSampler sampler;
       long bootId,
       Clock clock,
       LoopResources resources,
-      Engine engine, IntakeQueue intake, StageSampler sampler) {
+      Engine engine, IntakeQueue intake, StageLatencies stageLatencies) {
     int nodeId = settings.spec().id();
     this.resources = resources;
-    this.engine = engine; this.intake = intake; this.sampler = sampler;
+    this.engine = engine; this.intake = intake; 
     host =
         new ReplicaHost(
             nodeId,
@@ -54,7 +54,7 @@ private final StageSampler sampler;
             loopCount,
             settings.control(),
             host,
-            resources.storage().getRecoveredGroupIds());
+            resources.storage().getRecoveredGroupIds()); sampler = new StageSampler(clock, stageLatencies, reconciler::recordLatency);
   }
 
   /** Other threads call only this, {@link #postClientFrame}, {@link #defer} and {@link ReplicaHost#tryDeferFrame}. */

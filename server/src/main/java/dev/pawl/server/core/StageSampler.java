@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import java.util.function.LongConsumer;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Principal;
@@ -13,13 +14,14 @@ final class StageSampler {
   static final int SAMPLE_PERIOD = 17;
 
   private final Clock clock;
-  private final StageLatencies latencies;
+  private final StageLatencies latencies; private final LongConsumer onNodeLatency;
   private final List<Sample> executingSamples = new ArrayList<>();
   private long batchCount;
 
-  StageSampler(Clock clock, StageLatencies latencies) {
+  /** {@code onNodeLatency} takes each sample of {@link Stage#NODE}, in nanoseconds. */
+StageSampler(Clock clock, StageLatencies latencies, LongConsumer onNodeLatency) {
     this.clock = clock;
-    this.latencies = latencies;
+    this.latencies = latencies; this.onNodeLatency = onNodeLatency;
   }
 
   /** Returns the session through which to answer a batch that is about to run. */
@@ -62,7 +64,7 @@ final class StageSampler {
       // A batch that is refused while it executes has no later stage.
       if (!isAnswered && !executingSamples.remove(this)) {
         endStage(Stage.COMMIT);
-        latencies.recordDuration(Stage.NODE, stageStartNanos - arrivalNanos);
+        latencies.recordDuration(Stage.NODE, stageStartNanos - arrivalNanos); onNodeLatency.accept(stageStartNanos - arrivalNanos);
       }
       isAnswered = true;
       session.send(frame);

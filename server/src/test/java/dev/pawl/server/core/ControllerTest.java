@@ -195,12 +195,7 @@ class ControllerTest {
   void busyPartitionsSpreadOverTheLeadersAndThenStay() {
     TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
     List<Integer> leaderIds = cluster.waitUntil(status -> isBalanced(status, 3)).leaderIdsByGroup();
-    List<Integer> busyPartitions =
-        IntStream.rangeClosed(1, PARTITION_COUNT)
-            .filter(partition -> leaderIds.get(partition) == 1)
-            .limit(12)
-            .boxed()
-            .toList();
+    List<Integer> busyPartitions = listLedPartitions(leaderIds, 1);
 
     List<Integer> balancedIds = sendLoad(cluster, busyPartitions, 60);
 
@@ -210,6 +205,22 @@ class ControllerTest {
   }
 
   @Test
+void busyPartitionsSpreadWhileANodeIsDown() {
+ TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+ List<Integer> leaderIds = cluster.waitUntil(status -> isBalanced(status, 3)).leaderIdsByGroup();
+ List<Integer> busyPartitions = listLedPartitions(leaderIds, 1);
+ cluster.kill(3);
+ cluster.events.runFor(3_000);
+
+ List<Integer> balancedIds = sendLoad(cluster, busyPartitions, 60);
+
+ // The 48 idle partitions together weigh as much as three busy ones.
+assertThat(busyPartitions).filteredOn(partition -> balancedIds.get(partition) == 1).hasSizeBetween(5, 8);
+ cluster.start(3);
+ assertThat(sendLoad(cluster, busyPartitions, 60)).contains(3);
+}
+
+@Test
   void nodeTalksToFewPeersInALargeCluster() {
     TestCluster cluster = TestCluster.createHealthy(60, 240);
     cluster.events.runFor(3_000);
@@ -218,11 +229,12 @@ class ControllerTest {
     assertThat(cluster.findProcess(40).contactedPeerIds).hasSizeBetween(6, 16);
   }
 
-  /** Sends about 1 MB a second to each partition, and returns the leaders at the end. */
+  private static List<Integer> listLedPartitions(List<Integer> leaderIds, int nodeId) { return IntStream.rangeClosed(1, PARTITION_COUNT).filter(partition -> leaderIds.get(partition) == nodeId).limit(12).boxed().toList(); }
+
+/** Sends about 1 MB a second to each partition, and returns the leaders at the end. */
   private static List<Integer> sendLoad(
       TestCluster cluster, List<Integer> partitions, int durationSeconds) {
-    for (int second = 0; second < durationSeconds; second++) {
-      List<Integer> leaderIds = cluster.waitUntilHealthy().leaderIdsByGroup();
+    for (int second = 0; second < durationSeconds; second++) { List<Integer> leaderIds = cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup();
       for (int partition : partitions) {
         // The engine refuses the frame's content, but its size counts as load.
         byte[] frame = new byte[cluster.random.nextInt(500_000, 1_500_000)];
@@ -234,8 +246,9 @@ class ControllerTest {
       }
       cluster.events.runFor(1_000);
     }
-    return cluster.waitUntilHealthy().leaderIdsByGroup();
-  }
+    return cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup(); }
+
+private static boolean hasAllLeaders(ClusterStatus status) { return !status.leaderIdsByGroup().contains(0); }
 
   /** Returns voters of the catalog that hold two replicas of some partition, and three of none. */
   private static List<Integer> findLostIds(List<List<Integer>> layout, int lostCount) {

@@ -94,7 +94,7 @@ class IntakeQueueTest {
   @Test
   void sampledBatchRecordsEachStageOnce() {
     StageLatencies latencies = new StageLatencies();
-    StageSampler sampler = new StageSampler(clock, latencies);
+    List<Long> nodeLatencies = new ArrayList<>(); StageSampler sampler = new StageSampler(clock, latencies, nodeLatencies::add);
     ClientSession sampled = sampler.startBatch(session, nowNanos - MILLISECOND);
     assertThat(sampler.startBatch(session, nowNanos)).isSameAs(session);
     nowNanos += 2 * MILLISECOND;
@@ -103,7 +103,7 @@ class IntakeQueueTest {
     sampled.send(new byte[0]);
     sampled.send(new byte[0]);
 
-    assertThat(answerCount).isEqualTo(2);
+    assertThat(nodeLatencies).containsExactly(7 * MILLISECOND); assertThat(answerCount).isEqualTo(2);
     assertThat(latencies.getHistograms()).extracting(StageHistogram::sumMicros).containsExactly(1_000L, 2_000L, 4_000L, 7_000L);
   }
 
