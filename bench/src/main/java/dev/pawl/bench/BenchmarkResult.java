@@ -1,8 +1,8 @@
 package dev.pawl.bench;
 
-import java.util.Map;
 import dev.pawl.bench.TrafficMeasurements.Window;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,8 @@ public record BenchmarkResult(
     List<Double> windowAckP99Millis,
     List<Double> windowLongestStallMillis,
     List<Double> windowStealPercent,
-    List<Double> windowSyncP99Millis, Map<String, List<Double>> windowStageP99Millis,
+    List<Double> windowSyncP99Millis,
+    Map<String, List<Double>> windowStageP99Millis,
     @Nullable List<Double> unaffectedWindowAckP99Millis,
     @Nullable List<Double> unaffectedWindowLongestStallMillis,
     int checkedWindowCount,
@@ -90,7 +91,8 @@ public record BenchmarkResult(
         traffic.listPercentilesMillis(Window::acks, 99),
         traffic.listPercentilesMillis(Window::acks, 100),
         usage.windows().stream().map(MachineMonitor.Window::stealPercent).toList(),
-        usage.windows().stream().map(MachineMonitor.Window::syncP99Millis).toList(), usage.listStageP99Millis(),
+        usage.windows().stream().map(MachineMonitor.Window::syncP99Millis).toList(),
+        usage.listStageP99Millis(),
         hasFaultyNode ? traffic.listPercentilesMillis(Window::unaffectedAcks, 99) : null,
         hasFaultyNode ? traffic.listPercentilesMillis(Window::unaffectedAcks, 100) : null,
         traffic.countCheckedWindows(),

@@ -1,57 +1,74 @@
 package dev.pawl.bench;
 
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.EnumMap;
-import dev.pawl.protocol.Stage;
-import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.GetMachineCounters;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
+import dev.pawl.protocol.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** Records, for each window, what delayed the nodes: stolen CPU time, slow syncs and slow stages. */
+/**
+ * Records, for each window, what delayed the nodes: stolen CPU time, slow syncs and slow stages.
+ */
 public final class MachineMonitor {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The figures of the node for which each is worst. */
-  public record Window(double stealPercent, double syncP99Millis, Map<Stage, Double> stageP99Millis) {
- static final Window NONE = new Window(0, 0, Map.of());
+  public record Window(
+      double stealPercent, double syncP99Millis, Map<Stage, Double> stageP99Millis) {
+    static final Window NONE = new Window(0, 0, Map.of());
 
- /** A node that restarted in between has lower sync counts, and is left out. */
- static Window between(MachineCounters start, MachineCounters end) {
-   long[] syncCounts = subtractCounts(end.syncCounts(), start.syncCounts());
-   if (Arrays.stream(syncCounts).anyMatch(count -> count < 0)) { return NONE; }
-   Map<Stage, Double> stages = new EnumMap<>(Stage.class);
-   for (int index = 0; index < end.stages().size(); index++) {
-     StageHistogram histogram = end.stages().get(index);
-     stages.put(histogram.stage(), getP99Millis(subtractCounts(histogram.counts(), start.stages().get(index).counts())));
-   }
-   long ticks = Math.max(1, end.cpuTicks() - start.cpuTicks());
-   return new Window(Math.round(1000.0 * (end.stealTicks() - start.stealTicks()) / ticks) / 10.0, getP99Millis(syncCounts), stages);
- }
+    /** A node that restarted in between has lower sync counts, and is left out. */
+    static Window between(MachineCounters start, MachineCounters end) {
+      long[] syncCounts = subtractCounts(end.syncCounts(), start.syncCounts());
+      if (Arrays.stream(syncCounts).anyMatch(count -> count < 0)) {
+        return NONE;
+      }
+      Map<Stage, Double> stages = new EnumMap<>(Stage.class);
+      for (int index = 0; index < end.stages().size(); index++) {
+        StageHistogram histogram = end.stages().get(index);
+        stages.put(
+            histogram.stage(),
+            getP99Millis(subtractCounts(histogram.counts(), start.stages().get(index).counts())));
+      }
+      long ticks = Math.max(1, end.cpuTicks() - start.cpuTicks());
+      return new Window(
+          Math.round(1000.0 * (end.stealTicks() - start.stealTicks()) / ticks) / 10.0,
+          getP99Millis(syncCounts),
+          stages);
+    }
 
- Window max(Window other) {
-   Map<Stage, Double> stages = new TreeMap<>(stageP99Millis);
-   other.stageP99Millis.forEach((stage, millis) -> stages.merge(stage, millis, Math::max));
-   return new Window(Math.max(stealPercent, other.stealPercent), Math.max(syncP99Millis, other.syncP99Millis), stages);
- }
+    Window max(Window other) {
+      Map<Stage, Double> stages = new TreeMap<>(stageP99Millis);
+      other.stageP99Millis.forEach((stage, millis) -> stages.merge(stage, millis, Math::max));
+      return new Window(
+          Math.max(stealPercent, other.stealPercent),
+          Math.max(syncP99Millis, other.syncP99Millis),
+          stages);
+    }
 
- private static long[] subtractCounts(List<Long> end, List<Long> start) {
-   return IntStream.range(0, DurationBuckets.COUNT).mapToLong(index -> end.get(index) - start.get(index)).toArray();
- }
+    private static long[] subtractCounts(List<Long> end, List<Long> start) {
+      return IntStream.range(0, DurationBuckets.COUNT)
+          .mapToLong(index -> end.get(index) - start.get(index))
+          .toArray();
+    }
 
- private static double getP99Millis(long[] counts) { return DurationBuckets.getPercentileMicros(counts, 99) / 1e3; }
- }
+    private static double getP99Millis(long[] counts) {
+      return DurationBuckets.getPercentileMicros(counts, 99) / 1e3;
+    }
+  }
 
- private final PawlClient client;
+  private final PawlClient client;
   private final List<Window> windows = new ArrayList<>();
 
   MachineMonitor(PawlClient client) {

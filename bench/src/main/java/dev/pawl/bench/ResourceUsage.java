@@ -1,9 +1,9 @@
 package dev.pawl.bench;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.pawl.protocol.Stage;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The resources that a timed run took. Server figures are sums over all nodes.
@@ -19,15 +19,19 @@ public record ResourceUsage(
     List<MachineMonitor.Window> windows) {
 
   /** Returns each window's p99, by the name of the stage. */
- Map<String, List<Double>> listStageP99Millis() {
-  Map<String, List<Double>> millisByStage = new LinkedHashMap<>();
-  for (Stage stage : Stage.values()) {
-    millisByStage.put(stage.toString(), windows.stream().map(window -> window.stageP99Millis().getOrDefault(stage, 0.0)).toList());
+  Map<String, List<Double>> listStageP99Millis() {
+    Map<String, List<Double>> millisByStage = new LinkedHashMap<>();
+    for (Stage stage : Stage.values()) {
+      millisByStage.put(
+          stage.toString(),
+          windows.stream()
+              .map(window -> window.stageP99Millis().getOrDefault(stage, 0.0))
+              .toList());
+    }
+    return millisByStage;
   }
-  return millisByStage;
- }
 
-/** Combines the views of two clients, both of which measured all servers. */
+  /** Combines the views of two clients, both of which measured all servers. */
   ResourceUsage merge(ResourceUsage other) {
     return new ResourceUsage(
         Math.max(nodeCount, other.nodeCount),

@@ -1,12 +1,12 @@
 package dev.pawl.bench;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats results for programs and for people. */
@@ -85,7 +85,7 @@ public final class ResultFormat {
     if (!result.meetsLimits()) {
       addRow(rows, "slowest window", "%s", describeSlowestWindow(result));
     }
-addRow(rows, "stages, p99", "%s", describeStages(result));
+    addRow(rows, "stages, p99", "%s", describeStages(result));
     addVerification(
         rows,
         result.verified(),
@@ -99,15 +99,17 @@ addRow(rows, "stages, p99", "%s", describeStages(result));
   }
 
   private static String describeStages(BenchmarkResult result) {
- int index = getSlowestWindowIndex(result);
- return result.windowStageP99Millis().entrySet().stream().map(stage -> "%s %.1f ms".formatted(stage.getKey(), stage.getValue().get(index))).collect(Collectors.joining(", ", "", " in the slowest window"));
- }
+    int index = getSlowestWindowIndex(result);
+    return result.windowStageP99Millis().entrySet().stream()
+        .map(stage -> "%s %.1f ms".formatted(stage.getKey(), stage.getValue().get(index)))
+        .collect(Collectors.joining(", ", "", " in the slowest window"));
+  }
 
- private static int getSlowestWindowIndex(BenchmarkResult result) {
-   return result.windowAckP99Millis().indexOf(Collections.max(result.windowAckP99Millis()));
- }
+  private static int getSlowestWindowIndex(BenchmarkResult result) {
+    return result.windowAckP99Millis().indexOf(Collections.max(result.windowAckP99Millis()));
+  }
 
-/** Shows whether a miss coincided with a busy host or a slow disk. */
+  /** Shows whether a miss coincided with a busy host or a slow disk. */
   public static String describeSlowestWindow(BenchmarkResult result) {
     int index = getSlowestWindowIndex(result);
     return "p99 %.1f ms, with %.1f%% steal time and a sync p99 of %.1f ms"

@@ -1,7 +1,5 @@
 package dev.pawl.bench;
 
-import dev.pawl.protocol.Stage;
-import dev.pawl.protocol.NodeRequest.StageHistogram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -9,6 +7,8 @@ import dev.pawl.bench.Session.Measurements;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
+import dev.pawl.protocol.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -107,11 +107,14 @@ class MeasurementTest {
 
     assertThat(window.stealPercent()).isEqualTo(7.5);
     assertThat(window.syncP99Millis()).isBetween(40.0, 45.0);
-assertThat(window.stageP99Millis().get(Stage.COMMIT)).isBetween(40.0, 45.0); }
+    assertThat(window.stageP99Millis().get(Stage.COMMIT)).isBetween(40.0, 45.0);
+  }
 
-private static MachineCounters createCounters(long cpuTicks, long stealTicks, long[] counts) {
-List<Long> list = Arrays.stream(counts).boxed().toList();
-return new MachineCounters(cpuTicks, stealTicks, list, List.of(new StageHistogram(Stage.COMMIT, 0, list))); }
+  private static MachineCounters createCounters(long cpuTicks, long stealTicks, long[] counts) {
+    List<Long> list = Arrays.stream(counts).boxed().toList();
+    return new MachineCounters(
+        cpuTicks, stealTicks, list, List.of(new StageHistogram(Stage.COMMIT, 0, list)));
+  }
 
   @Test
   void clientsMergeTheirHistograms() throws IOException {

@@ -71,8 +71,11 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    * @param syncCounts the WAL's commits by duration, in {@link DurationBuckets}
    * @param stages one histogram for each {@link Stage}, in their order
    */
-  record MachineCounters(long cpuTicks, long stealTicks, List<Long> syncCounts, List<StageHistogram> stages) {
-    public MachineCounters withStages(List<StageHistogram> newStages) { return new MachineCounters(cpuTicks, stealTicks, syncCounts, newStages); }
+  record MachineCounters(
+      long cpuTicks, long stealTicks, List<Long> syncCounts, List<StageHistogram> stages) {
+    public MachineCounters withStages(List<StageHistogram> newStages) {
+      return new MachineCounters(cpuTicks, stealTicks, syncCounts, newStages);
+    }
   }
 
   /** The sampled batches by their time in a stage, in {@link DurationBuckets}. */

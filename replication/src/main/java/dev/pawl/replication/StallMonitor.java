@@ -34,12 +34,14 @@ final class StallMonitor {
   private static final long PROBE_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
-   * Reading the CPU clock is a system call. A reading this old overstates a delay's CPU time by less
-   * than what makes the shortest stall count as busy.
+   * Reading the CPU clock is a system call. A reading this old overstates a delay's CPU time by
+   * less than what makes the shortest stall count as busy.
    */
   private static final long CPU_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
- private final Clock clock; private long sampledCpuNanos; private long nextCpuSampleNanos;
+  private final Clock clock;
+  private long sampledCpuNanos;
+  private long nextCpuSampleNanos;
   private long probeUntilNanos;
   private long lastStallEndNanos;
   private long burstNanos;
@@ -82,7 +84,11 @@ final class StallMonitor {
   }
 
   /** Returns the total length of the stalls since the previous turn began. */
-  long beginTurn(long nowNanos) { if (nowNanos >= nextCpuSampleNanos) { sampledCpuNanos = clock.getThreadCpuNanos(); nextCpuSampleNanos = nowNanos + CPU_SAMPLE_INTERVAL_NANOS; }
+  long beginTurn(long nowNanos) {
+    if (nowNanos >= nextCpuSampleNanos) {
+      sampledCpuNanos = clock.getThreadCpuNanos();
+      nextCpuSampleNanos = nowNanos + CPU_SAMPLE_INTERVAL_NANOS;
+    }
     long stallNanos = unreportedNanos;
     unreportedNanos = 0;
     return stallNanos;

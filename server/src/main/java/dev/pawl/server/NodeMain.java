@@ -1,7 +1,7 @@
 package dev.pawl.server;
 
-import dev.pawl.server.heap.HeapManager;
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.heap.HeapManager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +29,7 @@ public final class NodeMain {
   public static void runNode(NodeConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     HeapManager.startThreads();
-NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
+    NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "pawl-shutdown"));
     while (true) {

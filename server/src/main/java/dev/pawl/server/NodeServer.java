@@ -1,10 +1,7 @@
 package dev.pawl.server;
 
-import dev.pawl.server.core.TickConfig;
-import dev.pawl.server.loop.LoopGroup;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.node.IdentityStore;
-import dev.pawl.control.placement.Loops;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
@@ -23,8 +20,10 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
+import dev.pawl.server.core.TickConfig;
 import dev.pawl.server.http.HttpServer;
 import dev.pawl.server.loop.EventLoop;
+import dev.pawl.server.loop.LoopGroup;
 import dev.pawl.server.transport.FrameHandler;
 import dev.pawl.server.transport.Transport;
 import dev.pawl.server.transport.TransportConfig;
@@ -42,7 +41,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +58,7 @@ final class NodeServer implements AutoCloseable {
   private final Clock clock;
   private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory());
   private final List<LoopGroup> loopGroups;
-private final List<EventLoop> loops;
+  private final List<EventLoop> loops;
   private final Transport transport;
   private final NodeStorage storage;
   private final Node node;
@@ -70,8 +68,11 @@ private final List<EventLoop> loops;
     this.config = config;
     this.clock = clock;
     // The catalog's long turns, such as a deployment's, must not delay a partition.
- loopGroups = List.of(new LoopGroup("pawl-control-", 1, onFatalError), new LoopGroup("pawl-loop-", config.resources().loopCount() - 1, onFatalError));
- loops = loopGroups.stream().flatMap(group -> group.getLoops().stream()).toList();
+    loopGroups =
+        List.of(
+            new LoopGroup("pawl-control-", 1, onFatalError),
+            new LoopGroup("pawl-loop-", config.resources().loopCount() - 1, onFatalError));
+    loops = loopGroups.stream().flatMap(group -> group.getLoops().stream()).toList();
     transport = new Transport(createTransportConfig(config), pools, loops);
     config.peers().forEach(transport::setPeerAddress);
     try {
@@ -115,14 +116,15 @@ private final List<EventLoop> loops;
     for (int index = 0; index < loops.size(); index++) {
       NodeLoop nodeLoop = node.getLoop(index);
       loops
-          .get(index).setTurnHandler(
+          .get(index)
+          .setTurnHandler(
               () -> {
                 nodeLoop.endTurn();
                 return nodeLoop.getNextDeadlineNanos();
               });
     }
     loopGroups.forEach(LoopGroup::start);
-Address httpAddress = config.httpAddress();
+    Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
       new HttpServer(config, node, loops, storage, pools)
           .listen(transport.getSockets(), httpAddress);
@@ -140,7 +142,8 @@ Address httpAddress = config.httpAddress();
   @Override
   public void close() {
     boolean isEveryLoopStopped = true;
-    for (LoopGroup group : loopGroups) { isEveryLoopStopped &= group.stop();
+    for (LoopGroup group : loopGroups) {
+      isEveryLoopStopped &= group.stop();
     }
     // A loop that is still running could use the sockets and files that closing releases.
     if (isEveryLoopStopped) {
@@ -190,7 +193,9 @@ Address httpAddress = config.httpAddress();
         config.toSpec(),
         config.operatorToken(),
         resources.instanceMemoryBytes(),
-        replication, control, TickConfig.DEFAULT);
+        replication,
+        control,
+        TickConfig.DEFAULT);
   }
 
   private final class Environment implements NodeEnvironment {

@@ -39,7 +39,8 @@ public final class ProcessCounters {
               .limit(STEAL_INDEX + 1)
               .mapToLong(Long::parseLong)
               .toArray();
-      return new MachineCounters(Arrays.stream(ticks).sum(), ticks[STEAL_INDEX], syncCounts, List.of());
+      return new MachineCounters(
+          Arrays.stream(ticks).sum(), ticks[STEAL_INDEX], syncCounts, List.of());
     } catch (IOException _) {
       return new MachineCounters(0, 0, syncCounts, List.of());
     }

@@ -1,6 +1,5 @@
 package dev.pawl.control.controller;
 
-import dev.pawl.control.placement.RepairForecast;
 import static dev.pawl.control.placement.MovePlanner.subtract;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.placement.LeaderPlanner;
 import dev.pawl.control.placement.MovePlanner;
+import dev.pawl.control.placement.RepairForecast;
 import dev.pawl.control.placement.ReplicaPlanner;
 import dev.pawl.control.placement.VoterPlanner;
 import dev.pawl.control.rpc.ClusterIdentity;
@@ -57,11 +57,11 @@ public final class Controller {
   private final LeaderBalancer leaderBalancer;
   private List<Candidate> candidates = List.of();
   private @Nullable List<List<Integer>> plan;
-  
-/** Null until a node is found down under the present plan. */
-private @Nullable RepairForecast forecast;
 
-private long planDueMillis;
+  /** Null until a node is found down under the present plan. */
+  private @Nullable RepairForecast forecast;
+
+  private long planDueMillis;
 
   /** Starts the controller. {@code inviteNode} is called for each node that does not report. */
   public Controller(
@@ -75,7 +75,8 @@ private long planDueMillis;
     this.catalogStatus = catalogStatus;
     monitor = new NodeMonitor(timers, config.replaceAfterMillis());
     leaderBalancer =
-        new LeaderBalancer(timers, writer.getCatalog().getPartitioner().partitionCount(), monitor::isUp);
+        new LeaderBalancer(
+            timers, writer.getCatalog().getPartitioner().partitionCount(), monitor::isUp);
     planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
     Runnable inviteSilentNodes =
         () ->
@@ -154,18 +155,28 @@ private long planDueMillis;
     if (!misplaced.isEmpty()) {
       startMoves(transaction, layout, misplaced);
     } else if (partitions.stream().allMatch(this::isStable)) {
-      leaderBalancer.balance(transaction, partitions); return; }
- balanceIfNodeIsDown(transaction); }
+      leaderBalancer.balance(transaction, partitions);
+      return;
+    }
+    balanceIfNodeIsDown(transaction);
+  }
 
-private void balanceIfNodeIsDown(Transaction transaction) {
- Catalog catalog = transaction.getCatalog();
- List<Assignment> partitions = getPartitions(catalog);
- if (partitions.stream().allMatch(partition -> partition.settled().stream().allMatch(monitor::isUp))) { return; }
- if (forecast == null) {
-  forecast = RepairForecast.compute(candidates, partitions.stream().map(Assignment::target).toList(), catalog.getCluster().loopCount());
- }
- leaderBalancer.balanceDuringFault(transaction, partitions, forecast);
-}
+  private void balanceIfNodeIsDown(Transaction transaction) {
+    Catalog catalog = transaction.getCatalog();
+    List<Assignment> partitions = getPartitions(catalog);
+    if (partitions.stream()
+        .allMatch(partition -> partition.settled().stream().allMatch(monitor::isUp))) {
+      return;
+    }
+    if (forecast == null) {
+      forecast =
+          RepairForecast.compute(
+              candidates,
+              partitions.stream().map(Assignment::target).toList(),
+              catalog.getCluster().loopCount());
+    }
+    leaderBalancer.balanceDuringFault(transaction, partitions, forecast);
+  }
 
   private void settleAssignments(Transaction transaction) {
     for (Assignment assignment : transaction.getCatalog().getAssignments()) {
@@ -202,7 +213,8 @@ private void balanceIfNodeIsDown(Transaction transaction) {
   private @Nullable List<List<Integer>> updatePlan(Catalog catalog) {
     List<Candidate> latest = catalog.getNodes().stream().map(monitor::classify).toList();
     if (plan != null && !latest.equals(candidates)) {
-      plan = null; forecast = null;
+      plan = null;
+      forecast = null;
       boolean hasNodeDied =
           latest.stream().anyMatch(node -> node.isDead() && !candidates.contains(node));
       planDueMillis = timers.getMonotonicMillis() + (hasNodeDied ? 0 : PLAN_DELAY_MILLIS);

@@ -33,9 +33,11 @@ final class LateNodes {
   /** Judges the reports since the last call, and returns whether a node's cost has risen. */
   boolean endInterval() {
     latenessByNode.values().removeIf(lateness -> lateness.sampleCount() < MIN_SAMPLE_COUNT);
-    double[] shares = latenessByNode.values().stream().mapToDouble(Lateness::getShare).sorted().toArray();
+    double[] shares =
+        latenessByNode.values().stream().mapToDouble(Lateness::getShare).sorted().toArray();
     double median = shares.length == 0 ? 0 : shares[(shares.length - 1) / 2];
-    double limit = median >= MAX_MEDIAN_SHARE ? 1 : Math.max(MIN_LATE_SHARE, MIN_RATIO_TO_MEDIAN * median);
+    double limit =
+        median >= MAX_MEDIAN_SHARE ? 1 : Math.max(MIN_LATE_SHARE, MIN_RATIO_TO_MEDIAN * median);
     latenessByNode.keySet().forEach(nodeId -> costFactorsByNode.putIfAbsent(nodeId, 1.0));
     boolean hasRisen = false;
     for (Map.Entry<Integer, Double> node : costFactorsByNode.entrySet()) {

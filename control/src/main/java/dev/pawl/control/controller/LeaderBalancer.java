@@ -1,19 +1,22 @@
 package dev.pawl.control.controller;
 
-import org.jspecify.annotations.Nullable;
-import dev.pawl.control.placement.RepairForecast;
-import java.util.stream.Stream;
-import java.util.function.IntPredicate;
-import java.util.Map;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.LeaderPlanner;
+import dev.pawl.control.placement.RepairForecast;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.Timers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Changes preferred leaders, by the load that partitions report and the lateness of nodes. See journal/leader-placement.md. */
+/**
+ * Changes preferred leaders, by the load that partitions report and the lateness of nodes. See
+ * journal/leader-placement.md.
+ */
 final class LeaderBalancer {
   private static final long INTERVAL_MILLIS = 15_000;
 
@@ -23,20 +26,27 @@ final class LeaderBalancer {
   /** A smaller fall in {@link LeaderPlanner#getImbalance} is noise, and not worth the handovers. */
   private static final double MIN_IMPROVEMENT = 0.05;
 
-  private final Timers timers; private final IntPredicate isNodeUp; private final LateNodes lateNodes = new LateNodes();
+  private final Timers timers;
+  private final IntPredicate isNodeUp;
+  private final LateNodes lateNodes = new LateNodes();
   private final long[] intakeBytesByGroup;
   private final double[] bytesPerSecondByGroup;
   private long intervalStartMillis;
-  private boolean hasNewLayout; private @Nullable RepairForecast balancedForecast;
+  private boolean hasNewLayout;
+  private @Nullable RepairForecast balancedForecast;
 
-  LeaderBalancer(Timers timers, int partitionCount, IntPredicate isNodeUp) { this.isNodeUp = isNodeUp;
+  LeaderBalancer(Timers timers, int partitionCount, IntPredicate isNodeUp) {
+    this.isNodeUp = isNodeUp;
     this.timers = timers;
     intakeBytesByGroup = new long[partitionCount + 1];
     bytesPerSecondByGroup = new double[partitionCount + 1];
     intervalStartMillis = timers.getMonotonicMillis();
   }
 
-  void onReport(int nodeId, ControlMessage.Report report) { report.loads().forEach(load -> intakeBytesByGroup[load.partition()] += load.intakeBytes()); lateNodes.onReport(nodeId, report.lateness()); }
+  void onReport(int nodeId, ControlMessage.Report report) {
+    report.loads().forEach(load -> intakeBytesByGroup[load.partition()] += load.intakeBytes());
+    lateNodes.onReport(nodeId, report.lateness());
+  }
 
   /** Makes the next {@link #balance} accept any improvement. */
   void onReplicaMoved() {
@@ -45,47 +55,70 @@ final class LeaderBalancer {
 
   /** Call it only while every node is up and no replica moves. */
   void balance(Transaction transaction, List<Assignment> partitions) {
- var noRepair = new RepairForecast(partitions.stream().map(Assignment::target).toList(), Map.of());
- changeLeaders(transaction, partitions, noRepair, hasNewLayout);
- hasNewLayout = false;
-}
-
-/** Call it instead while a node that has replicas is down. An idle cluster keeps its preferences. */
-void balanceDuringFault(Transaction transaction, List<Assignment> partitions, RepairForecast forecast) {
- if (Arrays.stream(intakeBytesByGroup).anyMatch(intakeBytes -> intakeBytes > 0)) {
-  changeLeaders(transaction, partitions, forecast, !forecast.costFactorsByNode().isEmpty() && !(hasNewLayout && forecast.equals(balancedForecast)));
-  balancedForecast = forecast;
-  hasNewLayout = true;
- }
-}
-
-/** Unless {@code isUrgent}, it acts once per interval, and only for a clear improvement. */
-private void changeLeaders(Transaction transaction, List<Assignment> partitions, RepairForecast forecast, boolean isUrgent) {
- boolean hasIntervalEnded = updateLoads();
- if (!hasIntervalEnded && !isUrgent) { return; }
- boolean hasLateNode = hasIntervalEnded && lateNodes.endInterval();
- LeaderPlanner planner = new LeaderPlanner(partitions.stream().map(this::listEligibleLeaders).toList(), partition -> IDLE_BYTES_PER_SECOND + bytesPerSecondByGroup[partition], transaction.getCatalog().getCluster().loopCount());
- planner.chargeReplicas(forecast.layout());
- planner.setCostFactors(nodeId -> forecast.getCostFactor(nodeId) * lateNodes.getCostFactor(nodeId));
- double imbalanceBefore = planner.getImbalance();
- List<List<Integer>> layout = planner.balanceLeaders();
- if (isUrgent || hasLateNode || imbalanceBefore - planner.getImbalance() >= MIN_IMPROVEMENT) {
-  for (Assignment assignment : partitions) {
-   List<Integer> order = layout.get(assignment.groupId() - 1);
-   if (!order.equals(listEligibleLeaders(assignment))) {
-    List<Integer> target = Stream.concat(order.stream(), assignment.target().stream()).distinct().toList();
-    transaction.put(assignment.withTarget(target, transaction.getVersion()));
-   }
+    var noRepair =
+        new RepairForecast(partitions.stream().map(Assignment::target).toList(), Map.of());
+    changeLeaders(transaction, partitions, noRepair, hasNewLayout);
+    hasNewLayout = false;
   }
- }
-}
 
-/** A partition that is copying a replica keeps its leader, since a handover restarts the copy. */
-private List<Integer> listEligibleLeaders(Assignment assignment) {
- List<Integer> upIds = assignment.target().stream().filter(isNodeUp::test).toList();
- if (upIds.isEmpty()) { return assignment.target().subList(0, 1); }
- return assignment.isSettled() ? upIds : upIds.subList(0, 1);
-}
+  /**
+   * Call it instead while a node that has replicas is down. An idle cluster keeps its preferences.
+   */
+  void balanceDuringFault(
+      Transaction transaction, List<Assignment> partitions, RepairForecast forecast) {
+    if (Arrays.stream(intakeBytesByGroup).anyMatch(intakeBytes -> intakeBytes > 0)) {
+      changeLeaders(
+          transaction,
+          partitions,
+          forecast,
+          !forecast.costFactorsByNode().isEmpty()
+              && !(hasNewLayout && forecast.equals(balancedForecast)));
+      balancedForecast = forecast;
+      hasNewLayout = true;
+    }
+  }
+
+  /** Unless {@code isUrgent}, it acts once per interval, and only for a clear improvement. */
+  private void changeLeaders(
+      Transaction transaction,
+      List<Assignment> partitions,
+      RepairForecast forecast,
+      boolean isUrgent) {
+    boolean hasIntervalEnded = updateLoads();
+    if (!hasIntervalEnded && !isUrgent) {
+      return;
+    }
+    boolean hasLateNode = hasIntervalEnded && lateNodes.endInterval();
+    LeaderPlanner planner =
+        new LeaderPlanner(
+            partitions.stream().map(this::listEligibleLeaders).toList(),
+            partition -> IDLE_BYTES_PER_SECOND + bytesPerSecondByGroup[partition],
+            transaction.getCatalog().getCluster().loopCount());
+    planner.chargeReplicas(forecast.layout());
+    planner.setCostFactors(
+        nodeId -> forecast.getCostFactor(nodeId) * lateNodes.getCostFactor(nodeId));
+    double imbalanceBefore = planner.getImbalance();
+    List<List<Integer>> layout = planner.balanceLeaders();
+    if (isUrgent || hasLateNode || imbalanceBefore - planner.getImbalance() >= MIN_IMPROVEMENT) {
+      for (Assignment assignment : partitions) {
+        List<Integer> order = layout.get(assignment.groupId() - 1);
+        if (!order.equals(listEligibleLeaders(assignment))) {
+          List<Integer> target =
+              Stream.concat(order.stream(), assignment.target().stream()).distinct().toList();
+          transaction.put(assignment.withTarget(target, transaction.getVersion()));
+        }
+      }
+    }
+  }
+
+  /** A partition that is copying a replica keeps its leader, since a handover restarts the copy. */
+  private List<Integer> listEligibleLeaders(Assignment assignment) {
+    List<Integer> upIds = assignment.target().stream().filter(isNodeUp::test).toList();
+    if (upIds.isEmpty()) {
+      return assignment.target().subList(0, 1);
+    }
+    return assignment.isSettled() ? upIds : upIds.subList(0, 1);
+  }
 
   /**
    * Folds the interval's intake into the moving averages, and returns false if it has not ended.

@@ -1,11 +1,11 @@
 package dev.pawl.control.node;
 
-import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
@@ -51,7 +51,7 @@ public final class Reconciler {
   private boolean hasOpenedRecovered;
   private long reconciledRoutingRevision;
   private Catalog currentCatalog = Catalog.EMPTY;
-private Lateness lateness = Lateness.NONE;
+  private Lateness lateness = Lateness.NONE;
 
   public Reconciler(
       int nodeId,
@@ -102,9 +102,11 @@ private Lateness lateness = Lateness.NONE;
   }
 
   /** Takes the time from a sampled batch's arrival to its answer. */
-public void recordLatency(long latencyNanos) { lateness = lateness.plus(Lateness.ofSample(latencyNanos)); }
+  public void recordLatency(long latencyNanos) {
+    lateness = lateness.plus(Lateness.ofSample(latencyNanos));
+  }
 
-public List<ReplicaStatus> getReplicaStatuses() {
+  public List<ReplicaStatus> getReplicaStatuses() {
     return host.getGroupIds().stream().map(host::getStatus).toList();
   }
 
@@ -150,7 +152,9 @@ public List<ReplicaStatus> getReplicaStatuses() {
         transferCount++;
       }
     }
-    Lateness reportedLateness = lateness; lateness = Lateness.NONE; return new ControlMessage.Report(
+    Lateness reportedLateness = lateness;
+    lateness = Lateness.NONE;
+    return new ControlMessage.Report(
         currentCatalog.getVersion(), arrivals, loads, reducedPartitions, reportedLateness);
   }
 

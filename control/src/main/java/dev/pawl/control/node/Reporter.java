@@ -1,7 +1,7 @@
 package dev.pawl.control.node;
 
-import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.rpc.ControlMessage;
+import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.replication.Replica;
@@ -52,7 +52,10 @@ public final class Reporter {
               parts.stream().mapToLong(ControlMessage.Report::catalogVersion).min().orElseThrow(),
               parts.stream().flatMap(part -> part.arrivals().stream()).toList(),
               parts.stream().flatMap(part -> part.loads().stream()).toList(),
-              parts.stream().flatMap(part -> part.reducedPartitions().stream()).toList(), parts.stream().map(ControlMessage.Report::lateness).reduce(Lateness.NONE, Lateness::plus)));
+              parts.stream().flatMap(part -> part.reducedPartitions().stream()).toList(),
+              parts.stream()
+                  .map(ControlMessage.Report::lateness)
+                  .reduce(Lateness.NONE, Lateness::plus)));
     }
     scheduleReport();
   }

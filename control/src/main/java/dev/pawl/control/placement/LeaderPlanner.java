@@ -1,10 +1,10 @@
 package dev.pawl.control.placement;
 
-import java.util.DoubleSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,8 +25,8 @@ public final class LeaderPlanner {
 
   private static final int MAX_CHAIN_LENGTH = 12;
 
-/** The cost of holding a replica, relative to the additional cost of leading it. */
-private static final double REPLICA_WEIGHT = 0.6;
+  /** The cost of holding a replica, relative to the additional cost of leading it. */
+  private static final double REPLICA_WEIGHT = 0.6;
 
   private final List<List<Integer>> layout;
   private final IntToDoubleFunction loadOfPartition;
@@ -36,9 +36,12 @@ private static final double REPLICA_WEIGHT = 0.6;
   private final Map<Integer, double[]> loopLoadsByNode = new TreeMap<>();
 
   private final Map<Integer, Set<Integer>> ledPartitionsByNode = new HashMap<>();
-private IntToDoubleFunction costFactorOfNode = _ -> 1;
+  private IntToDoubleFunction costFactorOfNode = _ -> 1;
 
-  /** Starts from {@code layout}, which has the nodes that may lead. Each partition's load is positive. */
+  /**
+   * Starts from {@code layout}, which has the nodes that may lead. Each partition's load is
+   * positive.
+   */
   public LeaderPlanner(
       List<List<Integer>> layout, IntToDoubleFunction loadOfPartition, int loopCount) {
     this.layout = new ArrayList<>(layout);
@@ -65,18 +68,22 @@ private IntToDoubleFunction costFactorOfNode = _ -> 1;
   }
 
   /** Charges the nodes that may lead for their replicas in {@code replicaLayout}. */
-public void chargeReplicas(List<List<Integer>> replicaLayout) {
- for (int partition = 1; partition <= replicaLayout.size(); partition++) {
-  for (int nodeId : replicaLayout.get(partition - 1)) {
-   if (loopLoadsByNode.containsKey(nodeId)) { chargeNode(nodeId, partition, REPLICA_WEIGHT); }
+  public void chargeReplicas(List<List<Integer>> replicaLayout) {
+    for (int partition = 1; partition <= replicaLayout.size(); partition++) {
+      for (int nodeId : replicaLayout.get(partition - 1)) {
+        if (loopLoadsByNode.containsKey(nodeId)) {
+          chargeNode(nodeId, partition, REPLICA_WEIGHT);
+        }
+      }
+    }
   }
- }
-}
 
-/** Multiplies each node's load by a factor, which is 1 for a node of ordinary speed. */
-public void setCostFactors(IntToDoubleFunction costFactorOfNode) { this.costFactorOfNode = costFactorOfNode; }
+  /** Multiplies each node's load by a factor, which is 1 for a node of ordinary speed. */
+  public void setCostFactors(IntToDoubleFunction costFactorOfNode) {
+    this.costFactorOfNode = costFactorOfNode;
+  }
 
-/** Changes leaders while that lowers the squared loads of nodes and loops; returns the layout. */
+  /** Changes leaders while that lowers the squared loads of nodes and loops; returns the layout. */
   public List<List<Integer>> balanceLeaders() {
     for (int maxLength : new int[] {1, MAX_CHAIN_LENGTH}) {
       boolean isChanged = true;
@@ -93,12 +100,13 @@ public void setCostFactors(IntToDoubleFunction costFactorOfNode) { this.costFact
   /** Returns the mean of two ratios: busiest to average node, and busiest to average loop. */
   public double getImbalance() {
     DoubleSummaryStatistics nodeLoads = new DoubleSummaryStatistics();
-double maxLoopLoad = 0;
-for (Map.Entry<Integer, double[]> node : loopLoadsByNode.entrySet()) {
- double factor = costFactorOfNode.applyAsDouble(node.getKey());
- nodeLoads.accept(factor * node.getValue()[0]);
- maxLoopLoad = Math.max(maxLoopLoad, factor * Arrays.stream(node.getValue()).max().orElseThrow());
-}
+    double maxLoopLoad = 0;
+    for (Map.Entry<Integer, double[]> node : loopLoadsByNode.entrySet()) {
+      double factor = costFactorOfNode.applyAsDouble(node.getKey());
+      nodeLoads.accept(factor * node.getValue()[0]);
+      maxLoopLoad =
+          Math.max(maxLoopLoad, factor * Arrays.stream(node.getValue()).max().orElseThrow());
+    }
     return (nodeLoads.getMax() + maxLoopLoad) / (2 * nodeLoads.getAverage());
   }
 
@@ -162,24 +170,31 @@ for (Map.Entry<Integer, double[]> node : loopLoadsByNode.entrySet()) {
     return result;
   }
 
-  /** Returns the node's load halfway through adding the partition, whose own load a factor scales too. */
-private double getCost(int partition, int nodeId) {
+  /**
+   * Returns the node's load halfway through adding the partition, whose own load a factor scales
+   * too.
+   */
+  private double getCost(int partition, int nodeId) {
     double[] loads = getLoopLoads(nodeId);
     double addedLoad = loadOfPartition.applyAsDouble(partition) * loopCount / (loopCount - 1);
-return costFactorOfNode.applyAsDouble(nodeId) * (loads[0] + loads[Loops.getLoopIndex(partition, loopCount)] + addedLoad / 2);
+    return costFactorOfNode.applyAsDouble(nodeId)
+        * (loads[0] + loads[Loops.getLoopIndex(partition, loopCount)] + addedLoad / 2);
   }
 
   private void addLoad(int partition, int sign) {
-    
+
     int leaderId = layout.get(partition - 1).getFirst();
     if (sign > 0) {
       getLedPartitions(leaderId).add(partition);
     } else {
       getLedPartitions(leaderId).remove(partition);
     }
-    chargeNode(leaderId, partition, sign); }
+    chargeNode(leaderId, partition, sign);
+  }
 
-private void chargeNode(int nodeId, int partition, double weight) { double load = weight * loadOfPartition.applyAsDouble(partition); double[] loads = getLoopLoads(nodeId);
+  private void chargeNode(int nodeId, int partition, double weight) {
+    double load = weight * loadOfPartition.applyAsDouble(partition);
+    double[] loads = getLoopLoads(nodeId);
     loads[0] += load / (loopCount - 1);
     loads[Loops.getLoopIndex(partition, loopCount)] += load;
   }

@@ -29,24 +29,31 @@ public sealed interface ControlMessage {
       long catalogVersion,
       List<Arrival> arrivals,
       List<Load> loads,
-      List<Integer> reducedPartitions, Lateness lateness)
+      List<Integer> reducedPartitions,
+      Lateness lateness)
       implements ControlMessage {}
 
   record Arrival(int partition, long assignmentVersion) {}
 
   record Load(int partition, long intakeBytes) {}
 
-/** The sampled batches since the last report, and those that spent over 35 ms on the node. */
-record Lateness(long sampleCount, long lateCount) {
- public static final Lateness NONE = new Lateness(0, 0);
- private static final long LIMIT_NANOS = 35_000_000;
+  /** The sampled batches since the last report, and those that spent over 35 ms on the node. */
+  record Lateness(long sampleCount, long lateCount) {
+    public static final Lateness NONE = new Lateness(0, 0);
+    private static final long LIMIT_NANOS = 35_000_000;
 
- public static Lateness ofSample(long latencyNanos) { return new Lateness(1, latencyNanos > LIMIT_NANOS ? 1 : 0); }
+    public static Lateness ofSample(long latencyNanos) {
+      return new Lateness(1, latencyNanos > LIMIT_NANOS ? 1 : 0);
+    }
 
- public Lateness plus(Lateness other) { return new Lateness(sampleCount + other.sampleCount, lateCount + other.lateCount); }
+    public Lateness plus(Lateness other) {
+      return new Lateness(sampleCount + other.sampleCount, lateCount + other.lateCount);
+    }
 
- public double getShare() { return (double) lateCount / Math.max(1, sampleCount); }
-}
+    public double getShare() {
+      return (double) lateCount / Math.max(1, sampleCount);
+    }
+  }
 
   /** Asks for the receiver's view, on behalf of a restarted voter of the catalog. */
   record MembershipRequest(String senderAddress, long bootId, MembershipView view)

@@ -11,12 +11,16 @@ class LateNodesTest {
   @Test
   void costOfALateNodeRisesToABoundAndThenDecays() {
     assertThat(reportInterval(1_000, 1, 2, 30)).isTrue();
-    for (int count = 0; count < 10; count++) { reportInterval(1_000, 1, 2, 30); }
+    for (int count = 0; count < 10; count++) {
+      reportInterval(1_000, 1, 2, 30);
+    }
     assertThat(reportInterval(1_000, 1, 2, 30)).isFalse();
     assertThat(lateNodes.getCostFactor(2)).isEqualTo(1);
     assertThat(lateNodes.getCostFactor(3)).isEqualTo(2);
 
-    for (int count = 0; count < 40; count++) { reportInterval(1_000, 0, 0, 0); }
+    for (int count = 0; count < 40; count++) {
+      reportInterval(1_000, 0, 0, 0);
+    }
     assertThat(lateNodes.getCostFactor(3)).isEqualTo(1);
   }
 

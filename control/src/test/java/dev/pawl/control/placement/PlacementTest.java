@@ -131,28 +131,36 @@ class PlacementTest {
   }
 
   @Test
-void nodeThatWillReceiveEveryRepairStopsLeading() {
- List<List<Integer>> layout = LeaderPlanner.planNewCluster(createNodes(6, 3), 240, LOOP_COUNT);
- RepairForecast forecast = RepairForecast.compute(change(createNodes(6, 3), id -> id == 1, Availability.SUSPECT), layout, LOOP_COUNT);
- assertThat(forecast.costFactorsByNode()).containsOnlyKeys(4);
- LeaderPlanner planner = new LeaderPlanner(layout.stream().map(nodeIds -> MovePlanner.subtract(nodeIds, List.of(1))).toList(), _ -> 1, LOOP_COUNT);
- planner.chargeReplicas(forecast.layout());
- planner.setCostFactors(forecast::getCostFactor);
+  void nodeThatWillReceiveEveryRepairStopsLeading() {
+    List<List<Integer>> layout = LeaderPlanner.planNewCluster(createNodes(6, 3), 240, LOOP_COUNT);
+    RepairForecast forecast =
+        RepairForecast.compute(
+            change(createNodes(6, 3), id -> id == 1, Availability.SUSPECT), layout, LOOP_COUNT);
+    assertThat(forecast.costFactorsByNode()).containsOnlyKeys(4);
+    LeaderPlanner planner =
+        new LeaderPlanner(
+            layout.stream().map(nodeIds -> MovePlanner.subtract(nodeIds, List.of(1))).toList(),
+            _ -> 1,
+            LOOP_COUNT);
+    planner.chargeReplicas(forecast.layout());
+    planner.setCostFactors(forecast::getCostFactor);
 
- assertThat(planner.balanceLeaders()).noneMatch(nodeIds -> nodeIds.getFirst() == 4);
-}
+    assertThat(planner.balanceLeaders()).noneMatch(nodeIds -> nodeIds.getFirst() == 4);
+  }
 
-@Test
-void nodeWithTwiceTheReplicasLeadsAlmostNothing() {
- List<List<Integer>> layout = LeaderPlanner.planNewCluster(createNodes(5, 3), 240, LOOP_COUNT);
- assertThat(layout).allMatch(nodeIds -> nodeIds.contains(3));
- LeaderPlanner planner = new LeaderPlanner(layout, _ -> 1, LOOP_COUNT);
- planner.chargeReplicas(layout);
+  @Test
+  void nodeWithTwiceTheReplicasLeadsAlmostNothing() {
+    List<List<Integer>> layout = LeaderPlanner.planNewCluster(createNodes(5, 3), 240, LOOP_COUNT);
+    assertThat(layout).allMatch(nodeIds -> nodeIds.contains(3));
+    LeaderPlanner planner = new LeaderPlanner(layout, _ -> 1, LOOP_COUNT);
+    planner.chargeReplicas(layout);
 
- assertThat(planner.balanceLeaders()).filteredOn(nodeIds -> nodeIds.getFirst() == 3).hasSizeLessThan(5);
-}
+    assertThat(planner.balanceLeaders())
+        .filteredOn(nodeIds -> nodeIds.getFirst() == 3)
+        .hasSizeLessThan(5);
+  }
 
-@Test
+  @Test
   void catalogVotersFollowTheNodes() {
     List<Integer> firstFive = List.of(1, 2, 3, 4, 5);
     assertThat(VoterPlanner.planVoters(createNodes(4, 1), List.of())).containsExactly(1, 2, 3);

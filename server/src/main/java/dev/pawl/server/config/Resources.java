@@ -1,9 +1,9 @@
 package dev.pawl.server.config;
 
-import dev.pawl.server.heap.HeapManager;
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.pawl.server.heap.HeapManager;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

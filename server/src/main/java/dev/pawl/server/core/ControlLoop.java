@@ -134,7 +134,8 @@ final class ControlLoop implements NodeLoop {
             environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(
-            environment, partitionLoops.getStageLatencies(),
+            environment,
+            partitionLoops.getStageLatencies(),
             identities,
             new AddressProposals(identities, formation),
             catalogCopy,

@@ -13,22 +13,22 @@ import java.util.concurrent.atomic.LongAdder;
  * a client that awaits each answer, whose arrivals a tick would slow, keeps it short.
  */
 final class IntakeTick {
-  
 
   /** Frames that arrive this soon after a burst's first belong to that burst. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final double AVERAGING_SECONDS = 0.2;
-private static final double MIN_LOAD = 1.0 / 3;
+  private static final double MIN_LOAD = 1.0 / 3;
 
   private final TickConfig config;
-private final AtomicLong burstStartNanos;
+  private final AtomicLong burstStartNanos;
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
   private double burstsPerSecond;
   private volatile long intervalNanos;
 
-  IntakeTick(TickConfig config, long nowNanos) { this.config = config;
+  IntakeTick(TickConfig config, long nowNanos) {
+    this.config = config;
     burstStartNanos = new AtomicLong(nowNanos);
   }
 
@@ -51,8 +51,10 @@ private final AtomicLong burstStartNanos;
     double decay = StrictMath.exp(-elapsedNanos / 1e9 / AVERAGING_SECONDS);
     bytesPerSecond = (bytesPerSecond + burstBytes.sumThenReset() / AVERAGING_SECONDS) * decay;
     burstsPerSecond = (burstsPerSecond + 1 / AVERAGING_SECONDS) * decay;
-    double load = Math.min(bytesPerSecond / config.bytesPerSecond(), burstsPerSecond / config.burstsPerSecond());
- double fraction = Math.clamp((load - MIN_LOAD) / (1 - MIN_LOAD), 0, 1);
- intervalNanos = TimeUnit.MILLISECONDS.toNanos((long) (fraction * config.maxIntervalMillis()));
+    double load =
+        Math.min(
+            bytesPerSecond / config.bytesPerSecond(), burstsPerSecond / config.burstsPerSecond());
+    double fraction = Math.clamp((load - MIN_LOAD) / (1 - MIN_LOAD), 0, 1);
+    intervalNanos = TimeUnit.MILLISECONDS.toNanos((long) (fraction * config.maxIntervalMillis()));
   }
 }

@@ -1,6 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.engine.Engine;
@@ -10,6 +9,7 @@ import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.GuestRuntime;
@@ -51,13 +51,22 @@ public final class Node {
         new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
     EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
     IntakeTick tick = new IntakeTick(settings.tick(), clock.getMonotonicNanos());
-StageLatencies stageLatencies = new StageLatencies();
-List<PartitionLoop> hostingLoops = new ArrayList<>();
+    StageLatencies stageLatencies = new StageLatencies();
+    List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
       Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
       hostingLoops.add(
-          new PartitionLoop(loopIndex, loops.size(), settings, bootId, clock, resources, engine, new IntakeQueue(clock, tick, resources.executor()), stageLatencies));
+          new PartitionLoop(
+              loopIndex,
+              loops.size(),
+              settings,
+              bootId,
+              clock,
+              resources,
+              engine,
+              new IntakeQueue(clock, tick, resources.executor()),
+              stageLatencies));
     }
     controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);
@@ -83,9 +92,11 @@ List<PartitionLoop> hostingLoops = new ArrayList<>();
     return catalog.isEmpty() ? null : catalog;
   }
 
-  public List<StageHistogram> getStageHistograms() { return partitionLoops.getStageLatencies().getHistograms(); }
+  public List<StageHistogram> getStageHistograms() {
+    return partitionLoops.getStageLatencies().getHistograms();
+  }
 
-/** Returns whether this node has every change to the catalog from before its start. */
+  /** Returns whether this node has every change to the catalog from before its start. */
   public boolean isCatalogCurrent() {
     return controlLoop.getCatalogCopy().isCurrent();
   }

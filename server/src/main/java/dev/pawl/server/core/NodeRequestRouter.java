@@ -41,10 +41,11 @@ final class NodeRequestRouter {
   private final StatusService statusService;
   private final OverrideService overrideService;
   private final TrafficReader trafficReader;
-private final StageLatencies stageLatencies;
+  private final StageLatencies stageLatencies;
 
   NodeRequestRouter(
-      NodeEnvironment environment, StageLatencies stageLatencies,
+      NodeEnvironment environment,
+      StageLatencies stageLatencies,
       IdentityStore identities,
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
@@ -53,7 +54,8 @@ private final StageLatencies stageLatencies;
       StatusService statusService,
       OverrideService overrideService,
       TrafficReader trafficReader) {
-    this.environment = environment; this.stageLatencies = stageLatencies;
+    this.environment = environment;
+    this.stageLatencies = stageLatencies;
     this.identities = identities;
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
@@ -84,7 +86,9 @@ private final StageLatencies stageLatencies;
           responder.reply(
               Checks.getStream(catalogCopy.getTrustedCatalog(), principal, tenant, stream)
                   .definition());
-      case GetMachineCounters _ -> responder.reply(environment.getMachineCounters().withStages(stageLatencies.getHistograms()));
+      case GetMachineCounters _ ->
+          responder.reply(
+              environment.getMachineCounters().withStages(stageLatencies.getHistograms()));
       case GetTraffic _ ->
           responder.reply(trafficReader.readTraffic(catalogCopy.getCatalog(), principal));
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);

@@ -15,4 +15,5 @@ public record NodeSettings(
     String operatorToken,
     long memoryBudgetBytes,
     ReplicationConfig replication,
-    ControlConfig control, TickConfig tick) {}
+    ControlConfig control,
+    TickConfig tick) {}

@@ -20,8 +20,8 @@ final class PartitionLoop implements NodeLoop {
   private final Engine engine;
   private final ReplicaHost host;
   private final Reconciler reconciler;
-private final IntakeQueue intake;
-private final StageSampler sampler;
+  private final IntakeQueue intake;
+  private final StageSampler sampler;
   private final Queue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private long revision;
 
@@ -32,10 +32,13 @@ private final StageSampler sampler;
       long bootId,
       Clock clock,
       LoopResources resources,
-      Engine engine, IntakeQueue intake, StageLatencies stageLatencies) {
+      Engine engine,
+      IntakeQueue intake,
+      StageLatencies stageLatencies) {
     int nodeId = settings.spec().id();
     this.resources = resources;
-    this.engine = engine; this.intake = intake; 
+    this.engine = engine;
+    this.intake = intake;
     host =
         new ReplicaHost(
             nodeId,
@@ -54,17 +57,23 @@ private final StageSampler sampler;
             loopCount,
             settings.control(),
             host,
-            resources.storage().getRecoveredGroupIds()); sampler = new StageSampler(clock, stageLatencies, reconciler::recordLatency);
+            resources.storage().getRecoveredGroupIds());
+    sampler = new StageSampler(clock, stageLatencies, reconciler::recordLatency);
   }
 
-  /** Other threads call only this, {@link #postClientFrame}, {@link #defer} and {@link ReplicaHost#tryDeferFrame}. */
+  /**
+   * Other threads call only this, {@link #postClientFrame}, {@link #defer} and {@link
+   * ReplicaHost#tryDeferFrame}.
+   */
   void post(Runnable task) {
     resources.executor().execute(task);
   }
 
-  void postClientFrame(ClientSession session, byte[] frame) { intake.addFrame(session, frame); }
+  void postClientFrame(ClientSession session, byte[] frame) {
+    intake.addFrame(session, frame);
+  }
 
-/** Runs {@code task} in the next turn, without causing one. */
+  /** Runs {@code task} in the next turn, without causing one. */
   void defer(Runnable task) {
     deferredTasks.add(task);
   }
@@ -85,10 +94,13 @@ private final StageSampler sampler;
     reconciler.onCatalog(catalog, isCurrent, isInitialBoot);
   }
 
-  private void onClientFrame(IntakeQueue.Arrival arrival) { ClientSession session = arrival.session(); byte[] frame = arrival.frame();
+  private void onClientFrame(IntakeQueue.Arrival arrival) {
+    ClientSession session = arrival.session();
+    byte[] frame = arrival.frame();
     session.releaseFrame(frame);
     if (Frames.getType(frame) == Frames.SEND) {
-      reconciler.recordIntake(Frames.getGroupId(frame), frame.length); session = sampler.startBatch(session, arrival.timeNanos());
+      reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
+      session = sampler.startBatch(session, arrival.timeNanos());
     }
     engine.onClientFrame(session, frame);
   }
@@ -98,13 +110,17 @@ private final StageSampler sampler;
     for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
       task.run();
     }
-    intake.runDueFrames(this::onClientFrame); engine.endTurn(); sampler.onEntriesProposed();
+    intake.runDueFrames(this::onClientFrame);
+    engine.endTurn();
+    sampler.onEntriesProposed();
     host.endTurn();
   }
 
   @Override
   public long getNextDeadlineNanos() {
-    return Math.min(intake.getNextDeadlineNanos(), Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos()));
+    return Math.min(
+        intake.getNextDeadlineNanos(),
+        Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos()));
   }
 
   @Override

@@ -17,13 +17,18 @@ import java.util.function.Function;
 final class PartitionLoopSet implements PartitionLoops {
   private final List<PartitionLoop> loops;
   private final Executor controlExecutor;
-private final StageLatencies stageLatencies;
+  private final StageLatencies stageLatencies;
 
-  PartitionLoopSet(List<PartitionLoop> loops, Executor controlExecutor, StageLatencies stageLatencies) {
+  PartitionLoopSet(
+      List<PartitionLoop> loops, Executor controlExecutor, StageLatencies stageLatencies) {
     this.loops = loops;
-    this.controlExecutor = controlExecutor; this.stageLatencies = stageLatencies; }
+    this.controlExecutor = controlExecutor;
+    this.stageLatencies = stageLatencies;
+  }
 
-StageLatencies getStageLatencies() { return stageLatencies; }
+  StageLatencies getStageLatencies() {
+    return stageLatencies;
+  }
 
   /** Counts the control loop too. */
   int getLoopCount() {

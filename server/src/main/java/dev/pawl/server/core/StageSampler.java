@@ -1,12 +1,12 @@
 package dev.pawl.server.core;
 
-import java.util.function.LongConsumer;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Times the {@link Stage}s of some of a loop's batches. Only that loop calls it. */
 final class StageSampler {
@@ -14,14 +14,16 @@ final class StageSampler {
   static final int SAMPLE_PERIOD = 17;
 
   private final Clock clock;
-  private final StageLatencies latencies; private final LongConsumer onNodeLatency;
+  private final StageLatencies latencies;
+  private final LongConsumer onNodeLatency;
   private final List<Sample> executingSamples = new ArrayList<>();
   private long batchCount;
 
   /** {@code onNodeLatency} takes each sample of {@link Stage#NODE}, in nanoseconds. */
-StageSampler(Clock clock, StageLatencies latencies, LongConsumer onNodeLatency) {
+  StageSampler(Clock clock, StageLatencies latencies, LongConsumer onNodeLatency) {
     this.clock = clock;
-    this.latencies = latencies; this.onNodeLatency = onNodeLatency;
+    this.latencies = latencies;
+    this.onNodeLatency = onNodeLatency;
   }
 
   /** Returns the session through which to answer a batch that is about to run. */
@@ -64,7 +66,8 @@ StageSampler(Clock clock, StageLatencies latencies, LongConsumer onNodeLatency) 
       // A batch that is refused while it executes has no later stage.
       if (!isAnswered && !executingSamples.remove(this)) {
         endStage(Stage.COMMIT);
-        latencies.recordDuration(Stage.NODE, stageStartNanos - arrivalNanos); onNodeLatency.accept(stageStartNanos - arrivalNanos);
+        latencies.recordDuration(Stage.NODE, stageStartNanos - arrivalNanos);
+        onNodeLatency.accept(stageStartNanos - arrivalNanos);
       }
       isAnswered = true;
       session.send(frame);

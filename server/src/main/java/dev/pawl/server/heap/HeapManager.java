@@ -38,29 +38,51 @@ public final class HeapManager {
     }
     LongSupplier oldBytes = createUsageReader(List.of("G1 Old Gen"));
     CollectionTrigger trigger = new CollectionTrigger();
-    startPolling("pawl-heap-collector", () -> { if (trigger.pollCollection(oldBytes.getAsLong())) { System.gc(); } });
+    startPolling(
+        "pawl-heap-collector",
+        () -> {
+          if (trigger.pollCollection(oldBytes.getAsLong())) {
+            System.gc();
+          }
+        });
     if (Files.exists(MAPPINGS_FILE)) {
       startPrefaulter(oldBytes, createUsageReader(List.of("G1 Eden Space", "G1 Survivor Space")));
     }
   }
 
-  private static void startPrefaulter(LongSupplier oldBytes, LongSupplier youngBytes) throws IOException {
+  private static void startPrefaulter(LongSupplier oldBytes, LongSupplier youngBytes)
+      throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    OptionalLong address = findMapping(Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1), heapBytes);
+    OptionalLong address =
+        findMapping(Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1), heapBytes);
     if (address.isEmpty()) {
-      LOG.warn("The heap of {} bytes is not one mapping, so collections are longer while it grows", heapBytes);
+      LOG.warn(
+          "The heap of {} bytes is not one mapping, so collections are longer while it grows",
+          heapBytes);
       return;
     }
-    HeapPrefaulter prefaulter = new HeapPrefaulter(heapBytes, offset -> MemoryAdvice.POPULATE_WRITE.applyToRange(address.getAsLong() + offset, HeapPrefaulter.CHUNK_BYTES));
-    startPolling("pawl-heap-prefaulter", () -> { while (prefaulter.mapNextChunks(oldBytes.getAsLong(), youngBytes.getAsLong())) {} });
+    HeapPrefaulter prefaulter =
+        new HeapPrefaulter(
+            heapBytes,
+            offset ->
+                MemoryAdvice.POPULATE_WRITE.applyToRange(
+                    address.getAsLong() + offset, HeapPrefaulter.CHUNK_BYTES));
+    startPolling(
+        "pawl-heap-prefaulter",
+        () -> {
+          while (prefaulter.mapNextChunks(oldBytes.getAsLong(), youngBytes.getAsLong())) {}
+        });
   }
 
-  /** Returns the address of a writable mapping of {@code sizeBytes}. A line starts "FROM-TO MODE". */
+  /**
+   * Returns the address of a writable mapping of {@code sizeBytes}. A line starts "FROM-TO MODE".
+   */
   static OptionalLong findMapping(List<String> lines, long sizeBytes) {
     for (String line : lines) {
       String[] fields = line.split("[- ]", 3);
       long address = Long.parseUnsignedLong(fields[0], 16);
-      if (Long.parseUnsignedLong(fields[1], 16) - address == sizeBytes && fields[2].startsWith("rw-p")) {
+      if (Long.parseUnsignedLong(fields[1], 16) - address == sizeBytes
+          && fields[2].startsWith("rw-p")) {
         return OptionalLong.of(address);
       }
     }
@@ -68,11 +90,23 @@ public final class HeapManager {
   }
 
   private static LongSupplier createUsageReader(List<String> poolNames) {
-    List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> poolNames.contains(pool.getName())).toList();
+    List<MemoryPoolMXBean> pools =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> poolNames.contains(pool.getName()))
+            .toList();
     return () -> pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
   }
 
   private static void startPolling(String threadName, Runnable task) {
-    Thread.ofPlatform().name(threadName).daemon().start(() -> { while (true) { task.run(); LockSupport.parkNanos(POLL_INTERVAL.toNanos()); } });
+    Thread.ofPlatform()
+        .name(threadName)
+        .daemon()
+        .start(
+            () -> {
+              while (true) {
+                task.run();
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+              }
+            });
   }
 }

@@ -1,10 +1,10 @@
 package dev.pawl.server.http;
 
-import dev.pawl.protocol.DurationBuckets;
-import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.metrics.TenantMetrics;
+import dev.pawl.protocol.DurationBuckets;
+import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Pool;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.server.config.Pools;
@@ -27,12 +27,13 @@ final class Metrics {
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double NANOS_PER_SECOND = 1e9;
 
-/** Powers of two, at each of which one of the {@link DurationBuckets} starts. */
-private static final List<Long> STAGE_BOUNDS_MICROS = IntStream.rangeClosed(8, 20).mapToObj(exponent -> 1L << exponent).toList();
+  /** Powers of two, at each of which one of the {@link DurationBuckets} starts. */
+  private static final List<Long> STAGE_BOUNDS_MICROS =
+      IntStream.rangeClosed(8, 20).mapToObj(exponent -> 1L << exponent).toList();
 
   private final List<EngineMetrics> engines;
   private final Node node;
-private final ReplicaSampler sampler;
+  private final ReplicaSampler sampler;
   private final NodeStorage storage;
   private final Pools pools;
 
@@ -42,7 +43,8 @@ private final ReplicaSampler sampler;
             .boxed()
             .flatMap(index -> Stream.ofNullable(node.getLoop(index).findEngineMetrics()))
             .toList();
-    this.node = node; this.sampler = sampler;
+    this.node = node;
+    this.sampler = sampler;
     this.storage = storage;
     this.pools = pools;
   }
@@ -56,7 +58,8 @@ private final ReplicaSampler sampler;
     writeTenantCounter(text, "messages_refused", "Messages refused", TenantMetrics::refusals);
     writeTenantCounter(text, "traps", "Callbacks that trapped", TenantMetrics::traps);
     writeTenantCounter(text, "fuel", "Fuel that callbacks used", TenantMetrics::fuel);
-    writeAckLatency(text); writeStages(text);
+    writeAckLatency(text);
+    writeStages(text);
     writeMetric(
         text,
         "instance_memory_bytes",
@@ -120,35 +123,46 @@ private final ReplicaSampler sampler;
         "histogram",
         "Time from a message's arrival on its loop to its acknowledgement");
     List<Long> boundsMicros = EngineMetrics.ACK_LATENCY_BOUNDS_MICROS;
- long[] counts = IntStream.rangeClosed(0, boundsMicros.size()).mapToLong(index -> sumEngines(engine -> engine.getAckLatencyCounts().get(index))).toArray();
- writeHistogram(text, name, boundsMicros, counts, sumEngines(EngineMetrics::getAckLatencySumMicros));
- }
+    long[] counts =
+        IntStream.rangeClosed(0, boundsMicros.size())
+            .mapToLong(index -> sumEngines(engine -> engine.getAckLatencyCounts().get(index)))
+            .toArray();
+    writeHistogram(
+        text, name, boundsMicros, counts, sumEngines(EngineMetrics::getAckLatencySumMicros));
+  }
 
- private void writeStages(StringBuilder text) {
-   for (StageHistogram histogram : node.getStageHistograms()) {
-     long[] counts = new long[STAGE_BOUNDS_MICROS.size() + 1];
-     int boundIndex = 0;
-     for (int index = 0; index < DurationBuckets.COUNT; index++) {
-       if (boundIndex < STAGE_BOUNDS_MICROS.size() && index == DurationBuckets.getIndex(STAGE_BOUNDS_MICROS.get(boundIndex))) { boundIndex++; }
-       counts[boundIndex] += histogram.counts().get(index);
-     }
-     String name = "stage_" + histogram.stage() + "_seconds";
-     writeHeader(text, name, "histogram", "Time of sampled batches in this stage");
-     writeHistogram(text, name, STAGE_BOUNDS_MICROS, counts, histogram.sumMicros());
-   }
- }
+  private void writeStages(StringBuilder text) {
+    for (StageHistogram histogram : node.getStageHistograms()) {
+      long[] counts = new long[STAGE_BOUNDS_MICROS.size() + 1];
+      int boundIndex = 0;
+      for (int index = 0; index < DurationBuckets.COUNT; index++) {
+        if (boundIndex < STAGE_BOUNDS_MICROS.size()
+            && index == DurationBuckets.getIndex(STAGE_BOUNDS_MICROS.get(boundIndex))) {
+          boundIndex++;
+        }
+        counts[boundIndex] += histogram.counts().get(index);
+      }
+      String name = "stage_" + histogram.stage() + "_seconds";
+      writeHeader(text, name, "histogram", "Time of sampled batches in this stage");
+      writeHistogram(text, name, STAGE_BOUNDS_MICROS, counts, histogram.sumMicros());
+    }
+  }
 
- /** The last of {@code counts} has no bound. */
- private static void writeHistogram(StringBuilder text, String name, List<Long> boundsMicros, long[] counts, long sumMicros) {
+  /** The last of {@code counts} has no bound. */
+  private static void writeHistogram(
+      StringBuilder text, String name, List<Long> boundsMicros, long[] counts, long sumMicros) {
     long cumulativeCount = 0;
     for (int index = 0; index < counts.length; index++) {
       cumulativeCount += counts[index];
-      String bound = index == boundsMicros.size() ? "+Inf" : Double.toString(boundsMicros.get(index) / MICROS_PER_SECOND);
+      String bound =
+          index == boundsMicros.size()
+              ? "+Inf"
+              : Double.toString(boundsMicros.get(index) / MICROS_PER_SECOND);
       writeValue(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
     }
     writeValue(text, name + "_sum", sumMicros / MICROS_PER_SECOND);
     writeValue(text, name + "_count", cumulativeCount);
- }
+  }
 
   private static void writeReplicas(StringBuilder text, List<ReplicaStatus> replicas) {
     List<ReplicaStatus.Follower> followers =

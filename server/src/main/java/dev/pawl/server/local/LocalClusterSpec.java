@@ -46,8 +46,6 @@ public record LocalClusterSpec(
     return new LocalClusterSpec(nodeCount, basePort, partitionCount, useTls, newSettings);
   }
 
-  
-
   /** Gives each node one core and a small heap, which suits tests. */
   public LocalClusterSpec withSmallFootprint() {
     return withSetting("core-count", "1").withSetting("memory-mib", "512");

@@ -83,7 +83,7 @@ final class LocalConfiguration {
 
   /**
    * The nodes share the cores, half of the memory, and at most a quarter of the free disk for
-   * history. 
+   * history.
    */
   private static Map<String, String> divideMachine(ClusterDirectory directory, int nodeCount)
       throws IOException {
@@ -94,7 +94,6 @@ final class LocalConfiguration {
     return Map.of(
         "core-count", Integer.toString(Math.max(coreCount, 1)),
         "memory-mib", Long.toString(Math.max(memoryMib, Resources.MIN_MEMORY_MIB)),
-        
         "log-mib", Long.toString(Math.max(historyMib * 3 / 4, Resources.MIN_LOG_MIB)),
         "history-mib", Long.toString(historyMib));
   }

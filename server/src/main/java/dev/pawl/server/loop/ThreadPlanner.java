@@ -38,7 +38,8 @@ final class ThreadPlanner {
 
   /** Takes each loop's utilization since the last sample. */
   void addSample(double[] utilizations) {
-    boolean isSaturated = getMaxSharedUtilization(threadIndexes, utilizations) > SATURATED_UTILIZATION;
+    boolean isSaturated =
+        getMaxSharedUtilization(threadIndexes, utilizations) > SATURATED_UTILIZATION;
     for (int index = 0; index < utilizations.length; index++) {
       double average = averageUtilizations[index];
       average += SAMPLE_WEIGHT * (utilizations[index] - average);

@@ -205,22 +205,24 @@ class ControllerTest {
   }
 
   @Test
-void busyPartitionsSpreadWhileANodeIsDown() {
- TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
- List<Integer> leaderIds = cluster.waitUntil(status -> isBalanced(status, 3)).leaderIdsByGroup();
- List<Integer> busyPartitions = listLedPartitions(leaderIds, 1);
- cluster.kill(3);
- cluster.events.runFor(3_000);
+  void busyPartitionsSpreadWhileANodeIsDown() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    List<Integer> leaderIds = cluster.waitUntil(status -> isBalanced(status, 3)).leaderIdsByGroup();
+    List<Integer> busyPartitions = listLedPartitions(leaderIds, 1);
+    cluster.kill(3);
+    cluster.events.runFor(3_000);
 
- List<Integer> balancedIds = sendLoad(cluster, busyPartitions, 60);
+    List<Integer> balancedIds = sendLoad(cluster, busyPartitions, 60);
 
- // The 48 idle partitions together weigh as much as three busy ones.
-assertThat(busyPartitions).filteredOn(partition -> balancedIds.get(partition) == 1).hasSizeBetween(5, 8);
- cluster.start(3);
- assertThat(sendLoad(cluster, busyPartitions, 60)).contains(3);
-}
+    // The 48 idle partitions together weigh as much as three busy ones.
+    assertThat(busyPartitions)
+        .filteredOn(partition -> balancedIds.get(partition) == 1)
+        .hasSizeBetween(5, 8);
+    cluster.start(3);
+    assertThat(sendLoad(cluster, busyPartitions, 60)).contains(3);
+  }
 
-@Test
+  @Test
   void nodeTalksToFewPeersInALargeCluster() {
     TestCluster cluster = TestCluster.createHealthy(60, 240);
     cluster.events.runFor(3_000);
@@ -229,12 +231,19 @@ assertThat(busyPartitions).filteredOn(partition -> balancedIds.get(partition) ==
     assertThat(cluster.findProcess(40).contactedPeerIds).hasSizeBetween(6, 16);
   }
 
-  private static List<Integer> listLedPartitions(List<Integer> leaderIds, int nodeId) { return IntStream.rangeClosed(1, PARTITION_COUNT).filter(partition -> leaderIds.get(partition) == nodeId).limit(12).boxed().toList(); }
+  private static List<Integer> listLedPartitions(List<Integer> leaderIds, int nodeId) {
+    return IntStream.rangeClosed(1, PARTITION_COUNT)
+        .filter(partition -> leaderIds.get(partition) == nodeId)
+        .limit(12)
+        .boxed()
+        .toList();
+  }
 
-/** Sends about 1 MB a second to each partition, and returns the leaders at the end. */
+  /** Sends about 1 MB a second to each partition, and returns the leaders at the end. */
   private static List<Integer> sendLoad(
       TestCluster cluster, List<Integer> partitions, int durationSeconds) {
-    for (int second = 0; second < durationSeconds; second++) { List<Integer> leaderIds = cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup();
+    for (int second = 0; second < durationSeconds; second++) {
+      List<Integer> leaderIds = cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup();
       for (int partition : partitions) {
         // The engine refuses the frame's content, but its size counts as load.
         byte[] frame = new byte[cluster.random.nextInt(500_000, 1_500_000)];
@@ -246,9 +255,12 @@ assertThat(busyPartitions).filteredOn(partition -> balancedIds.get(partition) ==
       }
       cluster.events.runFor(1_000);
     }
-    return cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup(); }
+    return cluster.waitUntil(ControllerTest::hasAllLeaders).leaderIdsByGroup();
+  }
 
-private static boolean hasAllLeaders(ClusterStatus status) { return !status.leaderIdsByGroup().contains(0); }
+  private static boolean hasAllLeaders(ClusterStatus status) {
+    return !status.leaderIdsByGroup().contains(0);
+  }
 
   /** Returns voters of the catalog that hold two replicas of some partition, and three of none. */
   private static List<Integer> findLostIds(List<List<Integer>> layout, int lostCount) {

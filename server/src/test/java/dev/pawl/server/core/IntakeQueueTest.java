@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class IntakeQueueTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final long MAX_INTERVAL_NANOS = TickConfig.DEFAULT.maxIntervalMillis() * MILLISECOND;
+  private static final long MAX_INTERVAL_NANOS =
+      TickConfig.DEFAULT.maxIntervalMillis() * MILLISECOND;
 
   private long nowNanos = -5_000 * MILLISECOND;
   private int wakeUpCount;
@@ -22,21 +23,31 @@ class IntakeQueueTest {
   private final Clock clock =
       new Clock() {
         @Override
-        public long getMonotonicNanos() { return nowNanos; }
+        public long getMonotonicNanos() {
+          return nowNanos;
+        }
 
         @Override
-        public long getEpochMillis() { return nowNanos / MILLISECOND; }
+        public long getEpochMillis() {
+          return nowNanos / MILLISECOND;
+        }
       };
   private final ClientSession session =
       new ClientSession() {
         @Override
-        public Principal getPrincipal() { return Authentication.OPERATOR.principal(); }
+        public Principal getPrincipal() {
+          return Authentication.OPERATOR.principal();
+        }
 
         @Override
-        public void send(byte[] frame) { answerCount++; }
+        public void send(byte[] frame) {
+          answerCount++;
+        }
 
         @Override
-        public boolean isOpen() { return true; }
+        public boolean isOpen() {
+          return true;
+        }
       };
   private final IntakeTick tick = new IntakeTick(TickConfig.DEFAULT, nowNanos);
   private final IntakeQueue queue = new IntakeQueue(clock, tick, _ -> wakeUpCount++);
@@ -94,7 +105,8 @@ class IntakeQueueTest {
   @Test
   void sampledBatchRecordsEachStageOnce() {
     StageLatencies latencies = new StageLatencies();
-    List<Long> nodeLatencies = new ArrayList<>(); StageSampler sampler = new StageSampler(clock, latencies, nodeLatencies::add);
+    List<Long> nodeLatencies = new ArrayList<>();
+    StageSampler sampler = new StageSampler(clock, latencies, nodeLatencies::add);
     ClientSession sampled = sampler.startBatch(session, nowNanos - MILLISECOND);
     assertThat(sampler.startBatch(session, nowNanos)).isSameAs(session);
     nowNanos += 2 * MILLISECOND;
@@ -103,8 +115,11 @@ class IntakeQueueTest {
     sampled.send(new byte[0]);
     sampled.send(new byte[0]);
 
-    assertThat(nodeLatencies).containsExactly(7 * MILLISECOND); assertThat(answerCount).isEqualTo(2);
-    assertThat(latencies.getHistograms()).extracting(StageHistogram::sumMicros).containsExactly(1_000L, 2_000L, 4_000L, 7_000L);
+    assertThat(nodeLatencies).containsExactly(7 * MILLISECOND);
+    assertThat(answerCount).isEqualTo(2);
+    assertThat(latencies.getHistograms())
+        .extracting(StageHistogram::sumMicros)
+        .containsExactly(1_000L, 2_000L, 4_000L, 7_000L);
   }
 
   private void addLoad(int batchBytes, long periodNanos) {
@@ -128,7 +143,11 @@ class IntakeQueueTest {
   /** Returns the request ids of the frames that ran. */
   private List<Long> runTurn(long nanosPerFrame) {
     List<Long> requestIds = new ArrayList<>();
-    queue.runDueFrames(arrival -> { requestIds.add(Frames.getRequestId(arrival.frame())); nowNanos += nanosPerFrame; });
+    queue.runDueFrames(
+        arrival -> {
+          requestIds.add(Frames.getRequestId(arrival.frame()));
+          nowNanos += nanosPerFrame;
+        });
     return requestIds;
   }
 }

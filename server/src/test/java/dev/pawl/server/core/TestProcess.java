@@ -53,7 +53,8 @@ final class TestProcess implements NodeEnvironment {
             TestCluster.OPERATOR_TOKEN,
             64 << 20,
             ReplicationConfig.DEFAULT,
-            ControlConfig.DEFAULT, TickConfig.DEFAULT);
+            ControlConfig.DEFAULT,
+            TickConfig.DEFAULT);
     node = new Node(settings, cluster.random.nextLong(), this, loops);
   }
 

@@ -1,24 +1,24 @@
 package dev.pawl.server.loop;
 
-import java.util.function.LongSupplier;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final LoopGroup group = new LoopGroup("test-loop-", 2, fatalError::complete);
-private final EventLoop loop = group.getLoops().getFirst();
+  private final EventLoop loop = group.getLoops().getFirst();
 
   @AfterEach
   void stopLoop() {
@@ -96,22 +96,29 @@ private final EventLoop loop = group.getLoops().getFirst();
   }
 
   @Test
- void wakesForEveryTaskWhileMovingBetweenThreads() throws Exception {
-   List<LoopThread> threads = group.getLoops().stream().map(EventLoop::getThread).toList();
-   Set<Thread> usedThreads = new HashSet<>();
-   Semaphore completed = new Semaphore(0);
-   startLoop(EventLoopTest::getDistantDeadline);
-   for (int index = 0; index < 5_000; index++) {
-     loop.assignThread(threads.get(index % 2));
-     loop.execute(() -> { usedThreads.add(Thread.currentThread()); completed.release(); });
-     assertThat(completed.tryAcquire(30, SECONDS)).as("task %d ran", index).isTrue();
-   }
-   assertThat(usedThreads).containsExactlyInAnyOrderElementsOf(threads);
- }
+  void wakesForEveryTaskWhileMovingBetweenThreads() throws Exception {
+    List<LoopThread> threads = group.getLoops().stream().map(EventLoop::getThread).toList();
+    Set<Thread> usedThreads = new HashSet<>();
+    Semaphore completed = new Semaphore(0);
+    startLoop(EventLoopTest::getDistantDeadline);
+    for (int index = 0; index < 5_000; index++) {
+      loop.assignThread(threads.get(index % 2));
+      loop.execute(
+          () -> {
+            usedThreads.add(Thread.currentThread());
+            completed.release();
+          });
+      assertThat(completed.tryAcquire(30, SECONDS)).as("task %d ran", index).isTrue();
+    }
+    assertThat(usedThreads).containsExactlyInAnyOrderElementsOf(threads);
+  }
 
- private void startLoop(LongSupplier turnHandler) { loop.setTurnHandler(turnHandler); group.start(); }
+  private void startLoop(LongSupplier turnHandler) {
+    loop.setTurnHandler(turnHandler);
+    group.start();
+  }
 
-private void resubmitTask() {
+  private void resubmitTask() {
     loop.execute(this::resubmitTask);
   }
 

@@ -14,7 +14,8 @@ public enum MemoryAdvice {
   /** Moves the range to huge pages now, since Linux 6.1. */
   COLLAPSE(25);
 
-  private static final MethodHandle MADVISE = Libc.linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MADVISE =
+      Libc.linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private final int code;
 

@@ -1,13 +1,8 @@
 package dev.pawl.storage.local;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import dev.pawl.storage.disk.FileSystem;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -22,8 +17,6 @@ final class WriteBuffers {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MIN_HUGE_BUFFER_BYTES = 128 << 10;
 
-  
-
   private WriteBuffers() {}
 
   /** Returns a zeroed, aligned, little-endian buffer of at least {@code sizeBytes}. */
@@ -33,10 +26,9 @@ final class WriteBuffers {
     MemorySegment memory =
         Arena.ofAuto().allocate((long) Math.ceilDiv(sizeBytes, pageBytes) * pageBytes, pageBytes);
     if (isHuge) {
-      MemoryAdvice.HUGE_PAGE.applyToRange(memory.address(), memory.byteSize()); MemoryAdvice.COLLAPSE.applyToRange(memory.address(), memory.byteSize());
+      MemoryAdvice.HUGE_PAGE.applyToRange(memory.address(), memory.byteSize());
+      MemoryAdvice.COLLAPSE.applyToRange(memory.address(), memory.byteSize());
     }
     return memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
   }
-
-  
 }

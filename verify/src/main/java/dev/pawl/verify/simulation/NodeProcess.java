@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.server.core.TickConfig;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.replication.ReplicaStatus;
@@ -11,6 +10,7 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.core.NodeEnvironment;
 import dev.pawl.server.core.NodeLoop;
 import dev.pawl.server.core.NodeSettings;
+import dev.pawl.server.core.TickConfig;
 import dev.pawl.storage.Storage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,9 +28,9 @@ final class NodeProcess implements NodeEnvironment, Clock {
   private static final long MAX_BACKGROUND_DELAY_MILLIS = 20;
   private static final long MAX_IDLE_NANOS = Environment.toNanos(60_000);
 
-/** Reaches its longest interval at the rates of a simulation. */
-private static final TickConfig EAGER_TICK = new TickConfig(TickConfig.DEFAULT.maxIntervalMillis(), 500, 10);
-
+  /** Reaches its longest interval at the rates of a simulation. */
+  private static final TickConfig EAGER_TICK =
+      new TickConfig(TickConfig.DEFAULT.maxIntervalMillis(), 500, 10);
 
   private final Environment environment;
   private final Machine machine;
@@ -69,7 +69,8 @@ private static final TickConfig EAGER_TICK = new TickConfig(TickConfig.DEFAULT.m
             "operator-token",
             scenario.memoryBudgetBytes(),
             scenario.replication(),
-            scenario.control(), monotonicOriginNanos % 2 == 0 ? TickConfig.DEFAULT : EAGER_TICK);
+            scenario.control(),
+            monotonicOriginNanos % 2 == 0 ? TickConfig.DEFAULT : EAGER_TICK);
     this.node = new Node(settings, random.nextLong(), this, resources);
   }
 
