@@ -181,11 +181,6 @@ final class Applier implements Replica {
     requireLeader().getFetcher().startFetch(positions, consumer, () -> runIfOpen(onDone));
   }
 
-  LogEntry createFragment(LogEntry entry, int fragmentIndex) {
-    return InputFragments.createFragment(
-        entry, stateMachine.getInputsOffset(entry.payload()), fragmentIndex);
-  }
-
   LogEntry omitInputs(LogEntry entry) {
     byte[] payload = entry.payload();
     int length =

@@ -278,14 +278,6 @@ final class Group {
     return Objects.requireNonNull(applier).omitInputs(entry);
   }
 
-  LogEntry createFragment(LogEntry entry, int fragmentIndex) {
-    return InputFragments.IS_ENABLED
-            && id != ReplicaHost.CATALOG_GROUP_ID
-            && entry.type() == LogEntry.COMMAND
-        ? Objects.requireNonNull(applier).createFragment(entry, fragmentIndex)
-        : entry;
-  }
-
   void proposeMembership(Membership membership) {
     Objects.requireNonNull(applier).proposeMembership(membership);
   }

@@ -93,7 +93,7 @@ final class Leader {
 
   private LogEntry appendAt(long index, byte type, byte[] payload) {
     LogEntry entry = new LogEntry(index, group.getTerm(), type, payload);
-    log.append(entry, group.createFragment(entry, InputFragments.PARITY_INDEX));
+    log.append(entry);
     uncommittedBytes += EntryCache.getSizeBytes(entry);
     host.catchUpThrottle.releaseBytes(payload.length);
     if (type == EntryTypes.MEMBERSHIP) {
@@ -116,12 +116,6 @@ final class Leader {
   /** Commits what a quorum holds durably, which need not include this replica. */
   void advanceCommitIndex() {
     long index = getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
-    if (InputFragments.IS_ENABLED && group.id != ReplicaHost.CATALOG_GROUP_ID) {
-      index = Math.min(index, log.getDurableIndex());
-      for (Replicator replicator : replicatorsByNodeId.values()) {
-        index = Math.min(index, replicator.getMatchIndex());
-      }
-    }
     if (index < firstIndex || index <= log.getCommitIndex()) {
       return;
     }
@@ -318,7 +312,6 @@ final class Leader {
   private @Nullable Deferral createDeferral(Membership membership) {
     List<Integer> voterIds = membership.voters();
     if (group.id == ReplicaHost.CATALOG_GROUP_ID
-        || InputFragments.IS_ENABLED
         || membership.isJoint()
         || voterIds.size() != 3
         || !voterIds.contains(host.nodeId)) {

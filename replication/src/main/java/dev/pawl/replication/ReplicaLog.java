@@ -180,10 +180,6 @@ final class ReplicaLog {
 
   /** Appends {@code entry}, replacing the uncommitted entries from its index. */
   void append(LogEntry entry) {
-    append(entry, entry);
-  }
-
-  void append(LogEntry entry, LogEntry storedEntry) {
     if (entry.index() <= commitIndex) {
       throw new IllegalStateException(
           "entry %d would overwrite commit index %d".formatted(entry.index(), commitIndex));
@@ -196,7 +192,7 @@ final class ReplicaLog {
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       saveMembershipEntry(entry);
     }
-    wal.append(storedEntry);
+    wal.append(entry);
     walSyncer.onAppended(EntryCache.getSizeBytes(entry));
     cache.add(entry);
     onWrite.run();

@@ -266,11 +266,6 @@ final class Replicator {
       if (entry == null) {
         break;
       }
-      if (InputFragments.IS_ENABLED) {
-        boolean isFirst =
-            log.getMembership().voters().stream().noneMatch(id -> id != host.nodeId && id < nodeId);
-        entry = group.createFragment(entry, isFirst ? 0 : 1);
-      }
       entries.add(mayOmitInputs(index) ? group.omitInputs(entry) : entry);
       sizeBytes += EntryCache.getSizeBytes(entries.getLast());
     }
