@@ -27,7 +27,8 @@ record CompiledModule(
     int maxPages,
     int[] functionTypeIds,
     int[][] tables,
-    byte[][] dataSegments)
+    byte[][] dataSegments,
+    CodePrefetcher.Profile profile)
     implements GuestModule {
   /** The header of an array, and the reference to it. */
   private static final long ARRAY_BYTES = 24;
@@ -82,6 +83,7 @@ record CompiledModule(
         maxPages,
         functionTypeIds,
         tables,
-        dataSegments);
+        dataSegments,
+        profile);
   }
 }

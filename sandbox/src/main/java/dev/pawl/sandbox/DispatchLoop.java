@@ -69,8 +69,17 @@ final class DispatchLoop {
     for (; ; pc += Long.BYTES) {
       jump:
       {
+        final int op = u.getByte(code, pc) & 0xFF;
+        // A fifth of compiled Rust's instructions. A comparison costs less than the jump table.
+        if (op == Op.I32_ADD) {
+          u.putLong(
+              frame + u.getChar(code, pc + A),
+              u.getInt(frame + u.getChar(code, pc + B))
+                  + u.getInt(frame + u.getChar(code, pc + C)));
+          continue;
+        }
         final long result;
-        switch (u.getByte(code, pc) & 0xFF) {
+        switch (op) {
           case Op.EQ ->
               result =
                   u.getLong(frame + u.getChar(code, pc + B))
@@ -338,10 +347,6 @@ final class DispatchLoop {
           case Op.EXTEND_16 -> result = (short) u.getInt(frame + u.getChar(code, pc + B));
           case Op.EXTEND_32 -> result = u.getInt(frame + u.getChar(code, pc + B));
           case Op.ZERO_EXTEND_32 -> result = u.getInt(frame + u.getChar(code, pc + B)) & U32;
-          case Op.I32_ADD ->
-              result =
-                  u.getInt(frame + u.getChar(code, pc + B))
-                      + u.getInt(frame + u.getChar(code, pc + C));
           case Op.I32_SUB ->
               result =
                   u.getInt(frame + u.getChar(code, pc + B))

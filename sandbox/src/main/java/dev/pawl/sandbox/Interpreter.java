@@ -16,14 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class Interpreter implements GuestExecutor {
   static final int MAX_CALL_DEPTH = 1024;
 
-  private static final int WORDS_PER_CACHE_LINE = 8;
-  private static final int MAX_PREFETCH_WORDS = 1024;
   private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
   private record Suspension(CompiledModule module, @Nullable GuestHost host) {}
 
   private final Machine machine;
+  private final CodePrefetcher prefetcher = new CodePrefetcher();
 
   /** For each suspended caller, the index of its call instruction and its frame. */
   private final int[] callPcs = new int[MAX_CALL_DEPTH];
@@ -34,9 +33,6 @@ final class Interpreter implements GuestExecutor {
   private long fuelUsed;
   private @Nullable Trap trap;
   private @Nullable Suspension suspension;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetch alive.
-  private long prefetchSink;
 
   /** The value stack is allocated in {@code arena}. */
   Interpreter(Arena arena) {
@@ -61,8 +57,9 @@ final class Interpreter implements GuestExecutor {
       return true;
     }
     if (compiled.code() != machine.code) {
-      prefetch(compiled);
+      prefetcher.prefetchCode(compiled);
     }
+    prefetcher.onStart(compiled, callback);
     reset(compiled);
     setArgument(0, argument);
     prepareCall(entry, fuelLimit);
@@ -91,16 +88,6 @@ final class Interpreter implements GuestExecutor {
   CompiledModule captureInitialState(CompiledModule module) {
     return module.withInitialState(
         Arrays.copyOf(machine.globals, module.globals().length), machine.memory);
-  }
-
-  /** Starts the cache misses on a module together, where running it would take them in turn. */
-  private void prefetch(CompiledModule module) {
-    long[] code = module.code();
-    long sum = module.globals().length + (long) module.image().getEndAddress();
-    for (int i = 0; i < Math.min(code.length, MAX_PREFETCH_WORDS); i += WORDS_PER_CACHE_LINE) {
-      sum += code[i];
-    }
-    prefetchSink = sum;
   }
 
   /** Restores the module's initial memory and globals. */
@@ -175,7 +162,11 @@ final class Interpreter implements GuestExecutor {
   /** Returns true when the callback returns, or false at the end of the slice. */
   private boolean execute(CompiledModule module, @Nullable GuestHost host) {
     do {
-      DispatchLoop.run(machine);
+      if (prefetcher.isSampling()) {
+        prefetcher.runSampledBlock(machine);
+      } else {
+        DispatchLoop.run(machine);
+      }
       machine.charge(0);
       long word = machine.code[machine.pc - 1];
       switch (Instruction.getOp(word)) {
@@ -184,6 +175,7 @@ final class Interpreter implements GuestExecutor {
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
           if (callDepth == 0) {
+            prefetcher.onEnd();
             return true;
           }
           returnToCaller(word);
@@ -272,6 +264,9 @@ final class Interpreter implements GuestExecutor {
       machine.setRegister(FIRST_LOCAL + i, 0);
     }
     machine.jump(entry + 1 + constantCount);
+    if (prefetcher.isSampling()) {
+      prefetcher.addToSample(entry, machine.pc);
+    }
   }
 
   private void returnToCaller(long word) {

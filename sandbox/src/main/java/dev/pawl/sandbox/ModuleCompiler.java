@@ -39,7 +39,8 @@ final class ModuleCompiler {
         Math.min(module.maxPages, pageLimit),
         module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
         module.tables.stream().map(Table::entries).toArray(int[][]::new),
-        segments);
+        segments,
+        new CodePrefetcher.Profile());
   }
 
   private static long[] compileFunctions(ModuleDefinition module, WorkBudget budget)

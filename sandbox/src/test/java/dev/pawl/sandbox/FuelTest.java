@@ -1,0 +1,53 @@
+package dev.pawl.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** History must replay with its original fuel. The expected values are from release 0.1.0. */
+class FuelTest {
+  private static final String FUNCTIONS =
+      """
+      (type $unary (func (param i32) (result i32)))
+      (table funcref (elem $increment $swap $recurse_indirectly))
+      (func $increment (type $unary) (i32.add (local.get 0) (i32.const 1)))
+      (func $swap (param i32 i32) (result i32 i32) (local.get 1) (local.get 0))
+      (func $wide (param i32 i32 i32 i32 i32) (local i64 i64 i64 i64 i64 i64 i64))
+      (func $recurse (call $recurse))
+      (func $recurse_indirectly (call_indirect (i32.const 2)))
+      """;
+
+  /** Makes the module large enough for {@link CodePrefetcher} to sample its first callback. */
+  private static final String UNUSED_FUNCTION = "(func " + "(call $recurse)".repeat(1_000) + ")";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | nop
+          16 | (drop (call $increment (i32.const 1)))
+          20 | (call $swap (i32.const 1) (i32.const 2)) drop drop
+          26 | (call $wide (i32.const 1) (i32.const 2) (i32.const 3) (i32.const 4) (i32.const 5))
+          16 | (drop (call_indirect (type $unary) (i32.const 1) (i32.const 0)))
+          2 | (drop (call_indirect (type $unary) (i32.const 1) (i32.const 1)))
+          10242 | (call $recurse)
+          10242 | (call $recurse_indirectly)
+          6 | (block (block (br_table 0 1 0 (i32.const 1))) unreachable)
+          102 | (i32.store (i32.const 510) (i32.load (i32.const 4000)))
+          296 | (memory.copy (i32.const 0) (i32.const 2000) (i32.const 1000))
+          110 | (call $emit (i32.const 0) (i32.const 100))
+          """)
+  void fuelIsThatOfTheFirstRelease(long expectedFuel, String body) throws Exception {
+    GuestExecutor executor = new WasmRuntime().createExecutor();
+    for (String fields : new String[] {FUNCTIONS + UNUSED_FUNCTION, FUNCTIONS}) {
+      GuestModule module = Guests.load(1, fields, body);
+      for (int runIndex = 0; runIndex < 2; runIndex++) {
+        executor.run(
+            module, Callback.MESSAGE, 0, GuestExecutor.DEFAULT_FUEL_LIMIT, new RecordingHost());
+        assertThat(executor.getFuelUsed()).isEqualTo(expectedFuel);
+      }
+    }
+  }
+}
