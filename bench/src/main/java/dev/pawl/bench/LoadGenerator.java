@@ -14,6 +14,11 @@ final class LoadGenerator {
   private static final int MAX_PENDING_COUNT = 16_384;
 
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** A wake-up costs as much as a hundred messages, so a thread at a high rate sleeps longer. */
+  private static final long HIGH_RATE_MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long HIGH_RATE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
   private static final long MAX_OVERRUN_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_MESSAGES_PER_TURN = 256;
   private static final int OFFLINE_PERCENT = 30;
@@ -41,7 +46,7 @@ final class LoadGenerator {
       while (index % MAX_MESSAGES_PER_TURN == 0 && sender.getPendingCount() > MAX_PENDING_COUNT) {
         TimeUnit.NANOSECONDS.sleep(MIN_SLEEP_NANOS);
       }
-      sender.send(index, history.takeOrdinal(index), Timeline.UNTIMED);
+      sender.add(index, history.takeOrdinal(index), Timeline.UNTIMED);
     }
     sender.flush();
     Failure failure = sender.getFirstFailure();
@@ -61,6 +66,8 @@ final class LoadGenerator {
     sender.setRecorder(recorder);
     uploadCursor = hasOutage ? 0 : history.getKeyCount();
     double intervalNanos = 1e9 / (messagesPerSecond * selector.getTrafficShare());
+    long minSleepNanos =
+        intervalNanos <= HIGH_RATE_INTERVAL_NANOS ? HIGH_RATE_MIN_SLEEP_NANOS : MIN_SLEEP_NANOS;
     long startNanos = timeline.startNanos();
     // Message 0 is the first timed one.
     long messageIndex = (long) ((timeline.warmUpStartNanos() - startNanos) / intervalNanos);
@@ -77,9 +84,10 @@ final class LoadGenerator {
         sendNext(startNanos + (long) (messageIndex * intervalNanos), messageIndex >= 0);
       }
       boolean hasUploaded = nowNanos >= timeline.disturbanceStartNanos() && uploadBacklogs();
+      sender.submit();
       if (messageIndex >= dueIndex && !hasUploaded) {
         long nextNanos = startNanos + (long) (Math.min(messageIndex, endIndex - 1) * intervalNanos);
-        Timeline.sleepUntil(Math.max(nextNanos, nowNanos + MIN_SLEEP_NANOS));
+        Timeline.sleepUntil(Math.max(nextNanos, nowNanos + minSleepNanos));
       }
     }
     while (uploadCursor < history.getKeyCount()) {
@@ -96,7 +104,7 @@ final class LoadGenerator {
     if (index >= uploadCursor && isTimed && goesOffline(history.getKey(index))) {
       history.addToBacklog(index);
     } else {
-      sender.send(index, history.takeOrdinal(index), sendTimeNanos);
+      sender.add(index, history.takeOrdinal(index), sendTimeNanos);
     }
   }
 
@@ -112,7 +120,7 @@ final class LoadGenerator {
     }
     for (; uploadCursor < endIndex; uploadCursor++) {
       int index = uploadCursor;
-      history.forEachInBacklog(index, ordinal -> sender.send(index, ordinal, Timeline.BACKLOG));
+      history.forEachInBacklog(index, ordinal -> sender.add(index, ordinal, Timeline.BACKLOG));
     }
     return true;
   }

@@ -1,10 +1,12 @@
 package dev.pawl.bench;
 
 import dev.pawl.bench.TrafficMeasurements.Window;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Records what one thread observes in a timed run. Read it only after that thread is done. */
 final class TrafficRecorder {
@@ -23,6 +25,9 @@ final class TrafficRecorder {
   private final long[] ackCountByTenant;
   private final long[] lateAckCountByTenant;
 
+  /** Never read. It has the recording code compiled before the timed part starts. */
+  private final @Nullable TrafficRecorder warmUpRecorder;
+
   private long acknowledgedCount;
   private long goodputCount;
   private long refusedCount;
@@ -36,6 +41,12 @@ final class TrafficRecorder {
     outputsByWindow = createWindows(timeline);
     ackCountByTenant = new long[tenantCount];
     lateAckCountByTenant = new long[tenantCount];
+    Duration warmUp = Duration.ofNanos(timeline.startNanos() - timeline.warmUpStartNanos());
+    warmUpRecorder =
+        warmUp.isZero()
+            ? null
+            : new TrafficRecorder(
+                Timeline.create(timeline.warmUpStartNanos(), Duration.ZERO, warmUp), tenantCount);
   }
 
   private static List<Latencies> createWindows(Timeline timeline) {
@@ -50,6 +61,9 @@ final class TrafficRecorder {
     } else if (timeline.isTimed(sendTimeNanos)) {
       recordLatency(tenant, sendTimeNanos, nowNanos - sendTimeNanos);
     } else {
+      if (warmUpRecorder != null) {
+        warmUpRecorder.recordCompletion(tenant, sendTimeNanos, isAcknowledged, nowNanos);
+      }
       return;
     }
     if (isAcknowledged) {

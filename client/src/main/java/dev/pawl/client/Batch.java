@@ -43,6 +43,9 @@ final class Batch {
   private @Nullable Chain[] chains = new Chain[INITIAL_MESSAGE_CAPACITY];
   private @Nullable SendCallback[] callbacks = new SendCallback[INITIAL_MESSAGE_CAPACITY];
 
+  @SuppressWarnings("unused") // Keeps the compiler from removing the reads of prefetchChains.
+  private long prefetchedSum;
+
   WireWriter getBody() {
     return body;
   }
@@ -112,6 +115,15 @@ final class Batch {
   int findIndex(int ordinal) {
     int index = Arrays.binarySearch(ordinals, 0, size, ordinal);
     return index >= 0 ? index : -index - 1;
+  }
+
+  /** Reads the chains of a range of messages together, so that their cache misses overlap. */
+  void prefetchChains(int startIndex, int endIndex) {
+    long sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += requireNonNull(chains[index]).prefetch();
+    }
+    prefetchedSum = sum;
   }
 
   boolean isPending(int index) {

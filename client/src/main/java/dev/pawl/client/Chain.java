@@ -58,6 +58,11 @@ final class Chain {
     this.lastSequence = lastSequence;
   }
 
+  /** Loads this object, which may span two cache lines. The caller must store the result. */
+  int prefetch() {
+    return partition + (unapplied == null ? 0 : 1);
+  }
+
   boolean isDrained() {
     return batchedCount == 0 && (backlog == null || backlog.isEmpty());
   }

@@ -35,17 +35,24 @@ final class Completions {
   }
 
   /** Runs and removes every callback. One that throws is reported, and stops no other. */
+  @SuppressWarnings("ReferenceEquality") // A series belongs to one callback object.
   void runAll() {
     for (int index = 0; index < size; index++) {
+      SendCallback callback = requireNonNull(callbacks[index]);
       try {
-        requireNonNull(callbacks[index])
-            .onComplete(tags[index], STATUSES[statuses[index]], failures[index]);
+        try {
+          callback.onComplete(tags[index], STATUSES[statuses[index]], failures[index]);
+        } finally {
+          if (index + 1 == size || callbacks[index + 1] != callback) {
+            callback.onBatchEnd();
+          }
+        }
       } catch (RuntimeException | AssertionError e) {
         Thread thread = Thread.currentThread();
         requireNonNull(thread.getUncaughtExceptionHandler()).uncaughtException(thread, e);
       }
-      callbacks[index] = null;
     }
+    Arrays.fill(callbacks, 0, size, null);
     size = 0;
   }
 }

@@ -4,11 +4,15 @@ import java.time.Duration;
 
 /**
  * Sets the delay after each of a producer's transmissions, as the longer of two. One makes frames
- * large: it rises with the recent message rate. The other bounds socket writes per second: it is
- * proportional to the number of connections that the transmission wrote to.
+ * large: it rises with the recent message rate, and with the number of partitions that share it.
+ * The other bounds socket writes per second: it is proportional to the number of connections that
+ * the transmission wrote to.
  */
 final class Linger {
-  private static final long FULL_BATCH_DELAY_NANOS = 2_000_000;
+  // At the saturation rate, the first delay is proportional to the partition count, within bounds.
+  private static final long DELAY_PER_PARTITION_NANOS = 100_000;
+  private static final long MIN_BATCH_DELAY_NANOS = 2_000_000;
+  private static final long MAX_BATCH_DELAY_NANOS = 4_000_000;
   private static final double SATURATION_MESSAGES_PER_SECOND = 50_000;
 
   /** A write and its answer cost up to 100 µs of CPU between virtual machines. */
@@ -31,7 +35,7 @@ final class Linger {
   }
 
   /** Records a transmission of {@code messageCount} new messages, and returns the next delay. */
-  long computeDelayNanos(int messageCount, int writeCount, long nowNanos) {
+  long computeDelayNanos(int messageCount, int partitionCount, int writeCount, long nowNanos) {
     sampleMessageCount += messageCount;
     long elapsedNanos = nowNanos - sampleStartNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
@@ -39,7 +43,11 @@ final class Linger {
       sampleStartNanos = nowNanos;
       sampleMessageCount = 0;
     }
-    long batchDelayNanos = (long) (FULL_BATCH_DELAY_NANOS * load);
+    long saturatedDelayNanos =
+        Math.max(
+            MIN_BATCH_DELAY_NANOS,
+            Math.min(MAX_BATCH_DELAY_NANOS, partitionCount * DELAY_PER_PARTITION_NANOS));
+    long batchDelayNanos = (long) (saturatedDelayNanos * load);
     return Math.min(maxDelayNanos, Math.max(batchDelayNanos, writeCount * DELAY_PER_WRITE_NANOS));
   }
 }

@@ -72,6 +72,18 @@ public final class Message {
     return partitioner.getPartition(streamId, key, keyOffset, keyLength);
   }
 
+  /** Appends the bytes of {@code original} to {@code storage}, and becomes a view of them. */
+  void setToCopy(Message original, WireWriter storage) {
+    keyOffset = storage.getSize();
+    keyLength = original.keyLength;
+    payloadOffset = keyOffset + keyLength;
+    payloadLength = original.payloadLength;
+    storage.writeRaw(original.key, original.keyOffset, keyLength);
+    storage.writeRaw(original.payload, original.payloadOffset, payloadLength);
+    key = storage.getArray();
+    payload = key;
+  }
+
   void write(WireWriter writer) {
     writer.writeSized(key, keyOffset, keyLength).writeSized(payload, payloadOffset, payloadLength);
   }

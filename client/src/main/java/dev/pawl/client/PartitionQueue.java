@@ -89,6 +89,10 @@ final class PartitionQueue {
     return openBatch;
   }
 
+  boolean hasQueuedBatch() {
+    return !queued.isEmpty();
+  }
+
   void append(DetachedMessage message) {
     Batch batch = getOpenBatch();
     batch.getBody().writeRaw(message.encoded(), 0, message.encoded().length);
@@ -302,7 +306,9 @@ final class PartitionQueue {
         int firstOrdinal, int count, SendResults.Outcome outcome, @Nullable Failure rejection) {
       boolean isDuplicate = outcome == SendResults.Outcome.DUPLICATE;
       int endIndex = batch.findIndex(firstOrdinal + count);
-      for (int index = batch.findIndex(firstOrdinal); index < endIndex; index++) {
+      int startIndex = batch.findIndex(firstOrdinal);
+      batch.prefetchChains(startIndex, endIndex);
+      for (int index = startIndex; index < endIndex; index++) {
         if (!batch.isPending(index)) {
           continue;
         }

@@ -39,6 +39,11 @@ public final class Producer implements AutoCloseable {
     return new EphemeralSource(sender, streamId);
   }
 
+  /** Creates a buffer through which one thread sends in bulk, for less CPU time per message. */
+  public SendBuffer createSendBuffer(SendCallback callback) {
+    return new SendBuffer(sender, callback);
+  }
+
   /** Opens a named source on every partition, which fences any earlier producer of that name. */
   public NamedSource openSource(int streamId, String name) {
     return PawlClient.await(openSourceAsync(streamId, name));

@@ -12,4 +12,10 @@ public interface SendCallback {
    * @param failure the cause, unless the message is acknowledged
    */
   void onComplete(long tag, SendStatus status, @Nullable Failure failure);
+
+  /**
+   * Runs after each series of consecutive {@link #onComplete} calls of this callback, on the same
+   * thread. Work that they can share belongs here, such as a clock reading or a volatile write.
+   */
+  default void onBatchEnd() {}
 }

@@ -121,33 +121,52 @@ final class Sender {
       SendCallback callback,
       long tag,
       boolean mayBlock) {
-    Failure tooLarge = message.checkLimits();
     int partition = message.getPartition(partitioner, source.streamId);
     long nowNanos = System.nanoTime();
     synchronized (this) {
-      if (nowNanos - nextCallerTurnNanos >= 0) {
-        submitTimeMillis = Threads.getMonotonicMillis();
-        runCallerTurn(nowNanos);
+      beginSubmission(nowNanos);
+      return admit(
+          source.getChain(partition), sequence, checksum, message, callback, tag, mayBlock);
+    }
+  }
+
+  /** Precedes a caller's calls of {@link #admit}. Needs the lock. */
+  void beginSubmission(long nowNanos) {
+    if (nowNanos - nextCallerTurnNanos >= 0) {
+      submitTimeMillis = Threads.getMonotonicMillis();
+      runCallerTurn(nowNanos);
+    }
+  }
+
+  /** The part of {@link #submit} that needs the lock. It releases the lock while it waits. */
+  boolean admit(
+      Chain chain,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag,
+      boolean mayBlock) {
+    Source source = chain.source;
+    Failure tooLarge = message.checkLimits();
+    while (!isStopped && !ledger.hasCapacity(source)) {
+      if (tooLarge == null) {
+        source.onBufferFull(chain, sequence);
       }
-      while (!isStopped && !ledger.hasCapacity(source)) {
-        if (tooLarge == null) {
-          source.onBufferFull(source.getChain(partition), sequence);
-        }
-        if (!mayBlock) {
-          return false;
-        } else if (Thread.currentThread().equals(thread)) {
-          break; // A callback cannot wait for its own thread to free space.
-        }
-        awaitTurn();
-        submitTimeMillis = Threads.getMonotonicMillis();
+      if (!mayBlock) {
+        return false;
+      } else if (Thread.currentThread().equals(thread)) {
+        break; // A callback cannot wait for its own thread to free space.
       }
-      if (isStopped) {
-        throw CLOSED.toException();
-      } else if (tooLarge != null) {
-        source.refuseOversized(tooLarge, callback, tag);
-      } else {
-        source.admit(source.getChain(partition), sequence, checksum, message, callback, tag);
-      }
+      awaitTurn();
+      submitTimeMillis = Threads.getMonotonicMillis();
+    }
+    if (isStopped) {
+      throw CLOSED.toException();
+    } else if (tooLarge != null) {
+      source.refuseOversized(tooLarge, callback, tag);
+    } else {
+      source.admit(chain, sequence, checksum, message, callback, tag);
     }
     return true;
   }
@@ -319,10 +338,13 @@ final class Sender {
       expire(nowMillis, cause -> Retries.createTimeoutFailure(options.deliveryTimeout(), cause));
     }
     long dueMillis = Math.min(nextExpiryMillis, ledger.resendBacklogs(nowMillis, this::getQueue));
+    int activeQueueCount = (int) queues.stream().filter(PartitionQueue::hasQueuedBatch).count();
     dueMillis = Math.min(dueMillis, transmitQueues(nowMillis));
     if (untransmittedCount > 0 || !unflushed.isEmpty()) {
       nextTransmitNanos =
-          nowNanos + linger.computeDelayNanos(untransmittedCount, unflushed.size(), nowNanos);
+          nowNanos
+              + linger.computeDelayNanos(
+                  untransmittedCount, activeQueueCount, unflushed.size(), nowNanos);
       untransmittedCount = 0;
     }
     unflushed.forEach(Connection::flush);

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,8 +97,9 @@ class ProducerFaultTest extends FakeClusterTestBase {
   }
 
   /** Sends fast enough for the callers to take over the producer thread's work. */
-  @Test
-  void concurrentCallersUnderHeavyLoadLoseNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentCallersUnderHeavyLoadLoseNothing(boolean usesSendBuffer) {
     cluster.faultProbability = 0.005;
     int messagesPerStream = 100_000;
     AtomicInteger acknowledgedCount = new AtomicInteger();
@@ -111,11 +111,16 @@ class ProducerFaultTest extends FakeClusterTestBase {
           .forEach(
               stream -> {
                 EphemeralSource source = producer.createSource(stream + 1);
-                for (int index = 0; index < messagesPerStream; index++) {
-                  source.send(
-                      createMessage("key-" + index % 40, stream * messagesPerStream + index),
-                      callback,
-                      0);
+                try (SendBuffer buffer = producer.createSendBuffer(callback)) {
+                  for (int index = 0; index < messagesPerStream; index++) {
+                    Message message =
+                        createMessage("key-" + index % 40, stream * messagesPerStream + index);
+                    if (usesSendBuffer) {
+                      buffer.add(source, message, 0);
+                    } else {
+                      source.send(message, callback, 0);
+                    }
+                  }
                 }
               });
     }

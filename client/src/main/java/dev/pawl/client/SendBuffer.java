@@ -1,0 +1,124 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
+
+/**
+ * Collects one thread's messages, and passes them to the producer in bulk: with one acquisition of
+ * its lock and one clock reading, and with their cache misses overlapped. Each message ends as if
+ * its source's {@code send} had been called. Not thread-safe.
+ *
+ * <p>Like a {@link java.io.BufferedWriter}, it has no timer. It submits when it is full or closed,
+ * so call {@link #submit} before you wait for more input, or for {@link Producer#flush}.
+ */
+public final class SendBuffer implements AutoCloseable {
+  /** The arguments of one send. */
+  static final class Entry {
+    final Message message = new Message();
+
+    @SuppressWarnings("NullAway.Init") // Set before the entry counts.
+    Source source;
+
+    int partition;
+    long sequence;
+    int checksum;
+    long tag;
+  }
+
+  private static final int MAX_MESSAGE_COUNT = 64;
+  private static final int TARGET_BYTES = 32 << 10;
+
+  private final Sender sender;
+  private final SendCallback callback;
+  private final Entry[] entries = new Entry[MAX_MESSAGE_COUNT];
+  private final WireWriter contents = new WireWriter();
+
+  // The entries in [startIndex, endIndex) are not submitted yet.
+  private int startIndex;
+  private int endIndex;
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the reads of prefetchChains.
+  private long prefetchedSum;
+
+  SendBuffer(Sender sender, SendCallback callback) {
+    this.sender = sender;
+    this.callback = callback;
+    Arrays.setAll(entries, index -> new Entry());
+  }
+
+  /**
+   * Adds a copy of a message, and first submits if the buffer is full. If that throws, adds none.
+   */
+  public void add(EphemeralSource source, Message message, long tag) {
+    addEntry(source, 0, 0, message, tag);
+  }
+
+  /** Like {@link #add(EphemeralSource, Message, long)}, for {@link NamedSource#send}. */
+  public void add(NamedSource source, long sequence, int checksum, Message message, long tag) {
+    addEntry(source, sequence, checksum, message, tag);
+  }
+
+  /**
+   * Passes the messages to the producer in order, and waits while a source's share of its buffer is
+   * full. If one message's send throws, that message is not sent, and the later ones stay here.
+   */
+  public void submit() {
+    if (startIndex < endIndex) {
+      long nowNanos = System.nanoTime();
+      synchronized (sender) {
+        sender.beginSubmission(nowNanos);
+        prefetchChains();
+        while (startIndex < endIndex) {
+          Entry entry = entries[startIndex++];
+          sender.admit(
+              entry.source.getChain(entry.partition),
+              entry.sequence,
+              entry.checksum,
+              entry.message,
+              callback,
+              entry.tag,
+              /* mayBlock= */ true);
+        }
+      }
+    }
+    startIndex = 0;
+    endIndex = 0;
+    contents.truncate(0);
+  }
+
+  /** Submits the remaining messages. */
+  @Override
+  public void close() {
+    submit();
+  }
+
+  private void addEntry(Source source, long sequence, int checksum, Message message, long tag) {
+    if (source.sender != sender) {
+      throw new IllegalArgumentException("the source belongs to another producer than this buffer");
+    }
+    if (endIndex == MAX_MESSAGE_COUNT || contents.getSize() >= TARGET_BYTES) {
+      submit();
+    }
+    if (message.checkLimits() != null) {
+      // It is refused without a copy.
+      sender.submit(source, sequence, checksum, message, callback, tag, /* mayBlock= */ true);
+      return;
+    }
+    Entry entry = entries[endIndex++];
+    entry.message.setToCopy(message, contents);
+    entry.source = source;
+    entry.partition = message.getPartition(sender.getPartitioner(), source.streamId);
+    entry.sequence = sequence;
+    entry.checksum = checksum;
+    entry.tag = tag;
+  }
+
+  /** These reads do not depend on each other, so their cache misses overlap. */
+  private void prefetchChains() {
+    long sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += entries[index].source.getChain(entries[index].partition).prefetch();
+    }
+    prefetchedSum = sum;
+  }
+}

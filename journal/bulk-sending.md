@@ -1,0 +1,23 @@
+# Sending in bulk
+
+Each message took the producer's lock and read the clock, and the benchmark read the clock again at its completion. Each generator thread slept
+for 200 µs at a time, and a wake-up costs about 32 µs on a shared VM. A producer that sent to all 63 partitions made a frame for each every 2 ms.
+The goal is 0.3 to 0.7 µs of client CPU per message at 6.4 million messages/s.
+
+| Change | The alternative, and why it was not built |
+|---|---|
+| `SendBuffer` copies 64 messages, hashes them outside the lock, and prefetches their chains | Keeping references saves a copy, but a reused `Message` would silently send wrong bytes |
+| `SendCallback.onBatchEnd` lets completions share a clock reading that follows them | A reading that precedes them understates latency |
+| The linger rises from 2 to 4 ms with the number of partitions in use | Merging the frames of one process's producers helps only a benchmark |
+| A generator thread sleeps 1 ms from 50,000 messages/s on | Latency counts from the intended send time, so this adds up to 1 ms |
+| The benchmark pre-touches 1 GiB of heap, and records its warm-up in a discarded recorder | |
+
+A single send and a buffered one share `Sender.admit`. No change has been timed by itself.
+
+## Not built
+
+- `pawl send` and the Kafka source do not use `SendBuffer`. `SendTracker` updates an atomic counter per completion, which `onBatchEnd` could share.
+- **Credits.** Limit a producer's unanswered bytes per partition to its acknowledged rate times a target delay. The partition must answer a frame whose
+  messages all wait in a tenant's queue with an empty result, or one stalled tenant would hold the credit of all others.
+- **Named sources on demand.** Order the opens on a majority of three partitions that the name selects, and open the others at their first message.
+  `pawl send` and the Kafka source read all marks first, so they must change too. Listing sources needs their names, and partitions store only a hash.
