@@ -41,7 +41,7 @@ public final class Engine implements StateMachine.Factory {
       ModuleProvider modules) {
     loop =
         LoopServices.create(
-            clock, random, runtime.createExecutor(), modules, config.memoryBudgetBytes());
+            clock, random, runtime, modules, config.memoryBudgetBytes());
   }
 
   @Override

@@ -26,7 +26,8 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     }
   }
 
-  private long fuelUsed;
+  private long requiredFuel;
+ private long fuelUsed;
   private Trap lastTrap;
 
   @Override
@@ -40,8 +41,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   @Override
-  public GuestExecutor createExecutor() {
-    return this;
+  public GuestExecutor createExecutor() { return new ScriptedGuests();
   }
 
   @Override
@@ -62,13 +62,15 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       long fuelLimit,
       long sliceFuel,
       GuestHost host) {
-    lastTrap = runScript(module, callback, argument, host);
-    return true;
+    fuelUsed = requiredFuel = 0;
+ lastTrap = runScript(module, callback, argument, host);
+ return resume(sliceFuel);
   }
 
   @Override
   public boolean resume(long sliceFuel) {
-    throw new IllegalStateException("no callback is suspended");
+    fuelUsed = Math.min(requiredFuel, fuelUsed + sliceFuel);
+ return fuelUsed == requiredFuel;
   }
 
   private Trap runScript(GuestModule module, Callback callback, int argument, GuestHost host) {
@@ -83,7 +85,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
           case TIMER -> argument < 0 ? "trap timer" : "emit timer" + argument;
           case UPGRADE -> ((Module) module).upgradeScript().replace("$previous", "v" + argument);
         };
-    fuelUsed = 100;
+    requiredFuel = 100;
     try {
       script
           .replace(';', '\n')
@@ -110,7 +112,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       case "timer" ->
           host.setTimer(Integer.parseInt(words[1]), host.getNowMillis() + Long.parseLong(words[2]));
       case "cancel" -> host.cancelTimer(Integer.parseInt(words[1]));
-      case "burn" -> fuelUsed = Long.parseLong(words[1]);
+      case "burn" -> requiredFuel = Long.parseLong(words[1]);
       case "trap" -> throw new Trap(words[1]);
       default -> throw new IllegalArgumentException("unknown command " + words[0]);
     }

@@ -37,18 +37,6 @@ class TenantIsolationTest {
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 
   @Test
-  void tenantOverItsFuelWaitsWhileAnotherGoesOn() {
-    fixture.submit(1, "k", "burn 2000000");
-    long hostile = fixture.submit(1, "k", "burn 2000000");
-    long other = fixture.submit(2, "k", "append a");
-    fixture.runTurns(10);
-    assertThat(fixture.getOutcome(other)).isEqualTo("APPLIED");
-    assertThat(fixture.getOutcome(hostile)).isEqualTo("PENDING");
-    fixture.advanceMillis(1_000);
-    assertThat(fixture.getOutcome(hostile)).isEqualTo("APPLIED");
-  }
-
-  @Test
   void largeCheckpointsAreThrottledOnlyWhileTheLoopIsShared() {
     String script = "emit x;".repeat(200);
     for (int count = 0; count < 10; count++) {

@@ -25,6 +25,9 @@ public final class CallbackContext implements GuestHost {
     void accept(Slice line);
   }
 
+  /** Takes about 0.2 ms, and 1 ms with the slowest instructions. */
+  public static final long SLICE_FUEL = 125_000;
+
   private static final int MAX_LOG_LINE_BYTES = 512;
 
   // What the host's own work costs, in fuel, besides one per byte.
@@ -44,7 +47,9 @@ public final class CallbackContext implements GuestHost {
   private LogSink logSink = LogSink.DISCARD;
   private int typedEffectCount;
   private int outputBytes;
-  private long fuelUsed;
+  private @Nullable Trap startTrap;
+ private long fuelUsed;
+ private long sliceFuelUsed;
   private int effectBytes;
   private long randomCount;
 
@@ -53,22 +58,13 @@ public final class CallbackContext implements GuestHost {
   }
 
   /**
-   * Runs a callback on an instance's state and timers.
+   * Runs the first slice of a callback, and returns whether the callback has ended. Until {@link
+   * #finish}, neither {@code newInvocation} nor the state and timers may change.
    *
    * @param instance an array that ends with the state and then the timers
-   * @param effects an empty buffer, which receives the effects of a {@link Checkpoint}
-   * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
    */
   @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
-  public @Nullable Trap run(
-      GuestModule module,
-      String moduleName,
-      Invocation newInvocation,
-      byte[] instance,
-      int stateOffset,
-      int timersOffset,
-      LogSink newLogSink,
-      WireWriter effects) {
+  public boolean start(GuestModule module, Invocation newInvocation, byte[] instance, int stateOffset, int timersOffset, LogSink newLogSink) {
     if (invocation != newInvocation || logSink != newLogSink) {
       invocation = newInvocation;
       logSink = newLogSink;
@@ -76,8 +72,48 @@ public final class CallbackContext implements GuestHost {
     oldState.wrap(instance, stateOffset, timersOffset - stateOffset);
     oldTimers.wrap(instance, timersOffset, instance.length - timersOffset);
     randomCount = 0;
+    fuelUsed = sliceFuelUsed = 0;
     discardEffects();
-    Trap trap = runExport(module);
+    startTrap = findStartTrap(module);
+    return startTrap != null
+        || endSlice(executor.start(module, invocation.getCallback(), invocation.getArgument(), GuestExecutor.DEFAULT_FUEL_LIMIT, SLICE_FUEL, this));
+  }
+
+  /** Runs the next slice of a callback that has not ended, and returns whether it now has. */
+  public boolean resume() {
+    return endSlice(executor.resume(SLICE_FUEL));
+  }
+
+  private boolean endSlice(boolean hasEnded) {
+    sliceFuelUsed = executor.getFuelUsed() - fuelUsed;
+    fuelUsed += sliceFuelUsed;
+    return hasEnded;
+  }
+
+  private @Nullable Trap findStartTrap(GuestModule module) {
+    if (module instanceof LostModule) {
+      return new Trap(
+          "the catalog has lost module version "
+              + invocation.getModuleVersion()
+              + "; deploy a version whose on_upgrade accepts the state, or force a rollback");
+    }
+    if (invocation.getCallback() == Callback.TIMER
+        && !module.hasCallback(Callback.TIMER)
+        && !invocation.isMissingExportAllowed()) {
+      return new Trap(
+          "module version " + invocation.getModuleVersion() + " does not export on_timer");
+    }
+    return null;
+  }
+
+  /**
+   * Encodes the effects of the callback that has ended.
+   *
+   * @param effects an empty buffer, which receives the effects of a {@link Checkpoint}
+   * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
+   */
+  public @Nullable Trap finish(String moduleName, WireWriter effects) {
+    Trap trap = getTrap();
     if (trap != null) {
       discardEffects();
       EffectCursor.writeTrap(
@@ -93,29 +129,10 @@ public final class CallbackContext implements GuestHost {
     return trap;
   }
 
-  private @Nullable Trap runExport(GuestModule module) {
-    if (module instanceof LostModule) {
-      fuelUsed = 0;
-      return new Trap(
-          "the catalog has lost module version "
-              + invocation.getModuleVersion()
-              + "; deploy a version whose on_upgrade accepts the state, or force a rollback");
-    }
-    Callback callback = invocation.getCallback();
-    Trap trap =
-        executor.run(
-            module, callback, invocation.getArgument(), GuestExecutor.DEFAULT_FUEL_LIMIT, this);
-    fuelUsed = executor.getFuelUsed();
-    if (callback == Callback.TIMER
-        && !module.hasCallback(callback)
-        && !invocation.isMissingExportAllowed()) {
-      return new Trap(
-          "module version " + invocation.getModuleVersion() + " does not export on_timer");
-    }
-    return trap;
-  }
+  /** Returns the trap of the callback that has ended, if any. */
+ public @Nullable Trap getTrap() { return startTrap != null ? startTrap : executor.getTrap(); }
 
-  private void discardEffects() {
+ private void discardEffects() {
     state.reset();
     timers.reset();
     typedEffects.truncate(0);
@@ -134,6 +151,8 @@ public final class CallbackContext implements GuestHost {
   public long getFuelUsed() {
     return fuelUsed;
   }
+
+  public long getSliceFuelUsed() { return sliceFuelUsed; }
 
   /** Returns what it costs to log and apply the last callback's checkpoint. */
   public long getCheckpointFuel() {

@@ -41,10 +41,24 @@ public final class DetachedInstance {
       Invocation invocation,
       CallbackContext.LogSink logSink) {
     WireWriter effects = new WireWriter();
+    boolean hasEnded = start(context, module, invocation, logSink);
+    while (!hasEnded) {
+      hasEnded = context.resume();
+    }
+    return finish(context, moduleName);
+  }
+
+  /** Runs the first slice of a callback, and returns whether the callback has ended. */
+  public boolean start(CallbackContext context, GuestModule module, Invocation invocation, CallbackContext.LogSink logSink) {
     byte[] instance = Arrays.copyOf(state, state.length + timers.length);
     System.arraycopy(timers, 0, instance, state.length, timers.length);
-    Trap trap =
-        context.run(module, moduleName, invocation, instance, 0, state.length, logSink, effects);
+    return context.start(module, invocation, instance, 0, state.length, logSink);
+  }
+
+  /** Applies the effects of the callback that has ended. */
+  public Result finish(CallbackContext context, String moduleName) {
+    WireWriter effects = new WireWriter();
+    Trap trap = context.finish(moduleName, effects);
     WireReader reader = effects.toReader();
     state = Delta.redo(reader, state);
     timers = Delta.redo(reader, timers);

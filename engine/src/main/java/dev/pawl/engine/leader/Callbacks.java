@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import java.util.function.Consumer;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.guest.CallbackContext;
@@ -18,7 +20,7 @@ import dev.pawl.sandbox.Trap;
 final class Callbacks {
   private final LeaderContext leader;
   private final StorageQuotas quotas;
-  private final GuestLogs logs;
+  private final ExecutionRunner runner;
   private final InstanceCache instances;
 
   /** The slot of each module's instance, from {@link #prepareMessage}. */
@@ -27,7 +29,7 @@ final class Callbacks {
   Callbacks(LeaderContext leader, StorageQuotas quotas, GuestLogs logs) {
     this.leader = leader;
     this.quotas = quotas;
-    this.logs = logs;
+    runner = new ExecutionRunner(leader, logs);
     instances = leader.state().getInstances();
   }
 
@@ -68,7 +70,7 @@ final class Callbacks {
         if (module.findCode(next) == null) {
           return Task.Progress.BLOCKED;
         }
-        run(stream, module, next, new Invocation().setEvent(Callback.UPGRADE, previous, key));
+        run(stream, module, next, new Invocation().setEvent(Callback.UPGRADE, previous, key), execution -> logUpgrade(stream, execution));
         if (!leader.loop().scheduler().canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
         }
@@ -110,62 +112,53 @@ final class Callbacks {
     return Task.Progress.DONE;
   }
 
-  /** Runs the message that {@link #prepareMessage} has just finished with, and changes nothing. */
-  Execution executeMessage(ActiveStream stream, Slice key, Slice payload) {
-    Execution execution = leader.loop().execution().clear();
+  /**
+   * Runs the first slice of the message that {@link #prepareMessage} has just finished with. The
+   * caller logs the execution if it is finished, and otherwise calls {@link #suspend}.
+   */
+  Execution startMessage(ActiveStream stream, Slice key, Slice payload) {
+    Execution execution = leader.loop().executions().getCurrent().clear();
     execution.getInvocation().setMessage(key, payload);
     for (int index = 0; index < stream.modules().length; index++) {
-      ActiveModule module = stream.modules()[index];
       int slot = preparedSlots[index];
-      execute(stream, module, slot, getVersion(module, instances.get(slot)), execution);
+      execution.addStep(index, getVersion(stream.modules()[index], instances.get(slot)), slot);
     }
+    runner.runSlice(stream, execution);
     return execution;
   }
 
-  /** Runs and logs one callback of a prepared instance, and leaves its entry open. */
-  void run(ActiveStream stream, ActiveModule module, Invocation invocation) {
-    run(stream, module, getVersion(module, getPrepared(module, invocation.getKey())), invocation);
+  /** See {@link ExecutionRunner#suspend}. */
+  void suspend(ActiveStream stream, Execution execution, Runnable onFinished) {
+    runner.suspend(stream, execution, onFinished);
   }
 
-  private void run(ActiveStream stream, ActiveModule module, int version, Invocation invocation) {
+  /**
+   * Runs one callback of a prepared instance, and passes it to {@code onFinished} to be logged. If
+   * the callback is suspended, that happens before the tenant's next step, or never.
+   */
+  void run(ActiveStream stream, ActiveModule module, Invocation invocation, Consumer<Execution> onFinished) {
+    int version = getVersion(module, getPrepared(module, invocation.getKey()));
+    run(stream, module, version, invocation, onFinished);
+  }
+
+  private void run(ActiveStream stream, ActiveModule module, int version, Invocation invocation, Consumer<Execution> onFinished) {
     leader.log().proposeIfFull();
-    Execution execution = leader.loop().execution().clear();
+    Execution execution = leader.loop().executions().getCurrent().clear();
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
-    execute(stream, module, slot, version, execution);
-    leader.log().appendCheckpoints(stream, execution);
-    if (invocation.getCallback() == Callback.UPGRADE && execution.getCheckpoint(0).isTrapped()) {
-      limitUpgradeDeadLetters(stream);
+    execution.addStep(Arrays.asList(stream.modules()).indexOf(module), version, slot);
+    runner.runSlice(stream, execution);
+    if (execution.isFinished()) {
+      onFinished.accept(execution);
+    } else {
+      runner.suspend(stream, execution, () -> onFinished.accept(execution));
     }
   }
 
-  private void execute(
-      ActiveStream stream, ActiveModule module, int slot, int version, Execution execution) {
-    byte[] instance = instances.get(slot);
-    Invocation invocation = execution.getInvocation();
-    LoopServices loop = leader.loop();
-    CallbackContext context = loop.context();
-    invocation.setRecordedValues(
-        version, leader.log().readCallbackTimeMillis(), loop.random().nextLong());
-    Checkpoint checkpoint =
-        execution
-            .addCheckpoint(slot)
-            .open(module.getId(), Instances.getGeneration(instance), invocation);
-    Trap trap =
-        context.run(
-            requireNonNull(module.findCode(version)),
-            module.getName(),
-            invocation,
-            instance,
-            Instances.getStateOffset(instance),
-            Instances.getTimersOffset(instance),
-            logs.openSink(stream, module),
-            checkpoint.getEffects());
-    checkpoint.setOutcome(trap != null, context.hasUsedSeed());
-    loop.scheduler()
-        .chargeCallback(stream.tenant(), context.getFuelUsed(), context.getCheckpointFuel());
-    if (trap != null) {
-      stream.tenant().getMetrics().traps().add(1);
+  private void logUpgrade(ActiveStream stream, Execution execution) {
+    leader.log().appendCheckpoints(stream, execution);
+    if (execution.getStep(0).checkpoint.isTrapped()) {
+      limitUpgradeDeadLetters(stream);
     }
   }
 

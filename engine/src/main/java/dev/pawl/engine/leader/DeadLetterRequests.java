@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.sandbox.Trap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Invocation;
@@ -150,15 +151,27 @@ final class DeadLetterRequests {
       throw refusal.toException();
     }
     Slice input = Slice.of(body.input());
-    long previousSequence = retained.getLastSequence();
     callbacks.run(
         stream,
         module,
-        new Invocation().set(body.callback(), body.argument(), key, input).markResubmitted());
+        new Invocation().set(body.callback(), body.argument(), key, input).markResubmitted(),
+        execution -> call.runOrFail(() -> logResubmission(call, stream, entry, execution)));
+    return call.isUnanswered() ? Task.Progress.YIELDED : Task.Progress.DONE;
+  }
+
+  private void logResubmission(Call call, ActiveStream stream, Retained entry, Execution execution) {
+    leader.log().appendCheckpoints(stream, execution);
     remove(stream, entry);
-    // What the callback has just added is in memory, so this calls back at once.
-    readDeadLetters(stream.id(), previousSequence, newLetters -> reply(call, entry, newLetters));
-    return Task.Progress.DONE;
+    Trap trap = execution.getContext().getTrap();
+    if (trap == null) {
+      call.replyAfterCommit(new Done());
+    } else {
+      call.fail(
+          Failure.of(
+              ErrorCode.CALLBACK_TRAPPED,
+              "dead letter %s trapped again, and now has id %s: %s"
+                  .formatted(formatId(entry.getSequence()), formatId(retained.getLastSequence()), trap.getMessage())));
+    }
   }
 
   private ActiveModule getRunnableModule(ActiveStream stream, Retained entry, DeadLetterBody body) {
@@ -188,20 +201,6 @@ final class DeadLetterRequests {
         ErrorCode.INVALID_ARGUMENT,
         "dead letter %s cannot run, and remains until it is discarded: %s"
             .formatted(formatId(entry.getSequence()), reason));
-  }
-
-  private void reply(Call call, Retained resubmitted, List<DeadLetter> newLetters) {
-    if (newLetters.isEmpty()) {
-      call.replyAfterCommit(new Done());
-    } else {
-      DeadLetter letter = newLetters.getFirst();
-      call.fail(
-          Failure.of(
-              ErrorCode.CALLBACK_TRAPPED,
-              "dead letter %s trapped again, and now has id %s: %s"
-                  .formatted(
-                      formatId(resubmitted.getSequence()), letter.getId(), letter.reason())));
-    }
   }
 
   private String formatId(long sequence) {

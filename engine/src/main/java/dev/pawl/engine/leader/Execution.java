@@ -1,48 +1,83 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Checkpoint;
-import dev.pawl.engine.log.Invocation;
-import dev.pawl.protocol.Limits;
 import java.util.Arrays;
-
+import org.jspecify.annotations.Nullable;
+import dev.pawl.protocol.Limits;
+import dev.pawl.engine.log.Invocation;
 /**
- * The checkpoints of one message or event, from the start of its first callback until they are
- * logged. Until then nothing replicated has changed, so discarding them undoes the callbacks.
+ * The callbacks of one message or event, from the start of the first until they are logged. Until
+ * then nothing replicated has changed, so discarding their checkpoints undoes them.
  */
-public final class Execution {
-  private final Checkpoint[] checkpoints = new Checkpoint[Limits.MAX_MODULES_PER_STREAM];
-  private final int[] slots = new int[Limits.MAX_MODULES_PER_STREAM];
-  private final Invocation invocation = new Invocation();
-  private int count;
+final class Execution {
+  private static final int CAPACITY = Limits.MAX_MODULES_PER_STREAM;
 
-  Execution() {
-    Arrays.setAll(checkpoints, _ -> new Checkpoint());
+  /** One module's callback. */
+  static final class Step {
+    final Checkpoint checkpoint = new Checkpoint();
+    int moduleIndex;
+    int version;
+
+    /** Where the instance cache had the instance when the execution started. */
+    int slot;
+
+    /** Set when the execution is suspended, since the cache may then move or evict the instance. */
+    byte @Nullable [] retainedInstance;
+
+    boolean isStarted;
+  }
+
+  private final Step[] steps = new Step[CAPACITY];
+  private final Invocation invocation = new Invocation();
+  private final CallbackContext context;
+  private int stepCount;
+  private int finishedCount;
+
+  Execution(CallbackContext context) {
+    this.context = context;
+    Arrays.setAll(steps, _ -> new Step());
   }
 
   Execution clear() {
-    count = 0;
+    stepCount = finishedCount = 0;
     return this;
+  }
+
+  CallbackContext getContext() {
+    return context;
   }
 
   Invocation getInvocation() {
     return invocation;
   }
 
-  /** Returns where the instance cache had the instance of the checkpoint at {@code index}. */
-  int getSlot(int index) {
-    return slots[index];
+  void addStep(int moduleIndex, int version, int slot) {
+    Step step = steps[stepCount++];
+    step.moduleIndex = moduleIndex;
+    step.version = version;
+    step.slot = slot;
+    step.retainedInstance = null;
+    step.isStarted = false;
   }
 
-  Checkpoint addCheckpoint(int slot) {
-    slots[count] = slot;
-    return checkpoints[count++];
+  int getStepCount() {
+    return stepCount;
   }
 
-  int getCheckpointCount() {
-    return count;
+  Step getStep(int index) {
+    return steps[index];
   }
 
-  Checkpoint getCheckpoint(int index) {
-    return checkpoints[index];
+  Step getCurrentStep() {
+    return steps[finishedCount];
+  }
+
+  void finishStep() {
+    finishedCount++;
+  }
+
+  boolean isFinished() {
+    return finishedCount == stepCount;
   }
 }

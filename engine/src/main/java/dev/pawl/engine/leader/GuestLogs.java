@@ -18,24 +18,29 @@ final class GuestLogs implements CallbackContext.LogSink {
 
   private final LoopServices loop;
   private final Int2ObjectHashMap<Deque<LogLine>> linesByStreamId = new Int2ObjectHashMap<>();
-  private int streamId;
+  private Invocation invocation = new Invocation();
+ private int streamId;
   private int moduleId;
 
   GuestLogs(LoopServices loop) {
     this.loop = loop;
   }
 
-  /** Returns the sink for the next callback. */
-  CallbackContext.LogSink openSink(ActiveStream stream, ActiveModule module) {
+  /** Attributes the following lines to a callback. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
+  void setCallback(ActiveStream stream, ActiveModule module, Invocation newInvocation) {
+    if (invocation != newInvocation) {
+      invocation = newInvocation;
+    }
     streamId = stream.id();
     moduleId = module.getId();
-    return this;
+    
   }
 
   @Override
   public void accept(Slice line) {
     ActiveStream stream = loop.directory().get(streamId);
-    Invocation invocation = loop.execution().getInvocation();
+    
     if (!stream.tenant().tryChargeLogLine(loop.scheduler().getNowNanos())) {
       return;
     }

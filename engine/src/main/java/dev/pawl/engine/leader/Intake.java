@@ -135,20 +135,25 @@ final class Intake {
       reject(stream.tenant(), batch, ordinal, violation);
     } else if (leader.waiting().hasMessages(stream.id())
         || !scheduler.canRun(stream.tenant())
-        || decideOutcome(stream, batch, ordinal) != Task.Progress.DONE) {
+        || decideOutcome(stream, batch, ordinal, null) != Task.Progress.DONE) {
       callbacks.requestInstances(stream, key);
-      byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
-      leader
-          .waiting()
-          .add(
-              WaitingWork.Kind.MESSAGES,
-              stream,
-              new WaitingMessage(stream.tenant(), batch, ordinal, copy));
+      enqueueMessage(stream, batch, ordinal);
     }
   }
 
-  /** Gives the current message its outcome, unless it has to wait. */
-  private Task.Progress decideOutcome(ActiveStream stream, SendBatch batch, int ordinal) {
+  private WaitingMessage enqueueMessage(ActiveStream stream, SendBatch batch, int ordinal) {
+    byte[] copy = Arrays.copyOfRange(message.getArray(), message.getStart(), message.getEnd());
+    WaitingMessage task = new WaitingMessage(stream.tenant(), batch, ordinal, copy, keyHash);
+    leader.waiting().add(WaitingWork.Kind.MESSAGES, stream, task);
+    return task;
+  }
+
+  /**
+   * Gives the current message its outcome or suspends it, unless it has to wait.
+   *
+   * @param task the message's task, if it is in its stream's queue
+   */
+  private Task.Progress decideOutcome(ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     if (!leader.canRunCallbacks(stream)) {
       return Task.Progress.BLOCKED;
     }
@@ -173,13 +178,11 @@ final class Intake {
       }
       rejection = quotas.checkMessage(tenant, stream.modules(), key);
     }
-    if (rejection == null) {
-      apply(stream);
-      addOutcome(batch, ordinal, Outcome.APPLIED, null);
-    } else {
+    if (rejection != null) {
       reject(tenant, batch, ordinal, rejection);
+      return Task.Progress.DONE;
     }
-    return Task.Progress.DONE;
+    return runCallbacks(stream, batch, ordinal, task);
   }
 
   private static Failure describeMissingModule(ActiveStream stream) {
@@ -190,10 +193,23 @@ final class Intake {
             .formatted(path, path));
   }
 
-  private void apply(ActiveStream stream) {
+  private Task.Progress runCallbacks(ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
+    Execution execution = callbacks.startMessage(stream, key, payload);
+    if (execution.isFinished()) {
+      logMessage(stream, batch, ordinal, execution);
+      return Task.Progress.DONE;
+    }
+    // The message stays first in its queue, from which it runs again if the execution is abandoned.
+    WaitingMessage first = task == null ? enqueueMessage(stream, batch, ordinal) : task;
+    callbacks.suspend(stream, execution, () -> first.onExecutionFinished(stream, execution));
+    return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
+  }
+
+  private void logMessage(ActiveStream stream, SendBatch batch, int ordinal, Execution execution) {
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    leader.log().appendMessage(stream, message, callbacks.executeMessage(stream, key, payload));
+    leader.log().appendMessage(stream, message, execution);
+    addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 
   private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
@@ -228,32 +244,56 @@ final class Intake {
     private final SendBatch batch;
     private final int ordinal;
     private final byte[] encoded;
+ private final long encodedKeyHash;
+ private boolean hasOutcome;
 
-    WaitingMessage(Tenant tenant, SendBatch batch, int ordinal, byte[] encoded) {
+    WaitingMessage(Tenant tenant, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
+ this.encodedKeyHash = encodedKeyHash;
       this.tenant = tenant;
       this.batch = batch;
       this.ordinal = ordinal;
       this.encoded = encoded;
     }
 
-    @Override
-    public Progress run() {
+    private void makeCurrent() {
       message.wrap(encoded, 0, encoded.length);
       advanceMessage();
+      keyHash = encodedKeyHash;
+    }
+
+    /** While it was suspended, the message may have timed out, or its source may have been fenced. */
+    void onExecutionFinished(ActiveStream stream, Execution execution) {
+      if (hasOutcome) {
+        return;
+      }
+      makeCurrent();
+      Failure rejection = sourceCheck.checkMessage(message, tenant, marks.find(stream.id(), message.getSourceId()));
+      if (rejection == null) {
+        hasOutcome = true;
+        logMessage(stream, batch, ordinal, execution);
+      } else {
+        fail(rejection);
+      }
+    }
+
+    @Override
+    public Progress run() {
+      if (hasOutcome) {
+        return Progress.DONE;
+      }
+      makeCurrent();
       ActiveStream stream = directory.find(message.getStreamId());
       if (stream == null) {
         fail(directory.explainMissing(message.getStreamId()));
         return Progress.DONE;
       }
-      keyHash = leader.state().getInstances().computeKeyHash(key);
-      return decideOutcome(stream, batch, ordinal);
+      return decideOutcome(stream, batch, ordinal, this);
     }
 
     @Override
     public void prefetchInstances() {
       if (leader.state().getInstances().canExtendLoad()) {
-        message.wrap(encoded, 0, encoded.length);
-        advanceMessage();
+        makeCurrent();
         ActiveStream stream = directory.find(message.getStreamId());
         if (stream != null) {
           callbacks.requestInstances(stream, key);
@@ -263,7 +303,7 @@ final class Intake {
 
     @Override
     public void fail(Failure failure) {
-      reject(tenant, batch, ordinal, failure);
+      if (!hasOutcome) { hasOutcome = true; reject(tenant, batch, ordinal, failure); }
     }
 
     @Override

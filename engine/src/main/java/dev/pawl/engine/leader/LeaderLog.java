@@ -37,6 +37,7 @@ final class LeaderLog {
   private final RecordedClock clock;
 
   private boolean isEntryTimeTrusted;
+ private boolean isClosed;
 
   LeaderLog(Replica replica, PartitionState state, RecordApplier applier, LoopServices loop) {
     this.replica = replica;
@@ -146,13 +147,13 @@ final class LeaderLog {
   /** Appends the subject and the checkpoints of a finished {@code execution}. */
   void appendCheckpoints(ActiveStream stream, Execution execution) {
     appendSubject(stream, execution.getInvocation().getKey(), execution.getInvocation().getInput());
-    for (int index = 0; index < execution.getCheckpointCount(); index++) {
-      Checkpoint checkpoint = execution.getCheckpoint(index);
+    for (int index = 0; index < execution.getStepCount(); index++) {
+      Checkpoint checkpoint = execution.getStep(index).checkpoint;
       if (checkpoint.startsLifetime()) {
         entry.advancePosition();
       }
       LogRecord record = entry.writeCheckpoint(checkpoint);
-      applier.applyCheckpoint(record, entry.getArray(), execution.getSlot(index));
+      applier.applyCheckpoint(record, entry.getArray(), execution.getStep(index).slot);
     }
   }
 
@@ -191,11 +192,14 @@ final class LeaderLog {
 
   /** Fails what has not reached the gate. */
   void close() {
+ isClosed = true;
     awaitingCommit.forEach(GatedAction::onOutcomeUnknown);
     awaitingConfirmation.forEach(GatedAction::onOutcomeUnknown);
   }
 
-  boolean isEntryOpen() {
+  boolean isClosed() { return isClosed; }
+
+ boolean isEntryOpen() {
     return entry.isOpen();
   }
 }

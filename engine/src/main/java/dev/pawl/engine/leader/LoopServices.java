@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.metrics.EngineMetrics;
@@ -14,8 +15,7 @@ import java.util.random.RandomGenerator;
 public record LoopServices(
     Clock clock,
     RandomGenerator random,
-    CallbackContext context,
-    Execution execution,
+    ExecutionPool executions,
     Scheduler scheduler,
     StreamDirectory directory,
     MemoryBudget budget,
@@ -24,16 +24,15 @@ public record LoopServices(
   public static LoopServices create(
       Clock clock,
       RandomGenerator random,
-      GuestExecutor executor,
+      GuestRuntime runtime,
       ModuleProvider modules,
       long memoryBudgetBytes) {
-    Scheduler scheduler = new Scheduler(clock);
+    Scheduler scheduler = new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes));
     EngineMetrics metrics = new EngineMetrics();
     return new LoopServices(
         clock,
         random,
-        new CallbackContext(executor),
-        new Execution(),
+        new ExecutionPool(runtime, scheduler),
         scheduler,
         new StreamDirectory(modules, metrics, scheduler),
         new MemoryBudget(memoryBudgetBytes),

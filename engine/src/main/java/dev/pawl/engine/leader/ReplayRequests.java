@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Invocation;
@@ -164,17 +165,28 @@ final class ReplayRequests {
       if (code == null) {
         return Task.Progress.BLOCKED;
       }
-      DetachedInstance.Result result =
-          instance.run(
-              leader.loop().context(),
-              code,
-              module.getName(),
-              invocation,
-              CallbackContext.LogSink.DISCARD);
-      leader
-          .loop()
-          .scheduler()
-          .chargeFuel(stream.tenant(), result.fuelUsed() + instance.getState().length / Long.BYTES);
+      ExecutionPool executions = leader.loop().executions();
+      CallbackContext context = executions.getCurrent().getContext();
+      Tenant tenant = stream.tenant();
+      boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
+      if (!endSlice(tenant, module, context, hasEnded)) {
+        executions.suspendCurrent(tenant, () -> endSlice(tenant, module, context, context.resume()));
+      }
+      return Task.Progress.YIELDED;
+    }
+
+    /** Returns {@code hasEnded}, which says whether the slice was its callback's last. */
+    private boolean endSlice(Tenant tenant, ActiveModule module, CallbackContext context, boolean hasEnded) {
+      long copyFuel = instance.getState().length / Long.BYTES;
+      leader.loop().scheduler().chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
+      if (hasEnded) {
+        compareStep(history.getCheckpoints().removeFirst(), instance.finish(context, module.getName()));
+      }
+      return hasEnded;
+    }
+
+    private void compareStep(InstanceHistory.Checkpoint recorded, DetachedInstance.Result result) {
+      Invocation invocation = recorded.invocation();
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)
               && Arrays.equals(recorded.effects(), result.effects());
@@ -190,8 +202,7 @@ final class ReplayRequests {
               result.outputs().size(),
               result.trap(),
               isMatch));
-      history.getCheckpoints().removeFirst();
-      return Task.Progress.YIELDED;
+      
     }
 
     private void addStep(ReplayStep step) {

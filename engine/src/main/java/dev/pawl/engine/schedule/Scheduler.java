@@ -10,8 +10,8 @@ import java.util.Deque;
  * <p>Most messages never wait here: they run as they arrive while {@link #canRun} holds, and are
  * charged in the same way.
  *
- * <p>Round robin protects only this loop. A checkpoint also costs work on the followers and the
- * disks, so while the loop is shared, large ones use up their tenant's quota faster.
+ * <p>A long callback is suspended, and gets one slice in each turn. A turn follows at once while
+ * any work is ready, so a tenant is slowed only by the work of others, or by its quotas.
  */
 public final class Scheduler {
   /** The fuel that a tenant may use in a turn before the others have theirs. */
@@ -23,19 +23,10 @@ public final class Scheduler {
   /** The loop counts as shared for this long after two tenants have run on it in succession. */
   private static final long SHARED_NANOS = 1_000_000_000;
 
-  /**
-   * On a shared loop, a checkpoint's fuel above this counts {@link #REPLICATION_FACTOR} times. On
-   * any other, its fuel up to this is free, so that the default quota lets a tenant fill the loop.
-   */
+  /** A checkpoint's fuel up to this counts only toward the turn's share. */
   private static final long SMALL_CHECKPOINT_FUEL = 1_000;
 
-  private static final long REPLICATION_FACTOR = 32;
-
-  /** From this much fuel on, a step costs one fuel per nanosecond, if that is more. */
-  private static final long TIMED_FUEL = 500_000;
-
-  /** Above the slowest instruction's, and keeps a pause of the JVM from being charged in full. */
-  private static final long MAX_NANOS_PER_FUEL = 8;
+  private static final long LONG_RUNNING_NANOS = 10_000_000_000L;
 
   private static final int NO_TENANT = -1;
 
@@ -54,14 +45,18 @@ public final class Scheduler {
 
   private final Clock clock;
   private final Deque<Tenant> readyTenants = new ArrayDeque<>();
-  private long nowNanos;
+  private final int maxSuspendedCount;
+ private int suspendedCount;
+ private long nowNanos;
   private long turn;
   private long usedFuel;
   private long queuedBytes;
   private int lastTenantId = NO_TENANT;
   private long sharedUntilNanos = Long.MIN_VALUE;
 
-  public Scheduler(Clock clock) {
+  /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
+ public Scheduler(Clock clock, int maxSuspendedCount) {
+ this.maxSuspendedCount = maxSuspendedCount;
     this.clock = clock;
     readClock();
   }
@@ -75,8 +70,28 @@ public final class Scheduler {
     return nowNanos;
   }
 
+  /** Returns whether the tenant may start a step. */
   public boolean canRun(Tenant tenant) {
+    // Tenants with long callbacks leave room, so that they never keep a short one from starting.
+    boolean isLongRunning = nowNanos < tenant.longRunningUntilNanos;
+    return hasShare(tenant)
+        && tenant.suspendedWork == null
+        && suspendedCount < (isLongRunning ? maxSuspendedCount / 2 : maxSuspendedCount);
+  }
+
+  private boolean hasShare(Tenant tenant) {
     return tenant.canRun(turn, isShared() ? SHARE_FUEL : EXCLUSIVE_SHARE_FUEL, nowNanos);
+  }
+
+  /** Continues the tenant's current step in later turns, before any other of its steps. */
+  public void suspend(Tenant tenant, SuspendedWork work) {
+    if (tenant.suspendedWork != null) {
+      throw new IllegalStateException("tenant " + tenant.getId() + " has suspended work already");
+    }
+    tenant.suspendedWork = work;
+    tenant.longRunningUntilNanos = nowNanos + LONG_RUNNING_NANOS;
+    suspendedCount++;
+    schedule(tenant);
   }
 
   public void chargeFuel(Tenant tenant, long fuel) {
@@ -86,7 +101,7 @@ public final class Scheduler {
   /** {@code exemptFuel} is the part of {@code fuel} that does not count toward the quota. */
   private void chargeFuel(Tenant tenant, long fuel, long exemptFuel) {
     usedFuel += fuel;
-    tenant.chargeFuel(fuel, (fuel < TIMED_FUEL ? fuel : measureCost(fuel)) - exemptFuel, nowNanos);
+    tenant.chargeFuel(fuel, fuel - exemptFuel, nowNanos);
     if (tenant.getId() != lastTenantId) {
       if (lastTenantId != NO_TENANT) {
         sharedUntilNanos = nowNanos + SHARED_NANOS;
@@ -95,21 +110,16 @@ public final class Scheduler {
     }
   }
 
-  /** Charges for a guest's instructions, and for the checkpoint that every replica applies. */
+  /**
+   * Charges for a guest's instructions, and for the checkpoint that every replica applies. Followers
+   * and disks take checkpoints in log order, where no round robin can protect other tenants. So
+   * while the loop is shared, the rate of large ones is limited.
+   */
   public void chargeCallback(Tenant tenant, long guestFuel, long checkpointFuel) {
-    long exemptFuel = isShared() ? 0 : Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL);
-    chargeFuel(tenant, guestFuel + checkpointFuel, exemptFuel);
+    chargeFuel(tenant, guestFuel + checkpointFuel, Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL));
     if (checkpointFuel > SMALL_CHECKPOINT_FUEL && isShared()) {
-      tenant.chargeQuota(
-          (checkpointFuel - SMALL_CHECKPOINT_FUEL) * (REPLICATION_FACTOR - 1), nowNanos);
+      tenant.chargeReplication(checkpointFuel - SMALL_CHECKPOINT_FUEL, nowNanos);
     }
-  }
-
-  /** Returns the cost of a step that has just ended, and began at about the last clock reading. */
-  private long measureCost(long fuel) {
-    long startNanos = nowNanos;
-    readClock();
-    return Math.clamp(nowNanos - startNanos, fuel, fuel * MAX_NANOS_PER_FUEL);
   }
 
   private boolean isShared() {
@@ -121,15 +131,25 @@ public final class Scheduler {
     long fuelLimit = usedFuel + MAX_TURN_FUEL;
     for (int remaining = readyTenants.size(); remaining > 0 && usedFuel < fuelLimit; remaining--) {
       Tenant tenant = readyTenants.removeFirst();
-      while (!tenant.readyQueues.isEmpty() && canRun(tenant)) {
-        runQueue(tenant, tenant.readyQueues.removeFirst());
-      }
-      tenant.isScheduled = !tenant.readyQueues.isEmpty();
+      runTenant(tenant);
+ tenant.isScheduled = tenant.suspendedWork != null || !tenant.readyQueues.isEmpty();
       if (tenant.isScheduled) {
         readyTenants.add(tenant);
       }
     }
     turn++;
+  }
+
+  private void runTenant(Tenant tenant) {
+    if (tenant.suspendedWork != null && hasShare(tenant) && tenant.suspendedWork.runSlice()) {
+      tenant.suspendedWork = null;
+      if (suspendedCount-- >= maxSuspendedCount / 2 && !readyTenants.isEmpty()) {
+        return; // Another tenant may be waiting to start a long callback.
+      }
+    }
+    while (!tenant.readyQueues.isEmpty() && canRun(tenant)) {
+      runQueue(tenant, tenant.readyQueues.removeFirst());
+    }
   }
 
   private void runQueue(Tenant tenant, WorkQueue queue) {
@@ -148,9 +168,7 @@ public final class Scheduler {
     long deadlineNanos = Long.MAX_VALUE;
     for (Tenant tenant : readyTenants) {
       deadlineNanos = Math.min(deadlineNanos, tenant.getReadyNanos());
-      if (deadlineNanos <= nowNanos) {
-        break;
-      }
+      if (deadlineNanos <= nowNanos) { return nowNanos; }
     }
     return deadlineNanos;
   }
@@ -161,7 +179,11 @@ public final class Scheduler {
 
   void addReadyQueue(Tenant tenant, WorkQueue queue) {
     tenant.readyQueues.add(queue);
-    if (!tenant.isScheduled) {
+ schedule(tenant);
+ }
+
+ private void schedule(Tenant tenant) {
+ if (!tenant.isScheduled) {
       tenant.isScheduled = true;
       readyTenants.add(tenant);
     }

@@ -13,14 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant's share of one event loop: its rate quotas, its fuel in this turn and its queues. */
 public final class Tenant {
-  /**
-   * A callback cannot be preempted, so a long one delays every other tenant on the loop. Each
-   * multiple of this much fuel adds the callback's whole cost again to the tenant's quota.
-   */
-  private static final long LONG_CALLBACK_FUEL = 50_000;
+  /** Usage is added up, and reaches the rate limits at this much fuel or a millisecond's quota. */
+  private static final long MAX_UNSETTLED_FUEL = 20_000;
 
-  private static final long MAX_UNINTERRUPTED_FUEL =
-      GuestExecutor.DEFAULT_FUEL_LIMIT * Limits.MAX_MODULES_PER_STREAM;
+  /** About 16 MB, and more with a raised fuel quota; see {@link Scheduler#chargeCallback}. */
+  private static final long REPLICATION_FUEL_PER_SECOND = 16_000_000;
 
   private static final long SECOND_NANOS = 1_000_000_000;
   private static final int LOG_LINES_PER_SECOND = 100;
@@ -29,29 +26,46 @@ public final class Tenant {
   private final TenantMetrics metrics;
   private final RateLimit fuelRate;
   private final RateLimit messageRate;
-  private final RateLimit logRate;
+  private final RateLimit replicationRate;
+ private final RateLimit logRate;
   private Quotas quotas = Quotas.DEFAULT;
-  private long uninterruptedFuel;
+  private long maxUnsettledFuel;
+ private long maxUnsettledMessageCount;
+ private long unsettledFuel;
+ private long unsettledMessageCount;
+ private long readyNanos = Long.MIN_VALUE;
   private long fuelDebt;
   private long debtTurn;
 
   final Deque<WorkQueue> readyQueues = new ArrayDeque<>();
   long queuedBytes;
   boolean isScheduled;
+ @Nullable SuspendedWork suspendedWork;
+
+ /** Until when the tenant's next callback is expected to be suspended too. */
+ long longRunningUntilNanos = Long.MIN_VALUE;
 
   public Tenant(int id, TenantMetrics metrics, long nowNanos) {
     this.id = id;
     this.metrics = metrics;
     fuelRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
     messageRate = new RateLimit(SECOND_NANOS, nowNanos);
-    logRate = new RateLimit(SECOND_NANOS, nowNanos);
+    replicationRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
+ 
+ logRate = new RateLimit(SECOND_NANOS, nowNanos);
     logRate.setRate(LOG_LINES_PER_SECOND);
   }
 
   public void setQuotas(Quotas quotas, long nowNanos) {
-    this.quotas = quotas;
+    settleUsage(nowNanos); // At the rates under which it arose.
+ this.quotas = quotas;
     fuelRate.changeRate(quotas.fuelPerSecond(), nowNanos);
     messageRate.changeRate(quotas.messagesPerSecond(), nowNanos);
+    double quotaFactor = Math.max(1, (double) quotas.fuelPerSecond() / Quotas.DEFAULT.fuelPerSecond());
+    replicationRate.changeRate((long) (REPLICATION_FUEL_PER_SECOND * quotaFactor), nowNanos);
+    maxUnsettledFuel = Math.min(MAX_UNSETTLED_FUEL, quotas.fuelPerSecond() / 1_000);
+    maxUnsettledMessageCount = quotas.messagesPerSecond() / 1_000;
+    settleUsage(nowNanos);
   }
 
   /** Returns the refusal of every message if a rate quota is 0, or else null. */
@@ -72,27 +86,37 @@ public final class Tenant {
 
   /** Returns the time from which the tenant is within its rate quotas. */
   long getReadyNanos() {
-    return Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos());
+    // Suspended work ignores them, since it holds memory that other tenants may be waiting for.
+ return suspendedWork == null ? readyNanos : Long.MIN_VALUE;
   }
 
   /** {@code fuel} counts toward the turn's share, and {@code cost} toward the quota. */
   void chargeFuel(long fuel, long cost, long nowNanos) {
     fuelDebt += fuel;
-    // Only a message's further modules run while the tenant is in debt. They add to the same delay.
-    long earlierFuel = fuelRate.getReadyNanos() > nowNanos ? uninterruptedFuel : 0;
-    uninterruptedFuel = Math.min(earlierFuel + fuel, MAX_UNINTERRUPTED_FUEL);
-    fuelRate.charge(cost * (1 + uninterruptedFuel / LONG_CALLBACK_FUEL), nowNanos);
     metrics.fuel().add(fuel);
+    unsettledFuel += cost;
+    if (unsettledFuel >= maxUnsettledFuel) {
+      settleUsage(nowNanos);
+    }
   }
 
-  /** Charges the {@code fuel-per-second} quota only, for work that other threads and nodes do. */
-  void chargeQuota(long fuel, long nowNanos) {
-    fuelRate.charge(fuel, nowNanos);
+  void chargeReplication(long fuel, long nowNanos) {
+    replicationRate.charge(fuel, nowNanos);
+    settleUsage(nowNanos);
   }
 
   public void chargeMessage(long nowNanos) {
-    messageRate.charge(1, nowNanos);
     metrics.applied().add(1);
+    if (++unsettledMessageCount >= maxUnsettledMessageCount) {
+      settleUsage(nowNanos);
+    }
+  }
+
+  private void settleUsage(long nowNanos) {
+    fuelRate.charge(unsettledFuel, nowNanos);
+    messageRate.charge(unsettledMessageCount, nowNanos);
+    unsettledFuel = unsettledMessageCount = 0;
+    readyNanos = Math.max(replicationRate.getReadyNanos(), Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos()));
   }
 
   /** Returns whether the tenant may log a line now, and charges it if so. */
@@ -110,9 +134,10 @@ public final class Tenant {
     if (fuelRate.getReadyNanos() > recentNanos) {
       return describeQuota("fuel-per-second", quotas.fuelPerSecond());
     }
-    return Failure.of(
-        ErrorCode.UNAVAILABLE,
-        "the partition cannot keep up, or its replicas cannot confirm; retry");
+    if (replicationRate.getReadyNanos() > recentNanos) {
+      return Failure.of(ErrorCode.UNAVAILABLE, "the tenant's large checkpoints and timers exceed its share of a partition that other tenants use; retry");
+    }
+    return Failure.of( ErrorCode.UNAVAILABLE, "the partition cannot keep up, or its replicas cannot confirm; retry");
   }
 
   public static Failure describeQuota(String name, long limit) {

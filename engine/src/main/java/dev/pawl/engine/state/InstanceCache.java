@@ -195,6 +195,13 @@ public final class InstanceCache implements RowKind {
     return instances;
   }
 
+  /** Takes back an instance that may have been evicted, and that no record has changed since. */
+  public void restore(byte[] instance) {
+    if (Instances.exists(instance)) {
+      admit(instance, InstanceTable.REFERENCED);
+    }
+  }
+
   private void admit(byte[] instance, int flags) {
     int moduleId = Instances.getModuleId(instance);
     if (!streams.hasModule(moduleId)

@@ -1,5 +1,9 @@
 package dev.pawl.engine.schedule;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.stream.IntStream;
+import dev.pawl.protocol.Failure;
 import static dev.pawl.sandbox.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -10,55 +14,90 @@ import dev.pawl.protocol.Quotas;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs a tenant's endless loops on simulated time. */
+/** Runs endless loops on simulated time. */
 class SchedulerTest implements Clock {
-  private static final long IDLE_TURN_NANOS = 1_000_000;
-  private static final long DURATION_NANOS = 600_000_000_000L;
+  private static final long SLICE_FUEL = 125_000;
+  private static final int SLICES_PER_CALLBACK = 16;
+  private static final int TURN_COUNT = 10_000;
 
+  private final Scheduler scheduler = new Scheduler(this, 4);
   private long nowNanos;
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 1.3", "7, 1, 1.3", "1, 16, 0.2", "7, 16, 0.2"})
-  void endlessLoopsGetASmallShareWhateverTheirSpeedAndModuleCount(
-      long nanosPerFuel, int moduleCount, double maxPercent) {
-    Scheduler scheduler = new Scheduler(this);
-    Tenant tenant = new Tenant(1, new EngineMetrics().getOrCreateTenant(1), nowNanos);
-    tenant.setQuotas(Quotas.DEFAULT, nowNanos);
-    long busyNanos = 0;
+  @CsvSource({"1", "2", "9"})
+  void endlessLoopsShareEveryTurnEquallyAndLeaveRoomForOthers(int tenantCount) {
+    List<Tenant> tenants = IntStream.rangeClosed(1, tenantCount).mapToObj(this::createTenant).toList();
+    tenants.forEach(tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
+    Tenant other = createTenant(0);
 
-    for (; nowNanos < DURATION_NANOS || !scheduler.canRun(tenant); nowNanos += IDLE_TURN_NANOS) {
+    for (int turn = 0; turn < TURN_COUNT; turn++) {
+      long startNanos = nowNanos;
       scheduler.readClock();
-      int callbackCount = nowNanos < DURATION_NANOS && scheduler.canRun(tenant) ? moduleCount : 0;
-      for (int count = 0; count < callbackCount; count++) {
-        nowNanos += DEFAULT_FUEL_LIMIT * nanosPerFuel;
-        busyNanos += DEFAULT_FUEL_LIMIT * nanosPerFuel;
-        scheduler.chargeCallback(tenant, DEFAULT_FUEL_LIMIT, 0);
-      }
       scheduler.runQueuedWork();
+      assertThat(nowNanos - startNanos).isBetween(SLICE_FUEL, 8 * SLICE_FUEL);
+      assertThat(scheduler.canRun(other) || turn < 4 * SLICES_PER_CALLBACK).isTrue();
     }
 
-    assertThat(100.0 * busyNanos / nowNanos).isBetween(maxPercent / 2, maxPercent);
+    for (Tenant tenant : tenants) {
+      assertThat(tenant.getMetrics().fuel().get()).isCloseTo(nowNanos / tenantCount, withinPercentage(5));
+    }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 200000", "2, 100000"})
-  void smallCheckpointsCountTowardTheQuotaOnlyOnASharedLoop(int tenantCount, int expectedCount) {
-    Scheduler scheduler = new Scheduler(this);
-    Tenant tenant = new Tenant(1, new EngineMetrics().getOrCreateTenant(1), nowNanos);
-    Tenant other = new Tenant(2, new EngineMetrics().getOrCreateTenant(2), nowNanos);
-    tenant.setQuotas(Quotas.DEFAULT, nowNanos);
+  @Test
+  void fuelQuotaLimitsGuestsButNotSmallCheckpoints() {
+    Tenant tenant = createTenant(1);
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.FUEL_PER_SECOND, 100_000_000);
+    tenant.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit)), nowNanos);
     int callbackCount = 0;
 
-    for (; nowNanos < 180_000_000; nowNanos += IDLE_TURN_NANOS / 10) {
+    for (; nowNanos < 180_000_000; nowNanos += 100_000) {
       scheduler.readClock();
-      scheduler.chargeFuel(tenantCount == 1 ? tenant : other, 0);
       for (; scheduler.canRun(tenant); callbackCount++) {
         scheduler.chargeCallback(tenant, 500, 500);
       }
       scheduler.runQueuedWork();
     }
 
-    assertThat(callbackCount).isCloseTo(expectedCount, withinPercentage(1));
+    assertThat(callbackCount).isCloseTo(40_000, withinPercentage(1));
+  }
+
+  private Tenant createTenant(int id) {
+    Tenant tenant = new Tenant(id, new EngineMetrics().getOrCreateTenant(id), nowNanos);
+    tenant.setQuotas(Quotas.DEFAULT, nowNanos);
+    return tenant;
+  }
+
+  private final class EndlessTask implements Task, SuspendedWork {
+    private final Tenant tenant;
+    private int sliceCount;
+
+    EndlessTask(Tenant tenant) {
+      this.tenant = tenant;
+    }
+
+    @Override
+    public Progress run() {
+      runSlice();
+      scheduler.suspend(tenant, this);
+      return Progress.YIELDED;
+    }
+
+    @Override
+    public boolean runSlice() {
+      nowNanos += SLICE_FUEL;
+      scheduler.chargeFuel(tenant, SLICE_FUEL);
+      return ++sliceCount % SLICES_PER_CALLBACK == 0;
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      throw failure.toException();
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return 0;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
@@ -42,6 +43,7 @@ final class DurabilityMonitor {
 
   private final Environment environment;
   private final Map<EntryId, List<Copies>> copiesByEntry = new HashMap<>();
+ private final Map<List<Integer>, SnapshotStore> storesByNodeAndGroup = new HashMap<>();
   private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
   private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
@@ -54,7 +56,10 @@ final class DurabilityMonitor {
     return new MonitoredStorage(nodeId, storage);
   }
 
-  /** Returns the log of an open replica. */
+  /** Returns the store of an open replica. */
+SnapshotStore getStore(int nodeId, int groupId) { return Objects.requireNonNull(storesByNodeAndGroup.get(List.of(nodeId, groupId))); }
+
+/** Returns the log of an open replica. */
   GroupLog getLog(int nodeId, int groupId) {
     return Objects.requireNonNull(logsByNodeAndGroup.get(List.of(nodeId, groupId)));
   }
@@ -165,7 +170,9 @@ final class DurabilityMonitor {
 
     @Override
     public SnapshotStore openStore(int groupId) {
-      return storage.openStore(groupId);
+      SnapshotStore store = storage.openStore(groupId);
+ storesByNodeAndGroup.put(List.of(nodeId, groupId), store);
+ return store;
     }
 
     @Override

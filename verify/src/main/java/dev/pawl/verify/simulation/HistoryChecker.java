@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
@@ -138,7 +139,7 @@ final class HistoryChecker {
   }
 
   private void repeatCallbacks(List<Delivery> deliveries, Map<Long, Long> knownAtNanos) {
-    long previousTimeMillis = 0;
+    TimeOrder timeOrder = new TimeOrder();
     int index = 0;
     while (index < deliveries.size()) {
       Delivery delivery = deliveries.get(index);
@@ -151,13 +152,12 @@ final class HistoryChecker {
           environment.toEpochMillis(interval.startNanos())
               + Scenario.MAX_CLOCK_ERROR_MILLIS
               + environment.getMaxRecordedLeadMillis(interval.startNanos());
-      Invariant.RECORDED_TIME.require(
-          previousTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
+      long minTimeMillis = timeOrder.addOutput(delivery.instance().streamId(), content.timeMillis());
+ Invariant.RECORDED_TIME.require( minTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",
-          previousTimeMillis,
-          maxTimeMillis,
+          minTimeMillis, maxTimeMillis,
           delivery);
-      previousTimeMillis = content.timeMillis();
+      
       countApplication(delivery);
       index += repeatCallback(deliveries.subList(index, deliveries.size()), interval);
     }

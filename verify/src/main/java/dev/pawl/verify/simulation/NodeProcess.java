@@ -189,7 +189,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
 
   @Override
   public GuestRuntime getGuestRuntime() {
-    return GUEST_RUNTIME;
+    return new SlicingRuntime(GUEST_RUNTIME, monotonicOriginNanos);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.Failure;
+import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -143,6 +145,8 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
+environment.runFor(scenario.replication().flushIntervalMillis());
+workload.topology.getPartitions().forEach(new ReplicaComparison(environment, cluster)::checkPartition);
   }
 
   private Topology createStreams() {

@@ -1,0 +1,55 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.Trap;
+import dev.pawl.sandbox.GuestExecutor;
+import org.jspecify.annotations.Nullable;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.GuestHost;
+import java.util.SplittableRandom;
+
+/** The real sandbox, which suspends some of the simulator's short callbacks as if they were long. */
+record SlicingRuntime(GuestRuntime runtime, long seed) implements GuestRuntime {
+  private static final int CALLBACKS_PER_SUSPENSION = 8;
+  private static final int MAX_SLICE_FUEL = 100;
+
+  @Override
+  public GuestModule load(byte[] wasm, ExecutionLevel level) throws InvalidModuleException {
+    return runtime.load(wasm, level);
+  }
+
+  @Override
+  public GuestExecutor createExecutor() {
+    return new SlicingExecutor(runtime.createExecutor(), new SplittableRandom(seed));
+  }
+
+  private record SlicingExecutor(GuestExecutor executor, SplittableRandom random) implements GuestExecutor {
+    @Override
+    public boolean start(GuestModule module, Callback callback, int argument, long fuelLimit, long sliceFuel, GuestHost host) {
+      boolean isShortened = random.nextInt(CALLBACKS_PER_SUSPENSION) == 0;
+      return executor.start(module, callback, argument, fuelLimit, isShortened ? drawSliceFuel() : sliceFuel, host);
+    }
+
+    @Override
+    public boolean resume(long sliceFuel) {
+      return executor.resume(random.nextInt(4) == 0 ? sliceFuel : drawSliceFuel());
+    }
+
+    private long drawSliceFuel() {
+      return random.nextInt(2, MAX_SLICE_FUEL);
+    }
+
+    @Override
+    public @Nullable Trap getTrap() {
+      return executor.getTrap();
+    }
+
+    @Override
+    public long getFuelUsed() {
+      return executor.getFuelUsed();
+    }
+  }
+}
