@@ -39,9 +39,7 @@ public final class Engine implements StateMachine.Factory {
       RandomGenerator random,
       GuestRuntime runtime,
       ModuleProvider modules) {
-    loop =
-        LoopServices.create(
-            clock, random, runtime, modules, config.memoryBudgetBytes());
+    loop = LoopServices.create(clock, random, runtime, modules, config.memoryBudgetBytes());
   }
 
   @Override

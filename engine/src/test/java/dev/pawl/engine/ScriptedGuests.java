@@ -27,7 +27,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   private long requiredFuel;
- private long fuelUsed;
+  private long fuelUsed;
   private Trap lastTrap;
 
   @Override
@@ -41,7 +41,8 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   @Override
-  public GuestExecutor createExecutor() { return new ScriptedGuests();
+  public GuestExecutor createExecutor() {
+    return new ScriptedGuests();
   }
 
   @Override
@@ -63,14 +64,14 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       long sliceFuel,
       GuestHost host) {
     fuelUsed = requiredFuel = 0;
- lastTrap = runScript(module, callback, argument, host);
- return resume(sliceFuel);
+    lastTrap = runScript(module, callback, argument, host);
+    return resume(sliceFuel);
   }
 
   @Override
   public boolean resume(long sliceFuel) {
     fuelUsed = Math.min(requiredFuel, fuelUsed + sliceFuel);
- return fuelUsed == requiredFuel;
+    return fuelUsed == requiredFuel;
   }
 
   private Trap runScript(GuestModule module, Callback callback, int argument, GuestHost host) {

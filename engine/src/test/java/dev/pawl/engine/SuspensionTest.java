@@ -1,11 +1,13 @@
 package dev.pawl.engine;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
-import org.junit.jupiter.api.Test;
 import dev.pawl.protocol.PartitionRequest;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Checks what happens around a callback that takes many slices. */
 class SuspensionTest {
   private static final String BURN = "; burn 1900000";
@@ -18,7 +20,9 @@ class SuspensionTest {
     long second = fixture.submit(1, "k", "append b");
     long other = fixture.submit(2, "k", "append c");
     fixture.runTurns(3);
-    assertThat(List.of(first, second, other)).extracting(fixture::getOutcome).containsExactly("PENDING", "PENDING", "APPLIED");
+    assertThat(List.of(first, second, other))
+        .extracting(fixture::getOutcome)
+        .containsExactly("PENDING", "PENDING", "APPLIED");
 
     assertThat(fixture.getOutcome(fixture.await(second))).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("ab");
@@ -92,7 +96,8 @@ class SuspensionTest {
   void resubmittedDeadLetterRunsOnce() {
     fixture.send(1, "k", "burn 1900000; trap again");
 
-    assertThat(fixture.getError(new PartitionRequest.ResubmitDeadLetter(1, 1, false))).isEqualTo(ErrorCode.CALLBACK_TRAPPED);
+    assertThat(fixture.getError(new PartitionRequest.ResubmitDeadLetter(1, 1, false)))
+        .isEqualTo(ErrorCode.CALLBACK_TRAPPED);
     assertThat(fixture.listDeadLetters()).extracting(DeadLetter::sequence).containsExactly(2L);
   }
 }

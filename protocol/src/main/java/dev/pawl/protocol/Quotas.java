@@ -26,7 +26,14 @@ public record Quotas(
     long moduleBytes) {
   public static final Quotas DEFAULT =
       new Quotas(
-          10_000_000, 4_000_000_000L, 20_000_000, 32L << 30, 5_000_000, 1L << 30, 50_000, 64L << 20);
+          10_000_000,
+          4_000_000_000L,
+          20_000_000,
+          32L << 30,
+          5_000_000,
+          1L << 30,
+          50_000,
+          64L << 20);
 
   /** One quota. The constants are in the order of the components. */
   @SuppressWarnings("ImmutableEnumChecker")

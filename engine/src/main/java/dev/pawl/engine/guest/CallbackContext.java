@@ -48,8 +48,8 @@ public final class CallbackContext implements GuestHost {
   private int typedEffectCount;
   private int outputBytes;
   private @Nullable Trap startTrap;
- private long fuelUsed;
- private long sliceFuelUsed;
+  private long fuelUsed;
+  private long sliceFuelUsed;
   private int effectBytes;
   private long randomCount;
 
@@ -64,7 +64,13 @@ public final class CallbackContext implements GuestHost {
    * @param instance an array that ends with the state and then the timers
    */
   @SuppressWarnings("ReferenceEquality") // Storing a reference costs a G1 barrier with a fence.
-  public boolean start(GuestModule module, Invocation newInvocation, byte[] instance, int stateOffset, int timersOffset, LogSink newLogSink) {
+  public boolean start(
+      GuestModule module,
+      Invocation newInvocation,
+      byte[] instance,
+      int stateOffset,
+      int timersOffset,
+      LogSink newLogSink) {
     if (invocation != newInvocation || logSink != newLogSink) {
       invocation = newInvocation;
       logSink = newLogSink;
@@ -76,7 +82,14 @@ public final class CallbackContext implements GuestHost {
     discardEffects();
     startTrap = findStartTrap(module);
     return startTrap != null
-        || endSlice(executor.start(module, invocation.getCallback(), invocation.getArgument(), GuestExecutor.DEFAULT_FUEL_LIMIT, SLICE_FUEL, this));
+        || endSlice(
+            executor.start(
+                module,
+                invocation.getCallback(),
+                invocation.getArgument(),
+                GuestExecutor.DEFAULT_FUEL_LIMIT,
+                SLICE_FUEL,
+                this));
   }
 
   /** Runs the next slice of a callback that has not ended, and returns whether it now has. */
@@ -130,9 +143,11 @@ public final class CallbackContext implements GuestHost {
   }
 
   /** Returns the trap of the callback that has ended, if any. */
- public @Nullable Trap getTrap() { return startTrap != null ? startTrap : executor.getTrap(); }
+  public @Nullable Trap getTrap() {
+    return startTrap != null ? startTrap : executor.getTrap();
+  }
 
- private void discardEffects() {
+  private void discardEffects() {
     state.reset();
     timers.reset();
     typedEffects.truncate(0);
@@ -152,7 +167,9 @@ public final class CallbackContext implements GuestHost {
     return fuelUsed;
   }
 
-  public long getSliceFuelUsed() { return sliceFuelUsed; }
+  public long getSliceFuelUsed() {
+    return sliceFuelUsed;
+  }
 
   /** Returns what it costs to log and apply the last callback's checkpoint. */
   public long getCheckpointFuel() {

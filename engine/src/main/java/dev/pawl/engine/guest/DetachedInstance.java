@@ -49,7 +49,11 @@ public final class DetachedInstance {
   }
 
   /** Runs the first slice of a callback, and returns whether the callback has ended. */
-  public boolean start(CallbackContext context, GuestModule module, Invocation invocation, CallbackContext.LogSink logSink) {
+  public boolean start(
+      CallbackContext context,
+      GuestModule module,
+      Invocation invocation,
+      CallbackContext.LogSink logSink) {
     byte[] instance = Arrays.copyOf(state, state.length + timers.length);
     System.arraycopy(timers, 0, instance, state.length, timers.length);
     return context.start(module, invocation, instance, 0, state.length, logSink);

@@ -1,11 +1,7 @@
 package dev.pawl.engine.leader;
 
-import java.util.function.Consumer;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.guest.CallbackContext;
-import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -14,7 +10,8 @@ import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.Limits;
 import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.Trap;
+import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Runs guests' callbacks on a leader. Nothing is logged until all of a message's have ended. */
 final class Callbacks {
@@ -70,7 +67,12 @@ final class Callbacks {
         if (module.findCode(next) == null) {
           return Task.Progress.BLOCKED;
         }
-        run(stream, module, next, new Invocation().setEvent(Callback.UPGRADE, previous, key), execution -> logUpgrade(stream, execution));
+        run(
+            stream,
+            module,
+            next,
+            new Invocation().setEvent(Callback.UPGRADE, previous, key),
+            execution -> logUpgrade(stream, execution));
         if (!leader.loop().scheduler().canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
         }
@@ -136,12 +138,21 @@ final class Callbacks {
    * Runs one callback of a prepared instance, and passes it to {@code onFinished} to be logged. If
    * the callback is suspended, that happens before the tenant's next step, or never.
    */
-  void run(ActiveStream stream, ActiveModule module, Invocation invocation, Consumer<Execution> onFinished) {
+  void run(
+      ActiveStream stream,
+      ActiveModule module,
+      Invocation invocation,
+      Consumer<Execution> onFinished) {
     int version = getVersion(module, getPrepared(module, invocation.getKey()));
     run(stream, module, version, invocation, onFinished);
   }
 
-  private void run(ActiveStream stream, ActiveModule module, int version, Invocation invocation, Consumer<Execution> onFinished) {
+  private void run(
+      ActiveStream stream,
+      ActiveModule module,
+      int version,
+      Invocation invocation,
+      Consumer<Execution> onFinished) {
     leader.log().proposeIfFull();
     Execution execution = leader.loop().executions().getCurrent().clear();
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();

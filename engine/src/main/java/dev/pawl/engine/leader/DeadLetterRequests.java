@@ -1,6 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.sandbox.Trap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Invocation;
@@ -21,6 +20,7 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.Trap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -159,7 +159,8 @@ final class DeadLetterRequests {
     return call.isUnanswered() ? Task.Progress.YIELDED : Task.Progress.DONE;
   }
 
-  private void logResubmission(Call call, ActiveStream stream, Retained entry, Execution execution) {
+  private void logResubmission(
+      Call call, ActiveStream stream, Retained entry, Execution execution) {
     leader.log().appendCheckpoints(stream, execution);
     remove(stream, entry);
     Trap trap = execution.getContext().getTrap();
@@ -170,7 +171,10 @@ final class DeadLetterRequests {
           Failure.of(
               ErrorCode.CALLBACK_TRAPPED,
               "dead letter %s trapped again, and now has id %s: %s"
-                  .formatted(formatId(entry.getSequence()), formatId(retained.getLastSequence()), trap.getMessage())));
+                  .formatted(
+                      formatId(entry.getSequence()),
+                      formatId(retained.getLastSequence()),
+                      trap.getMessage())));
     }
   }
 

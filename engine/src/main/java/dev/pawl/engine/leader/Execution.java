@@ -2,10 +2,11 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Checkpoint;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import dev.pawl.protocol.Limits;
-import dev.pawl.engine.log.Invocation;
+
 /**
  * The callbacks of one message or event, from the start of the first until they are logged. Until
  * then nothing replicated has changed, so discarding their checkpoints undoes them.

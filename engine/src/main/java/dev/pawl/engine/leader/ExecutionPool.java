@@ -1,12 +1,13 @@
 package dev.pawl.engine.leader;
 
-import java.util.List;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.schedule.Scheduler;
-import java.util.ArrayList;
-import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.engine.schedule.SuspendedWork;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.sandbox.GuestRuntime;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * One event loop's {@link Execution}s: the one in which callbacks start, and those that suspended
  * callbacks hold. The {@link Scheduler} bounds their count.
@@ -37,7 +38,9 @@ public final class ExecutionPool {
     return available.getLast();
   }
 
-  /** Reserves the current execution for {@code work}, which precedes all other work of the tenant. */
+  /**
+   * Reserves the current execution for {@code work}, which precedes all other work of the tenant.
+   */
   void suspendCurrent(Tenant tenant, SuspendedWork work) {
     Execution execution = available.removeLast();
     scheduler.suspend(

@@ -1,12 +1,14 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.guest.CallbackContext;
-import dev.pawl.engine.schedule.Scheduler;
-import dev.pawl.sandbox.Trap;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
-import static java.util.Objects.requireNonNull;
+import dev.pawl.sandbox.Trap;
+
 /** Runs the steps of {@link Execution}s in slices of fuel, and charges their tenants. */
 final class ExecutionRunner {
   private final LeaderContext leader;
@@ -36,7 +38,8 @@ final class ExecutionRunner {
       }
       Trap trap = context.finish(module.getName(), step.checkpoint.getEffects());
       step.checkpoint.setOutcome(trap != null, context.hasUsedSeed());
-      scheduler.chargeCallback(stream.tenant(), context.getSliceFuelUsed(), context.getCheckpointFuel());
+      scheduler.chargeCallback(
+          stream.tenant(), context.getSliceFuelUsed(), context.getCheckpointFuel());
       if (trap != null) {
         stream.tenant().getMetrics().traps().add(1);
       }
@@ -45,16 +48,26 @@ final class ExecutionRunner {
   }
 
   private boolean startStep(Execution execution, Execution.Step step, ActiveModule module) {
-    byte[] instance = step.retainedInstance == null ? instances.get(step.slot) : step.retainedInstance;
+    byte[] instance =
+        step.retainedInstance == null ? instances.get(step.slot) : step.retainedInstance;
     Invocation invocation = execution.getInvocation();
     // All steps share one time, because a resumed one may find the clock no longer trusted.
-    long timeMillis = step.retainedInstance == null ? leader.log().readCallbackTimeMillis() : invocation.getTimeMillis();
+    long timeMillis =
+        step.retainedInstance == null
+            ? leader.log().readCallbackTimeMillis()
+            : invocation.getTimeMillis();
     invocation.setRecordedValues(step.version, timeMillis, leader.loop().random().nextLong());
     step.checkpoint.open(module.getId(), Instances.getGeneration(instance), invocation);
     step.isStarted = true;
-    return execution.getContext().start(
-            requireNonNull(module.findCode(step.version)), invocation, instance,
-            Instances.getStateOffset(instance), Instances.getTimersOffset(instance), logs);
+    return execution
+        .getContext()
+        .start(
+            requireNonNull(module.findCode(step.version)),
+            invocation,
+            instance,
+            Instances.getStateOffset(instance),
+            Instances.getTimersOffset(instance),
+            logs);
   }
 
   /**
@@ -69,7 +82,11 @@ final class ExecutionRunner {
       Execution.Step step = execution.getStep(index);
       step.retainedInstance = instances.get(step.slot);
     }
-    leader.loop().executions().suspendCurrent(stream.tenant(), () -> isObsolete(stream) || resume(stream, execution, onFinished));
+    leader
+        .loop()
+        .executions()
+        .suspendCurrent(
+            stream.tenant(), () -> isObsolete(stream) || resume(stream, execution, onFinished));
   }
 
   private boolean isObsolete(ActiveStream stream) {
@@ -92,7 +109,7 @@ final class ExecutionRunner {
       instances.restore(requireNonNull(execution.getStep(index).retainedInstance));
     }
     leader.log().proposeIfFull();
- onFinished.run();
+    onFinished.run();
     return true;
   }
 }

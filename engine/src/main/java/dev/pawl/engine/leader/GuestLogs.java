@@ -19,7 +19,7 @@ final class GuestLogs implements CallbackContext.LogSink {
   private final LoopServices loop;
   private final Int2ObjectHashMap<Deque<LogLine>> linesByStreamId = new Int2ObjectHashMap<>();
   private Invocation invocation = new Invocation();
- private int streamId;
+  private int streamId;
   private int moduleId;
 
   GuestLogs(LoopServices loop) {
@@ -34,13 +34,12 @@ final class GuestLogs implements CallbackContext.LogSink {
     }
     streamId = stream.id();
     moduleId = module.getId();
-    
   }
 
   @Override
   public void accept(Slice line) {
     ActiveStream stream = loop.directory().get(streamId);
-    
+
     if (!stream.tenant().tryChargeLogLine(loop.scheduler().getNowNanos())) {
       return;
     }

@@ -153,7 +153,8 @@ final class Intake {
    *
    * @param task the message's task, if it is in its stream's queue
    */
-  private Task.Progress decideOutcome(ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
+  private Task.Progress decideOutcome(
+      ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     if (!leader.canRunCallbacks(stream)) {
       return Task.Progress.BLOCKED;
     }
@@ -193,7 +194,8 @@ final class Intake {
             .formatted(path, path));
   }
 
-  private Task.Progress runCallbacks(ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
+  private Task.Progress runCallbacks(
+      ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
     Execution execution = callbacks.startMessage(stream, key, payload);
     if (execution.isFinished()) {
@@ -244,11 +246,12 @@ final class Intake {
     private final SendBatch batch;
     private final int ordinal;
     private final byte[] encoded;
- private final long encodedKeyHash;
- private boolean hasOutcome;
+    private final long encodedKeyHash;
+    private boolean hasOutcome;
 
-    WaitingMessage(Tenant tenant, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
- this.encodedKeyHash = encodedKeyHash;
+    WaitingMessage(
+        Tenant tenant, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
+      this.encodedKeyHash = encodedKeyHash;
       this.tenant = tenant;
       this.batch = batch;
       this.ordinal = ordinal;
@@ -261,13 +264,16 @@ final class Intake {
       keyHash = encodedKeyHash;
     }
 
-    /** While it was suspended, the message may have timed out, or its source may have been fenced. */
+    /**
+     * While it was suspended, the message may have timed out, or its source may have been fenced.
+     */
     void onExecutionFinished(ActiveStream stream, Execution execution) {
       if (hasOutcome) {
         return;
       }
       makeCurrent();
-      Failure rejection = sourceCheck.checkMessage(message, tenant, marks.find(stream.id(), message.getSourceId()));
+      Failure rejection =
+          sourceCheck.checkMessage(message, tenant, marks.find(stream.id(), message.getSourceId()));
       if (rejection == null) {
         hasOutcome = true;
         logMessage(stream, batch, ordinal, execution);
@@ -303,7 +309,10 @@ final class Intake {
 
     @Override
     public void fail(Failure failure) {
-      if (!hasOutcome) { hasOutcome = true; reject(tenant, batch, ordinal, failure); }
+      if (!hasOutcome) {
+        hasOutcome = true;
+        reject(tenant, batch, ordinal, failure);
+      }
     }
 
     @Override

@@ -37,7 +37,7 @@ final class LeaderLog {
   private final RecordedClock clock;
 
   private boolean isEntryTimeTrusted;
- private boolean isClosed;
+  private boolean isClosed;
 
   LeaderLog(Replica replica, PartitionState state, RecordApplier applier, LoopServices loop) {
     this.replica = replica;
@@ -192,14 +192,16 @@ final class LeaderLog {
 
   /** Fails what has not reached the gate. */
   void close() {
- isClosed = true;
+    isClosed = true;
     awaitingCommit.forEach(GatedAction::onOutcomeUnknown);
     awaitingConfirmation.forEach(GatedAction::onOutcomeUnknown);
   }
 
-  boolean isClosed() { return isClosed; }
+  boolean isClosed() {
+    return isClosed;
+  }
 
- boolean isEntryOpen() {
+  boolean isEntryOpen() {
     return entry.isOpen();
   }
 }

@@ -1,14 +1,12 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.engine.ModuleProvider;
-import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.MemoryBudget;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Clock;
-import dev.pawl.sandbox.GuestExecutor;
+import dev.pawl.sandbox.GuestRuntime;
 import java.util.random.RandomGenerator;
 
 /** What all partitions of one event loop share. */

@@ -1,12 +1,12 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
@@ -170,17 +170,20 @@ final class ReplayRequests {
       Tenant tenant = stream.tenant();
       boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
       if (!endSlice(tenant, module, context, hasEnded)) {
-        executions.suspendCurrent(tenant, () -> endSlice(tenant, module, context, context.resume()));
+        executions.suspendCurrent(
+            tenant, () -> endSlice(tenant, module, context, context.resume()));
       }
       return Task.Progress.YIELDED;
     }
 
     /** Returns {@code hasEnded}, which says whether the slice was its callback's last. */
-    private boolean endSlice(Tenant tenant, ActiveModule module, CallbackContext context, boolean hasEnded) {
+    private boolean endSlice(
+        Tenant tenant, ActiveModule module, CallbackContext context, boolean hasEnded) {
       long copyFuel = instance.getState().length / Long.BYTES;
       leader.loop().scheduler().chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
       if (hasEnded) {
-        compareStep(history.getCheckpoints().removeFirst(), instance.finish(context, module.getName()));
+        compareStep(
+            history.getCheckpoints().removeFirst(), instance.finish(context, module.getName()));
       }
       return hasEnded;
     }
@@ -202,7 +205,6 @@ final class ReplayRequests {
               result.outputs().size(),
               result.trap(),
               isMatch));
-      
     }
 
     private void addStep(ReplayStep step) {

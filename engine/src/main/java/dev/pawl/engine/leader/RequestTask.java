@@ -22,9 +22,9 @@ record RequestTask(
 
   @Override
   public Progress run() {
- if (!call.isUnanswered()) {
- return Progress.DONE; // A suspended callback has finished it.
- }
+    if (!call.isUnanswered()) {
+      return Progress.DONE; // A suspended callback has finished it.
+    }
     try {
       ActiveStream stream = leader.loop().directory().get(streamId);
       boolean canRun = !stream.isHeld() && leader.isCatalogCurrent();

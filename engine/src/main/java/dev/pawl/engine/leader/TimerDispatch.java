@@ -198,7 +198,8 @@ final class TimerDispatch {
         callbacks.run(
             stream,
             module,
-            new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key), execution -> leader.log().appendCheckpoints(stream, execution));
+            new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key),
+            execution -> leader.log().appendCheckpoints(stream, execution));
       }
       return due.getEarliestMillis() > throughMillis ? finish() : Progress.YIELDED;
     }

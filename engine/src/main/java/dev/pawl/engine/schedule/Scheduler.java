@@ -46,8 +46,8 @@ public final class Scheduler {
   private final Clock clock;
   private final Deque<Tenant> readyTenants = new ArrayDeque<>();
   private final int maxSuspendedCount;
- private int suspendedCount;
- private long nowNanos;
+  private int suspendedCount;
+  private long nowNanos;
   private long turn;
   private long usedFuel;
   private long queuedBytes;
@@ -55,8 +55,8 @@ public final class Scheduler {
   private long sharedUntilNanos = Long.MIN_VALUE;
 
   /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
- public Scheduler(Clock clock, int maxSuspendedCount) {
- this.maxSuspendedCount = maxSuspendedCount;
+  public Scheduler(Clock clock, int maxSuspendedCount) {
+    this.maxSuspendedCount = maxSuspendedCount;
     this.clock = clock;
     readClock();
   }
@@ -111,9 +111,9 @@ public final class Scheduler {
   }
 
   /**
-   * Charges for a guest's instructions, and for the checkpoint that every replica applies. Followers
-   * and disks take checkpoints in log order, where no round robin can protect other tenants. So
-   * while the loop is shared, the rate of large ones is limited.
+   * Charges for a guest's instructions, and for the checkpoint that every replica applies.
+   * Followers and disks take checkpoints in log order, where no round robin can protect other
+   * tenants. So while the loop is shared, the rate of large ones is limited.
    */
   public void chargeCallback(Tenant tenant, long guestFuel, long checkpointFuel) {
     chargeFuel(tenant, guestFuel + checkpointFuel, Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL));
@@ -132,7 +132,7 @@ public final class Scheduler {
     for (int remaining = readyTenants.size(); remaining > 0 && usedFuel < fuelLimit; remaining--) {
       Tenant tenant = readyTenants.removeFirst();
       runTenant(tenant);
- tenant.isScheduled = tenant.suspendedWork != null || !tenant.readyQueues.isEmpty();
+      tenant.isScheduled = tenant.suspendedWork != null || !tenant.readyQueues.isEmpty();
       if (tenant.isScheduled) {
         readyTenants.add(tenant);
       }
@@ -168,7 +168,9 @@ public final class Scheduler {
     long deadlineNanos = Long.MAX_VALUE;
     for (Tenant tenant : readyTenants) {
       deadlineNanos = Math.min(deadlineNanos, tenant.getReadyNanos());
-      if (deadlineNanos <= nowNanos) { return nowNanos; }
+      if (deadlineNanos <= nowNanos) {
+        return nowNanos;
+      }
     }
     return deadlineNanos;
   }
@@ -179,11 +181,11 @@ public final class Scheduler {
 
   void addReadyQueue(Tenant tenant, WorkQueue queue) {
     tenant.readyQueues.add(queue);
- schedule(tenant);
- }
+    schedule(tenant);
+  }
 
- private void schedule(Tenant tenant) {
- if (!tenant.isScheduled) {
+  private void schedule(Tenant tenant) {
+    if (!tenant.isScheduled) {
       tenant.isScheduled = true;
       readyTenants.add(tenant);
     }

@@ -3,10 +3,8 @@ package dev.pawl.engine.schedule;
 import dev.pawl.engine.metrics.TenantMetrics;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.RateLimit;
-import dev.pawl.sandbox.GuestExecutor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +25,23 @@ public final class Tenant {
   private final RateLimit fuelRate;
   private final RateLimit messageRate;
   private final RateLimit replicationRate;
- private final RateLimit logRate;
+  private final RateLimit logRate;
   private Quotas quotas = Quotas.DEFAULT;
   private long maxUnsettledFuel;
- private long maxUnsettledMessageCount;
- private long unsettledFuel;
- private long unsettledMessageCount;
- private long readyNanos = Long.MIN_VALUE;
+  private long maxUnsettledMessageCount;
+  private long unsettledFuel;
+  private long unsettledMessageCount;
+  private long readyNanos = Long.MIN_VALUE;
   private long fuelDebt;
   private long debtTurn;
 
   final Deque<WorkQueue> readyQueues = new ArrayDeque<>();
   long queuedBytes;
   boolean isScheduled;
- @Nullable SuspendedWork suspendedWork;
+  @Nullable SuspendedWork suspendedWork;
 
- /** Until when the tenant's next callback is expected to be suspended too. */
- long longRunningUntilNanos = Long.MIN_VALUE;
+  /** Until when the tenant's next callback is expected to be suspended too. */
+  long longRunningUntilNanos = Long.MIN_VALUE;
 
   public Tenant(int id, TenantMetrics metrics, long nowNanos) {
     this.id = id;
@@ -51,17 +49,18 @@ public final class Tenant {
     fuelRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
     messageRate = new RateLimit(SECOND_NANOS, nowNanos);
     replicationRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
- 
- logRate = new RateLimit(SECOND_NANOS, nowNanos);
+
+    logRate = new RateLimit(SECOND_NANOS, nowNanos);
     logRate.setRate(LOG_LINES_PER_SECOND);
   }
 
   public void setQuotas(Quotas quotas, long nowNanos) {
     settleUsage(nowNanos); // At the rates under which it arose.
- this.quotas = quotas;
+    this.quotas = quotas;
     fuelRate.changeRate(quotas.fuelPerSecond(), nowNanos);
     messageRate.changeRate(quotas.messagesPerSecond(), nowNanos);
-    double quotaFactor = Math.max(1, (double) quotas.fuelPerSecond() / Quotas.DEFAULT.fuelPerSecond());
+    double quotaFactor =
+        Math.max(1, (double) quotas.fuelPerSecond() / Quotas.DEFAULT.fuelPerSecond());
     replicationRate.changeRate((long) (REPLICATION_FUEL_PER_SECOND * quotaFactor), nowNanos);
     maxUnsettledFuel = Math.min(MAX_UNSETTLED_FUEL, quotas.fuelPerSecond() / 1_000);
     maxUnsettledMessageCount = quotas.messagesPerSecond() / 1_000;
@@ -87,7 +86,7 @@ public final class Tenant {
   /** Returns the time from which the tenant is within its rate quotas. */
   long getReadyNanos() {
     // Suspended work ignores them, since it holds memory that other tenants may be waiting for.
- return suspendedWork == null ? readyNanos : Long.MIN_VALUE;
+    return suspendedWork == null ? readyNanos : Long.MIN_VALUE;
   }
 
   /** {@code fuel} counts toward the turn's share, and {@code cost} toward the quota. */
@@ -116,7 +115,10 @@ public final class Tenant {
     fuelRate.charge(unsettledFuel, nowNanos);
     messageRate.charge(unsettledMessageCount, nowNanos);
     unsettledFuel = unsettledMessageCount = 0;
-    readyNanos = Math.max(replicationRate.getReadyNanos(), Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos()));
+    readyNanos =
+        Math.max(
+            replicationRate.getReadyNanos(),
+            Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos()));
   }
 
   /** Returns whether the tenant may log a line now, and charges it if so. */
@@ -135,9 +137,13 @@ public final class Tenant {
       return describeQuota("fuel-per-second", quotas.fuelPerSecond());
     }
     if (replicationRate.getReadyNanos() > recentNanos) {
-      return Failure.of(ErrorCode.UNAVAILABLE, "the tenant's large checkpoints and timers exceed its share of a partition that other tenants use; retry");
+      return Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the tenant's large checkpoints and timers exceed its share of a partition that other tenants use; retry");
     }
-    return Failure.of( ErrorCode.UNAVAILABLE, "the partition cannot keep up, or its replicas cannot confirm; retry");
+    return Failure.of(
+        ErrorCode.UNAVAILABLE,
+        "the partition cannot keep up, or its replicas cannot confirm; retry");
   }
 
   public static Failure describeQuota(String name, long limit) {

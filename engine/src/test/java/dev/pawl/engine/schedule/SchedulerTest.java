@@ -1,16 +1,15 @@
 package dev.pawl.engine.schedule;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.pawl.protocol.Failure;
-import static dev.pawl.sandbox.GuestExecutor.DEFAULT_FUEL_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Quotas;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,8 +25,10 @@ class SchedulerTest implements Clock {
   @ParameterizedTest
   @CsvSource({"1", "2", "9"})
   void endlessLoopsShareEveryTurnEquallyAndLeaveRoomForOthers(int tenantCount) {
-    List<Tenant> tenants = IntStream.rangeClosed(1, tenantCount).mapToObj(this::createTenant).toList();
-    tenants.forEach(tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
+    List<Tenant> tenants =
+        IntStream.rangeClosed(1, tenantCount).mapToObj(this::createTenant).toList();
+    tenants.forEach(
+        tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
     Tenant other = createTenant(0);
 
     for (int turn = 0; turn < TURN_COUNT; turn++) {
@@ -39,7 +40,8 @@ class SchedulerTest implements Clock {
     }
 
     for (Tenant tenant : tenants) {
-      assertThat(tenant.getMetrics().fuel().get()).isCloseTo(nowNanos / tenantCount, withinPercentage(5));
+      assertThat(tenant.getMetrics().fuel().get())
+          .isCloseTo(nowNanos / tenantCount, withinPercentage(5));
     }
   }
 

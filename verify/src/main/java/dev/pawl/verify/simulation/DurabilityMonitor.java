@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
@@ -43,7 +42,7 @@ final class DurabilityMonitor {
 
   private final Environment environment;
   private final Map<EntryId, List<Copies>> copiesByEntry = new HashMap<>();
- private final Map<List<Integer>, SnapshotStore> storesByNodeAndGroup = new HashMap<>();
+  private final Map<List<Integer>, SnapshotStore> storesByNodeAndGroup = new HashMap<>();
   private final Map<List<Integer>, GroupLog> logsByNodeAndGroup = new HashMap<>();
   private final Set<Append> unsyncedAppends = new LinkedHashSet<>();
   private final Map<Long, Copies> copiesByToken = new HashMap<>();
@@ -57,9 +56,11 @@ final class DurabilityMonitor {
   }
 
   /** Returns the store of an open replica. */
-SnapshotStore getStore(int nodeId, int groupId) { return Objects.requireNonNull(storesByNodeAndGroup.get(List.of(nodeId, groupId))); }
+  SnapshotStore getStore(int nodeId, int groupId) {
+    return Objects.requireNonNull(storesByNodeAndGroup.get(List.of(nodeId, groupId)));
+  }
 
-/** Returns the log of an open replica. */
+  /** Returns the log of an open replica. */
   GroupLog getLog(int nodeId, int groupId) {
     return Objects.requireNonNull(logsByNodeAndGroup.get(List.of(nodeId, groupId)));
   }
@@ -171,8 +172,8 @@ SnapshotStore getStore(int nodeId, int groupId) { return Objects.requireNonNull(
     @Override
     public SnapshotStore openStore(int groupId) {
       SnapshotStore store = storage.openStore(groupId);
- storesByNodeAndGroup.put(List.of(nodeId, groupId), store);
- return store;
+      storesByNodeAndGroup.put(List.of(nodeId, groupId), store);
+      return store;
     }
 
     @Override

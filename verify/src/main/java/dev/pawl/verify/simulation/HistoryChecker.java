@@ -1,6 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
@@ -152,12 +151,15 @@ final class HistoryChecker {
           environment.toEpochMillis(interval.startNanos())
               + Scenario.MAX_CLOCK_ERROR_MILLIS
               + environment.getMaxRecordedLeadMillis(interval.startNanos());
-      long minTimeMillis = timeOrder.addOutput(delivery.instance().streamId(), content.timeMillis());
- Invariant.RECORDED_TIME.require( minTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
+      long minTimeMillis =
+          timeOrder.addOutput(delivery.instance().streamId(), content.timeMillis());
+      Invariant.RECORDED_TIME.require(
+          minTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",
-          minTimeMillis, maxTimeMillis,
+          minTimeMillis,
+          maxTimeMillis,
           delivery);
-      
+
       countApplication(delivery);
       index += repeatCallback(deliveries.subList(index, deliveries.size()), interval);
     }

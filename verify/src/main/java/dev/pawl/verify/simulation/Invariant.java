@@ -32,8 +32,8 @@ public enum Invariant {
    */
   RECORDED_TIME,
   REPLAY_MATCHES,
- /** The leader and followers of a partition store the same instances, timers and source marks. */
- REPLICAS_AGREE,
+  /** The leader and followers of a partition store the same instances, timers and source marks. */
+  REPLICAS_AGREE,
   /** An open of a source fences its older epochs. */
   SOURCES_FENCE,
   /** The usage that quotas are enforced on equals what the partition holds. */

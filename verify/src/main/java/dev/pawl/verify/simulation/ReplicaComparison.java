@@ -1,15 +1,15 @@
 package dev.pawl.verify.simulation;
 
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.HexFormat;
-import java.util.Set;
-import java.util.TreeSet;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Checks that all replicas of an idle partition come to store the same state. Clients read only
@@ -47,7 +47,11 @@ final class ReplicaComparison {
       if (!common.isEmpty() && rowsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         return;
       }
-      Invariant.REPLICAS_AGREE.require(waitedMillis < TIMEOUT_MILLIS, "the replicas of partition %d differ in these rows: %s", partition, rowsByNodeId);
+      Invariant.REPLICAS_AGREE.require(
+          waitedMillis < TIMEOUT_MILLIS,
+          "the replicas of partition %d differ in these rows: %s",
+          partition,
+          rowsByNodeId);
       environment.runFor(RETRY_MILLIS);
     }
   }
@@ -57,13 +61,19 @@ final class ReplicaComparison {
     Map<Integer, Set<String>> rowsByNodeId = new TreeMap<>();
     for (Machine machine : cluster.getMachines()) {
       NodeProcess process = machine.findProcess();
-      if (process != null && process.getReplicaStatuses().stream().anyMatch(status -> status.groupId() == partition)) {
+      if (process != null
+          && process.getReplicaStatuses().stream()
+              .anyMatch(status -> status.groupId() == partition)) {
         Set<String> rows = new TreeSet<>();
         rowsByNodeId.put(machine.getId(), rows);
-        cluster.getDurability().getStore(machine.getId(), partition).read(ReplicaComparison::readRows, rows::addAll);
+        cluster
+            .getDurability()
+            .getStore(machine.getId(), partition)
+            .read(ReplicaComparison::readRows, rows::addAll);
       }
     }
-    environment.runUntil(() -> rowsByNodeId.values().stream().noneMatch(Set::isEmpty), RETRY_MILLIS);
+    environment.runUntil(
+        () -> rowsByNodeId.values().stream().noneMatch(Set::isEmpty), RETRY_MILLIS);
     return rowsByNodeId;
   }
 
@@ -71,7 +81,8 @@ final class ReplicaComparison {
     HexFormat hex = HexFormat.of();
     List<String> rows = new ArrayList<>();
     for (int index = 0; index < COMPARED_TABLES.length(); index++) {
-      scanTable(store, COMPARED_TABLES.charAt(index)).forEach(row -> rows.add(hex.formatHex(row.key()) + "=" + hex.formatHex(row.value())));
+      scanTable(store, COMPARED_TABLES.charAt(index))
+          .forEach(row -> rows.add(hex.formatHex(row.key()) + "=" + hex.formatHex(row.value())));
     }
     for (KeyValue row : scanTable(store, MARKS_TABLE)) {
       for (int offset = 0; offset < row.value().length; offset += MARK_BYTES) {

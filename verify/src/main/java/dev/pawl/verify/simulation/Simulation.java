@@ -1,7 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.protocol.Failure;
-import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
@@ -145,8 +143,11 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
-environment.runFor(scenario.replication().flushIntervalMillis());
-workload.topology.getPartitions().forEach(new ReplicaComparison(environment, cluster)::checkPartition);
+    environment.runFor(scenario.replication().flushIntervalMillis());
+    workload
+        .topology
+        .getPartitions()
+        .forEach(new ReplicaComparison(environment, cluster)::checkPartition);
   }
 
   private Topology createStreams() {

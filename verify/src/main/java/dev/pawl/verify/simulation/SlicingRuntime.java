@@ -1,17 +1,19 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.sandbox.InvalidModuleException;
-import dev.pawl.sandbox.ExecutionLevel;
-import dev.pawl.sandbox.GuestRuntime;
-import dev.pawl.sandbox.Trap;
-import dev.pawl.sandbox.GuestExecutor;
-import org.jspecify.annotations.Nullable;
 import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.sandbox.GuestExecutor;
 import dev.pawl.sandbox.GuestHost;
+import dev.pawl.sandbox.GuestModule;
+import dev.pawl.sandbox.GuestRuntime;
+import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.Trap;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
-/** The real sandbox, which suspends some of the simulator's short callbacks as if they were long. */
+/**
+ * The real sandbox, which suspends some of the simulator's short callbacks as if they were long.
+ */
 record SlicingRuntime(GuestRuntime runtime, long seed) implements GuestRuntime {
   private static final int CALLBACKS_PER_SUSPENSION = 8;
   private static final int MAX_SLICE_FUEL = 100;
@@ -26,11 +28,19 @@ record SlicingRuntime(GuestRuntime runtime, long seed) implements GuestRuntime {
     return new SlicingExecutor(runtime.createExecutor(), new SplittableRandom(seed));
   }
 
-  private record SlicingExecutor(GuestExecutor executor, SplittableRandom random) implements GuestExecutor {
+  private record SlicingExecutor(GuestExecutor executor, SplittableRandom random)
+      implements GuestExecutor {
     @Override
-    public boolean start(GuestModule module, Callback callback, int argument, long fuelLimit, long sliceFuel, GuestHost host) {
+    public boolean start(
+        GuestModule module,
+        Callback callback,
+        int argument,
+        long fuelLimit,
+        long sliceFuel,
+        GuestHost host) {
       boolean isShortened = random.nextInt(CALLBACKS_PER_SUSPENSION) == 0;
-      return executor.start(module, callback, argument, fuelLimit, isShortened ? drawSliceFuel() : sliceFuel, host);
+      return executor.start(
+          module, callback, argument, fuelLimit, isShortened ? drawSliceFuel() : sliceFuel, host);
     }
 
     @Override

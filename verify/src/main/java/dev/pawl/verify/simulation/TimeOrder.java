@@ -2,6 +2,7 @@ package dev.pawl.verify.simulation;
 
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * Bounds the times of a partition's outputs from below. Callbacks get their times in the order in
  * which they start. Another tenant's may overtake a suspended one, but a stream's next message or
@@ -16,7 +17,8 @@ final class TimeOrder {
   /** Takes the partition's next output, and returns the lowest time that it may have. */
   long addOutput(int streamId, long timeMillis) {
     partitionTimeMillis = Math.max(partitionTimeMillis, timeMillis);
-    LastOutput last = lastOutputsByStreamId.put(streamId, new LastOutput(timeMillis, partitionTimeMillis));
+    LastOutput last =
+        lastOutputsByStreamId.put(streamId, new LastOutput(timeMillis, partitionTimeMillis));
     if (last == null) {
       return 0;
     }
