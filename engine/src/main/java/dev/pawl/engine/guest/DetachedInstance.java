@@ -40,7 +40,6 @@ public final class DetachedInstance {
       String moduleName,
       Invocation invocation,
       CallbackContext.LogSink logSink) {
-    WireWriter effects = new WireWriter();
     boolean hasEnded = start(context, module, invocation, logSink);
     while (!hasEnded) {
       hasEnded = context.resume();
