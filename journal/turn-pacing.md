@@ -1,5 +1,7 @@
 # Spacing a loop's turns
 
+The [intake tick](intake-tick.md) has replaced the spacing of turns. The keep-alives below remain.
+
 ## Problem
 
 A turn costs the same whatever it carries: a WAL commit, a frame to each peer, replies, and a thread wake-up for each. In a VM that is about 150 µs in all.
