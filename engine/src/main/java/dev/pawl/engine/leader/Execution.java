@@ -30,6 +30,7 @@ final class Execution {
   }
 
   private final Step[] steps = new Step[CAPACITY];
+  private final Checkpoint[] checkpoints = new Checkpoint[CAPACITY];
   private final Invocation invocation = new Invocation();
   private final CallbackContext context;
   private int stepCount;
@@ -38,6 +39,7 @@ final class Execution {
   Execution(CallbackContext context) {
     this.context = context;
     Arrays.setAll(steps, _ -> new Step());
+    Arrays.setAll(checkpoints, index -> steps[index].checkpoint);
   }
 
   Execution clear() {
@@ -64,6 +66,11 @@ final class Execution {
 
   int getStepCount() {
     return stepCount;
+  }
+
+  /** Returns an array that starts with each step's checkpoint. */
+  Checkpoint[] getCheckpoints() {
+    return checkpoints;
   }
 
   Step getStep(int index) {
