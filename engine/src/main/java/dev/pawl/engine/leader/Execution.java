@@ -30,7 +30,6 @@ final class Execution {
   }
 
   private final Step[] steps = new Step[CAPACITY];
-  private final Checkpoint[] checkpoints = new Checkpoint[CAPACITY];
   private final Invocation invocation = new Invocation();
   private final CallbackContext context;
   private int stepCount;
@@ -39,7 +38,6 @@ final class Execution {
   Execution(CallbackContext context) {
     this.context = context;
     Arrays.setAll(steps, _ -> new Step());
-    Arrays.setAll(checkpoints, index -> steps[index].checkpoint);
   }
 
   Execution clear() {
@@ -66,11 +64,6 @@ final class Execution {
 
   int getStepCount() {
     return stepCount;
-  }
-
-  /** Returns an array that starts with each step's checkpoint. */
-  Checkpoint[] getCheckpoints() {
-    return checkpoints;
   }
 
   Step getStep(int index) {

@@ -7,7 +7,6 @@ import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Instances;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.replication.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
@@ -23,12 +22,8 @@ import org.jspecify.annotations.Nullable;
  * entries that this replica holds without their inputs, and calls {@link #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
-  /** One recorded callback. Of those whose deltas were merged, the last has the effects of all. */
-  record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {
-    boolean isMergedWithNext() {
-      return effects.length == 0;
-    }
-  }
+  /** One recorded callback. */
+  record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {}
 
   /** The instance's part of one entry. {@code checkpoints} is empty if it lacks its inputs. */
   private record EntryPart(LogPosition position, int callbackCount, List<Checkpoint> checkpoints) {
@@ -138,14 +133,11 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
       if (cursor.getType() == RecordType.CHECKPOINT) {
         callbackCount++;
         if (hasInputs) {
-          Invocation invocation = inputs.copyInvocation(cursor);
-          for (Invocation next : inputs.copyMergedInvocations(cursor)) {
-            found.add(new Checkpoint(invocation, false, Bytes.EMPTY));
-            invocation = next;
-            callbackCount++;
-          }
           found.add(
-              new Checkpoint(invocation, cursor.isTrapped(), cursor.getEffects().toByteArray()));
+              new Checkpoint(
+                  inputs.copyInvocation(cursor),
+                  cursor.isTrapped(),
+                  cursor.getEffects().toByteArray()));
         }
       }
     }

@@ -210,7 +210,7 @@ final class Intake {
 
   private void logMessage(ActiveStream stream, SendBatch batch, int ordinal, Execution execution) {
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    leader.log().appendMessage(stream, message, keyHash, execution);
+    leader.log().appendMessage(stream, message, execution);
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 

@@ -3,7 +3,6 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
-import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -118,25 +117,14 @@ final class LeaderLog {
   }
 
   /** Appends a message's source mark and the checkpoints of all its modules, atomically. */
-  void appendMessage(
-      ActiveStream stream, MessageCursor message, long keyHash, Execution execution) {
+  void appendMessage(ActiveStream stream, MessageCursor message, Execution execution) {
     int tenantId = stream.tenant().getId();
     long sourceId = message.getSourceId();
     long sequence = message.getSequence();
     int checksum = message.getChecksum();
     openEntry().writeMark(tenantId, stream.id(), sourceId, sequence, checksum);
     applier.moveMark(tenantId, stream.id(), sourceId, sequence, checksum);
-    Invocation invocation = execution.getInvocation();
-    int count = execution.getStepCount();
-    if (entry.mergeOrStartMessage(
-        tenantId, stream.id(), keyHash, invocation, execution.getCheckpoints(), count)) {
-      for (int index = 0; index < count; index++) {
-        Execution.Step step = execution.getStep(index);
-        applier.applyMergedDelta(step.checkpoint, invocation.getKey(), step.slot);
-      }
-    } else {
-      appendSteps(execution);
-    }
+    appendCheckpoints(stream, execution);
   }
 
   /** Appends a change of an existing instance that runs no callback. */
@@ -159,10 +147,6 @@ final class LeaderLog {
   /** Appends the subject and the checkpoints of a finished {@code execution}. */
   void appendCheckpoints(ActiveStream stream, Execution execution) {
     appendSubject(stream, execution.getInvocation().getKey(), execution.getInvocation().getInput());
-    appendSteps(execution);
-  }
-
-  private void appendSteps(Execution execution) {
     for (int index = 0; index < execution.getStepCount(); index++) {
       Checkpoint checkpoint = execution.getStep(index).checkpoint;
       if (checkpoint.startsLifetime()) {

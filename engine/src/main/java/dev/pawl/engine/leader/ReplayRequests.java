@@ -2,7 +2,6 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
-import dev.pawl.engine.log.EffectComparison;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -74,7 +73,6 @@ final class ReplayRequests {
     private final byte[] storedState;
     private final byte[] storedTimers;
     private final Deque<ReplayStep> steps = new ArrayDeque<>();
-    private final EffectComparison comparison = new EffectComparison();
     private DetachedInstance instance;
     private @Nullable Iterator<InstanceHistory.Checkpoint> toUndo;
     private long stepCount;
@@ -129,10 +127,7 @@ final class ReplayRequests {
         toUndo = history.getCheckpoints().descendingIterator();
       }
       if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
-        InstanceHistory.Checkpoint undone = toUndo.next();
-        if (!undone.isMergedWithNext()) {
-          instance.undo(undone.effects());
-        }
+        instance.undo(toUndo.next().effects());
         leader
             .loop()
             .scheduler()
@@ -197,8 +192,7 @@ final class ReplayRequests {
       Invocation invocation = recorded.invocation();
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)
-              && comparison.addCallback(
-                  result.effects(), recorded.isMergedWithNext() ? null : recorded.effects());
+              && Arrays.equals(recorded.effects(), result.effects());
       doAllStepsMatch &= isMatch;
       addStep(
           new ReplayStep(
