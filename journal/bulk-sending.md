@@ -12,7 +12,7 @@ The goal is 0.3 to 0.7 µs of client CPU per message at 6.4 million messages/s.
 | A generator thread sleeps 1 ms from 50,000 messages/s on | Latency counts from the intended send time, so this adds up to 1 ms |
 | The benchmark pre-touches 1 GiB of heap, and records its warm-up in a discarded recorder | |
 
-A single send and a buffered one share `Sender.admit`. No change has been timed by itself.
+A single send and a buffered one share `Sender.admit`. The gain is unmeasured, for each change and for all together.
 
 ## Not built
 
