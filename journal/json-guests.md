@@ -42,8 +42,21 @@ that were not profiled, and have only one run.
 
 Fuel is unchanged: 300 generated programs had the fuel and traps of release 0.1.0, and `FuelTest` pins that release's values.
 
+## On a cluster
+
+`pawl bench --workload json --keys 600000 --rate 300000 --duration 20s`, with 3,000 tenants and three nodes, in alternating runs on a 32-core EPYC machine
+that ran nothing else. Every run was verified, and **every run was overloaded: the target of 500,000/s is missed.**
+
+| Commit | Server µs per message | Messages/s |
+|---|---|---|
+| Before (665937f) | 134, 109, 107 | 150,000, 172,000, 181,000 |
+| Both changes (9029767) | 123, 103, 96 | 165,000, 190,000, 194,000 |
+
+Each pair gained 6 to 11% of CPU, but the ranges overlap. The first pair had 2% steal time.
+
 ## What is left
 
+- **Profile a node under `json` first.** A message costs about 100 µs there, and its callback alone about 26.
 - Fusing pairs of words in place would keep the fuel. The most frequent are `I32_ADD` followed by `I32_ADD` or `STORE_32` (11% of the words together), and
   `ADD_OFFSET` followed by `LOAD_8_U`, since Rust's tables lie above 1 MiB. The loop has about 250 bytes left for them.
 - **A compiled tier is not built.** By calculation, the hottest 64 of the 3,000 tenants have 55% of the traffic. So even code that took no time would make the
