@@ -33,3 +33,5 @@ with a sync p99 of 41 ms, so that is the disk and not uncompiled code: the execu
 
 **The goal of 6 GiB was missed in this run:** the peak was 7.2 GiB a node. The heap held 3.6 to 5.1 GB after collections, the young generation adds 1 GB, and while a
 peer is behind, the entry caches may add 1.75 GB. While instances are created or loaded, young pauses reach 45 to 86 ms, copying about 100 MB each.
+
+Without a fault (`--warm-up 15s --duration 10s`, at 3433ef7), the peak was 6.03 GiB a node.

@@ -44,3 +44,10 @@ pawl bench --rate 400000 --keys 500000 --warm-up 10s --duration 8s
 One batch in 17 is answered through a wrapper of its session that reads the clock, so neither the engine nor the wire format changed. In the second run the p99s
 were 13.3 ms in the queue, 1.4 in execution, 7.2 in the commit and 18.4 on the node, of the 20.2 that the client saw. The client's linger, the network and the reply
 are known only together, as that difference, and the local sync only from the WAL's own histogram.
+
+## Misses
+
+At 3433ef7, with all 2 million keys (`pawl bench --rate 400000 --warm-up 15s --duration 10s`, one run), a message cost **19.8 µs against the target of 10,** at a p99 of
+25.6 ms. The loops used 6.4 cores in 11,400 wake-ups a second, so their own work is the cost. Since the runs above, the key count, the heap's mapping, the engine,
+the WAL and replication have all changed. At 200 messages/s, with the JIT compiler still busy, p50 was 2.2 ms against the target of 2; the queue's p99 was 0.18 ms,
+so the tick was 0. Why a little steal time cost so much was not traced.
