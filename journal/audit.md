@@ -304,3 +304,20 @@ one hears no peer; one loses power and returns empty; a 3 to 2 split; all are pa
 | **Violations** | **0** |
 
 No node logged an error. The run precedes the pipelined WAL, chunked intake and inputs on two replicas, so it says nothing about them.
+
+Run 9 repeated that schedule on `f371a38`, which has all three, and also the intake tick, suspended callbacks and bulk sending. It had **no violation**: 3,900,586 messages were confirmed,
+140,779 rejected and 11,758 unknown, both readers got the same 9,251,683 outputs, and 780 administrative scenarios passed. It had no full disk, damaged file or Kafka connector.
+
+### Open review items
+
+These were found by reading, have no failing test, and no fix has been checked.
+
+- No checker reads `Replay.skippedCount`, so the simulator and the fault runs may not notice a fetch of inputs that returns nothing.
+- In `OutputConsumer`, a catch-up read of an unreachable partition keeps its slot until it times out. Five of them delay an HTTP stream's other lagging partitions.
+- A partial client frame has no deadline, and a tenant's first charge only has to fit, so several stalled tenants can fill `frame_bytes`.
+- A repeated deploy is charged for a binary that is already loaded, so it can get `QUOTA_EXCEEDED`.
+- If two replicas have latent damage, `RebuildPoll` rebuilds neither.
+- A log read that spans a `Relocation` and the removal of the old segment may find no entry, which stops the node.
+
+No independent reader has checked `4ad9ab0` (suspension, which also replaces the simulator's `RECORDED_TIME` check), `760e98b`, `9029767`, `37216c6`, `a9cbd77`, `66154ff`, `0fd80f6`, `c37ee53`,
+`ab2b781`, or the changes to `DamageTest`, `DiskDamageTest` and `DiskSpaceTest`.
