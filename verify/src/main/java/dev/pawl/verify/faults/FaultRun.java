@@ -193,6 +193,13 @@ final class FaultRun {
         throw e;
       }
       replayedStepCount += replay.stepCount();
+      if (replay.skippedCount() > 0
+          && !explainsLostHistory(possibleFaults, ErrorCode.HISTORY_EXPIRED)) {
+        violations.add(
+            Guarantee.P2,
+            "%s: a replay skipped %d callbacks for lack of inputs"
+                .formatted(key, replay.skippedCount()));
+      }
       GuestState replayed = workload.decodeState(replay.replayedState());
       if (!replay.isMatch() || !replayed.equals(statesByKey.get(key))) {
         violations.add(
