@@ -20,13 +20,14 @@ The HTTP port already had the right rule, that a tenant holds no more than it le
 | Compiled code | Evict and compile again | Not built: the catalog keeps every binary in memory on every node, so a deploy needs a limit anyway |
 | | Refuse the deploy | Chosen. It assumes that no node has much less memory than the catalog's leader |
 
-An event stream's buffer fell from 8 to 1 MiB. A consumer discarded the pages that did not fit and read them again, so it now reads only as many lagging partitions at once
-as its buffer holds.
+An event stream's buffer fell from 8 to 2 MiB. A consumer discards the pages that do not fit and reads them again, so a backlog now costs more reads; this is not measured.
+Reading only as many lagging partitions as the buffer holds was reverted: five unavailable ones stalled all others.
 
 `ExhaustionTest` repeats the attacks on nodes of 512 MiB. Its timers and empty outputs needed no pool, since [both are stored queues](stored-queue.md).
 
 ## Not done
 
 - The capacities of the pools, instances and caches add up to more than the heap, so many tenants that fill all of them at once can still end a node.
-- A frame that stalls keeps its charge until its connection closes.
+- A frame that stalls keeps its charge until its connection closes, so 16 tenants that each stall 8 MiB pause every client of a 2 GiB node. It needs a timeout on a lack of progress.
+- A deploy of a binary that is already loaded is charged again, and so can be refused at the share.
 - The cost of the pools' locks at millions of messages per second is not measured.

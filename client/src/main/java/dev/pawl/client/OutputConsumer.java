@@ -14,13 +14,10 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -49,7 +46,6 @@ public final class OutputConsumer implements AutoCloseable {
 
   private static final int MAX_READ_INTERVAL_MILLIS = 100;
   private static final int MAX_OUTPUTS_PER_POLL = 10_000;
-  private static final int FULL_PAGE_BYTES = 256 << 10;
 
   /** The approximate memory of an output, apart from its key and payload. */
   private static final int OUTPUT_OVERHEAD_BYTES = 256;
@@ -80,8 +76,6 @@ public final class OutputConsumer implements AutoCloseable {
   private final long[] endSequences;
   private final AtomicLongArray committedSequences;
 
-  private final Queue<Integer> laggingIndexes = new ArrayDeque<>();
-  private final BitSet catchingUpIndexes = new BitSet();
   private int unfinishedPartitionCount;
   private volatile boolean isClosed;
 
@@ -249,8 +243,6 @@ public final class OutputConsumer implements AutoCloseable {
 
   private void consumeRead(Read read, List<Output> outputs) {
     int index = read.index();
-    catchingUpIndexes.clear(index);
-    startCatchUpReads();
     if (read.page().isCompletedExceptionally()) {
       scheduleRead(index, MAX_READ_INTERVAL_MILLIS);
     }
@@ -268,23 +260,11 @@ public final class OutputConsumer implements AutoCloseable {
     if (page.nextCursor() >= endSequences[index]) {
       unfinishedPartitionCount--;
     } else if (page.nextCursor() < page.lastSequence()) {
-      laggingIndexes.add(index);
-      startCatchUpReads();
+      scheduleRead(index, 0);
     } else {
       // All partitions are read at the same times, so that their requests share socket writes.
       long nextReadMillis = (read.startedAtMillis() / readIntervalMillis + 1) * readIntervalMillis;
       scheduleRead(index, nextReadMillis - Threads.getMonotonicMillis());
-    }
-  }
-
-  /** Reads no more full pages at once than the buffer holds, since the rest would be discarded. */
-  private void startCatchUpReads() {
-    while (!laggingIndexes.isEmpty()
-        && catchingUpIndexes.cardinality()
-            <= Math.max(options.bufferBytes(), 0) / FULL_PAGE_BYTES) {
-      int index = laggingIndexes.remove();
-      catchingUpIndexes.set(index);
-      scheduleRead(index, 0);
     }
   }
 

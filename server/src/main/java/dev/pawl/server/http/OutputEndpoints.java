@@ -24,7 +24,7 @@ final class OutputEndpoints {
   private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
   private static final JsonFactory JSON = new JsonFactory();
 
-  private static final long BUFFER_BYTES = 1 << 20;
+  private static final long BUFFER_BYTES = 2 << 20;
 
   private final Pool streams;
 

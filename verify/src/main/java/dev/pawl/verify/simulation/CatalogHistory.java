@@ -29,6 +29,7 @@ final class CatalogHistory {
   private final Environment environment;
   private final List<CompletedCall> calls = new ArrayList<>();
   private long highestVersion;
+  private int openCallCount;
 
   CatalogHistory(Environment environment) {
     this.environment = environment;
@@ -37,17 +38,20 @@ final class CatalogHistory {
   <R extends Record> void runStep(
       Caller caller, Step<R> step, Consumer<R> onReply, Consumer<Failure> onFailure) {
     long startNanos = environment.getNowNanos();
+    openCallCount++;
     caller
         .client()
         .callWithRetries(
             Frames.CATALOG_GROUP,
             step.request(),
             reply -> {
+              openCallCount--;
               recordCall(
                   createCommand(caller, step, reply), startNanos, step.renderer().apply(reply));
               onReply.accept(reply);
             },
             failure -> {
+              openCallCount--;
               if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
                 recordCall(createCommand(caller, step, null), startNanos, null);
               } else if (MODELED_CODES.contains(failure.code())) {
@@ -79,6 +83,10 @@ final class CatalogHistory {
           Client.requireExpected(request, failure);
           onEnd.run();
         });
+  }
+
+  boolean hasOpenCalls() {
+    return openCallCount > 0;
   }
 
   void checkAnswers() {

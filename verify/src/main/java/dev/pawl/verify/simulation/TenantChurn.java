@@ -92,6 +92,9 @@ final class TenantChurn {
         () -> {
           if (!workload.isStopped()) {
             runRandomStep(client);
+          } else if (activeCount == 1 && history.hasOpenCalls()) {
+            // The clean-up is not recorded, so no recorded call may overlap it.
+            scheduleNextStep(client);
           } else if (--activeCount == 0) {
             deleteClusterSubscriptions(client, SUBSCRIPTIONS);
           }
