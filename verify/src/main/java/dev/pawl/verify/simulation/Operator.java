@@ -68,6 +68,10 @@ final class Operator {
     return lastStatusNanos > timeNanos ? lastStatus : null;
   }
 
+  boolean hasRemoved(int nodeId) {
+    return removedNodeIds.contains(nodeId);
+  }
+
   boolean isChanging() {
     return isChanging;
   }

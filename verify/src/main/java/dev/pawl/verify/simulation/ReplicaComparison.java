@@ -31,10 +31,12 @@ final class ReplicaComparison {
 
   private final Environment environment;
   private final Cluster cluster;
+  private final Operator operator;
 
-  ReplicaComparison(Environment environment, Cluster cluster) {
+  ReplicaComparison(Environment environment, Cluster cluster, Operator operator) {
     this.environment = environment;
     this.cluster = cluster;
+    this.operator = operator;
   }
 
   /** Waits for the replicas' next flushes, if they differ. */
@@ -56,12 +58,13 @@ final class ReplicaComparison {
     }
   }
 
-  /** A replica that does not answer in time has no rows. */
+  /** A replica that does not answer in time has no rows. A removed node keeps obsolete ones. */
   private Map<Integer, Set<String>> readReplicas(int partition) {
     Map<Integer, Set<String>> rowsByNodeId = new TreeMap<>();
     for (Machine machine : cluster.getMachines()) {
       NodeProcess process = machine.findProcess();
       if (process != null
+          && !operator.hasRemoved(machine.getId())
           && process.getReplicaStatuses().stream()
               .anyMatch(status -> status.groupId() == partition)) {
         Set<String> rows = new TreeSet<>();

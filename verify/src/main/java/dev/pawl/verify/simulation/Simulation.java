@@ -147,7 +147,7 @@ public final class Simulation {
     workload
         .topology
         .getPartitions()
-        .forEach(new ReplicaComparison(environment, cluster)::checkPartition);
+        .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
   }
 
   private Topology createStreams() {
