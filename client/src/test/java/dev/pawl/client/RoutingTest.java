@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import java.io.IOException;
 import java.time.Duration;
@@ -126,6 +127,7 @@ class RoutingTest extends FakeClusterTestBase {
 
   @Test
   void findsAStreamWhileTheCatalogHasNoLeader() {
+    cluster.script = checkStream -> new Done();
     cluster.setCatalogLeader(0);
 
     assertThat(client.findStream("tenant", "stream").id()).isEqualTo(1);

@@ -75,7 +75,7 @@ class FormatFixtureTest {
   private int streamId;
 
   @ParameterizedTest
-  @ValueSource(ints = 1)
+  @ValueSource(ints = {1, 2})
   void readsEverythingThatWasStored(int formatVersion) throws IOException {
     FormatFixture.extractArchive(formatVersion, directory);
     checkOnlyFirstPhaseIsFlushed();
@@ -89,7 +89,7 @@ class FormatFixtureTest {
       checkSourceMarks(LOGGED);
       checkInstances();
       checkOutputs();
-      checkDeadLetters();
+      checkDeadLetters(formatVersion);
       checkTimersFire(node);
       checkModuleVersions();
     }
@@ -169,13 +169,16 @@ class FormatFixtureTest {
         .containsExactlyInAnyOrderElementsOf(listOutputs(LOGGED));
   }
 
-  private void checkDeadLetters() {
+  private void checkDeadLetters(int formatVersion) {
+    // Since format 2, recorded time advances while the generator's wall clock stands still.
+    long startMillis = FormatFixture.CREATED_AT_MILLIS;
+    long endMillis = startMillis + (formatVersion == 1 ? 0 : 60_000);
     assertThat(admin.listDeadLetters(TENANT, STREAM, null).deadLetters())
         .allSatisfy(deadLetter -> assertThat(deadLetter.reason()).contains("unreachable"))
-        .extracting(DeadLetter::key, DeadLetter::moduleVersion, DeadLetter::timeMillis)
-        .containsExactly(
-            tuple(SHARED_KEY, 1, FormatFixture.CREATED_AT_MILLIS),
-            tuple(SHARED_KEY, 2, FormatFixture.CREATED_AT_MILLIS));
+        .allSatisfy(
+            deadLetter -> assertThat(deadLetter.timeMillis()).isBetween(startMillis, endMillis))
+        .extracting(DeadLetter::key, DeadLetter::moduleVersion)
+        .containsExactly(tuple(SHARED_KEY, 1), tuple(SHARED_KEY, 2));
   }
 
   private void checkTimersFire(FixtureNode node) {

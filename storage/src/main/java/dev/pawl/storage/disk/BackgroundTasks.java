@@ -47,7 +47,6 @@ public final class BackgroundTasks {
       try {
         signal.await(FAILURE_POLL_INTERVAL);
       } catch (InterruptedException interruption) {
-        Thread.currentThread().interrupt();
         throw new IOException("a storage thread was interrupted", interruption);
       }
     }
