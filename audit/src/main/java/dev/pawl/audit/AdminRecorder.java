@@ -73,6 +73,9 @@ final class AdminRecorder {
     try {
       Replay replay = admin.replayInstance(tenant, STREAM, module.name(), getKey(instance));
       history.incrementCounter(replay.isFromCreation() ? "replay.whole" : "replay.partial");
+      if (replay.skippedCount() > 0) {
+        history.incrementCounter("replay.gap");
+      }
       if (!replay.isMatch() || !Arrays.equals(replay.replayedState(), replay.storedState())) {
         history.violations.add(
             Promise.REPLAY_MATCHES,

@@ -152,7 +152,8 @@ final class HistoryChecker {
               + Scenario.MAX_CLOCK_ERROR_MILLIS
               + environment.getMaxRecordedLeadMillis(interval.startNanos());
       long minTimeMillis =
-          timeOrder.addOutput(delivery.instance().streamId(), content.timeMillis());
+          timeOrder.addOutput(
+              topology.getStream(delivery.instance().streamId()).tenant(), content.timeMillis());
       Invariant.RECORDED_TIME.require(
           minTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",

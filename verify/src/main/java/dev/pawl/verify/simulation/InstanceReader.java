@@ -2,9 +2,11 @@ package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.Arrays;
@@ -79,22 +81,34 @@ final class InstanceReader {
         workload.topology.getPartition(id),
         request,
         replay -> {
-          Invariant.REPLAY_MATCHES.require(
-              replay.isMatch() && Arrays.equals(replay.replayedState(), replay.storedState()),
-              "the replay of %s differs from its history: %s",
-              id,
-              replay);
+          requireMatch(id, replay);
           Interval interval = new Interval(startNanos, environment.getNowNanos());
           long stateHash = GuestModel.hashState(replay.storedState());
           workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
         },
-        failure -> {
-          if (failure.code() != ErrorCode.HISTORY_DAMAGED
-              || workload.cluster.getMachines().stream().noneMatch(Machine::hasFlippedBit)) {
-            Client.requireExpected(
-                request, failure, ErrorCode.NOT_FOUND, ErrorCode.HISTORY_EXPIRED);
-          }
-        });
+        failure -> isFinalReplayFailure(workload.cluster, request, failure));
+  }
+
+  static void requireMatch(InstanceId id, Replay replay) {
+    Invariant.REPLAY_MATCHES.require(
+        replay.isMatch() && Arrays.equals(replay.replayedState(), replay.storedState()),
+        "the replay of %s differs from its history: %s",
+        id,
+        replay);
+  }
+
+  /** Returns false if {@code failure} is retryable, and ends the run if it is unexpected. */
+  static boolean isFinalReplayFailure(Cluster cluster, ReplayInstance request, Failure failure) {
+    boolean isFinal =
+        switch (failure.code()) {
+          case NOT_FOUND, HISTORY_EXPIRED -> true;
+          case HISTORY_DAMAGED -> cluster.getMachines().stream().anyMatch(Machine::hasFlippedBit);
+          default -> false;
+        };
+    if (!isFinal) {
+      Client.requireExpected(request, failure);
+    }
+    return isFinal;
   }
 
   /** Lists the module and partition of {@code id}, which reads each of their keys once. */

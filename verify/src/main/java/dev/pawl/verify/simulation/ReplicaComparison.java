@@ -46,7 +46,9 @@ final class ReplicaComparison {
       Set<String> common = new TreeSet<>(rowsByNodeId.values().iterator().next());
       rowsByNodeId.values().forEach(common::retainAll);
       rowsByNodeId.values().forEach(rows -> rows.removeAll(common));
-      if (!common.isEmpty() && rowsByNodeId.values().stream().allMatch(Set::isEmpty)) {
+      if (rowsByNodeId.size() >= Scenario.REPLICA_COUNT
+          && !common.isEmpty()
+          && rowsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         return;
       }
       Invariant.REPLICAS_AGREE.require(

@@ -148,6 +148,7 @@ public final class Simulation {
         .topology
         .getPartitions()
         .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
+    workload.topology.getPartitions().forEach(new ReplayCoverage(workload)::checkPartition);
   }
 
   private Topology createStreams() {

@@ -5,20 +5,20 @@ import java.util.Map;
 
 /**
  * Bounds the times of a partition's outputs from below. Callbacks get their times in the order in
- * which they start. Another tenant's may overtake a suspended one, but a stream's next message or
+ * which they start. Another tenant's may overtake a suspended one, but a tenant's next message or
  * event starts only after its last was logged.
  */
 final class TimeOrder {
   private record LastOutput(long timeMillis, long partitionTimeMillis) {}
 
-  private final Map<Integer, LastOutput> lastOutputsByStreamId = new HashMap<>();
+  private final Map<String, LastOutput> lastOutputsByTenant = new HashMap<>();
   private long partitionTimeMillis;
 
   /** Takes the partition's next output, and returns the lowest time that it may have. */
-  long addOutput(int streamId, long timeMillis) {
+  long addOutput(String tenant, long timeMillis) {
     partitionTimeMillis = Math.max(partitionTimeMillis, timeMillis);
     LastOutput last =
-        lastOutputsByStreamId.put(streamId, new LastOutput(timeMillis, partitionTimeMillis));
+        lastOutputsByTenant.put(tenant, new LastOutput(timeMillis, partitionTimeMillis));
     if (last == null) {
       return 0;
     }
