@@ -17,7 +17,7 @@ final class Backlog {
   private static final int MAX_WINDOW = 1 << 16;
 
   final PriorityQueue<DetachedMessage> messages =
-      new PriorityQueue<>(Comparator.comparingLong(DetachedMessage::sequence));
+      new PriorityQueue<>(Comparator.comparingLong(DetachedMessage::getOrdinal));
 
   private int window = INITIAL_WINDOW;
   private int refusedWindowCount;

@@ -17,4 +17,9 @@ record DetachedMessage(
     SendCallback callback,
     long tag,
     long deadlineMillis,
-    boolean mayBeApplied) {}
+    boolean mayBeApplied) {
+  /** Returns a number that orders the messages of a chain. */
+  long getOrdinal() {
+    return callback instanceof SequencedSend send ? send.ordinal : sequence;
+  }
+}

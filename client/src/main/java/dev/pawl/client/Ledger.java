@@ -61,7 +61,7 @@ final class Ledger {
 
   void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
     completions.add(
-        callback,
+        callback instanceof SequencedSend send ? send.end(failure) : callback,
         tag,
         status,
         status == SendStatus.UNKNOWN ? describeUnknownOutcome(requireNonNull(failure)) : failure);
@@ -92,7 +92,7 @@ final class Ledger {
         };
     DetachedMessage message = batch.detach(index);
     Chain chain = message.chain();
-    if (!isRetriable || (chain.fault != null && message.sequence() > chain.fault.sequence())) {
+    if (!isRetriable || findEarlierFailure(message) != null) {
       fail(message, failure);
       return;
     }
@@ -107,8 +107,10 @@ final class Ledger {
   /** Ends a message for good, and with it the later ones in its chain's backlog. */
   void fail(DetachedMessage message, Failure failure) {
     Chain chain = message.chain();
-    if (chain.fault != null && message.sequence() > chain.fault.sequence()) {
-      endUnacknowledged(message, chain.fault.describeForLaterMessage());
+    Failure earlierFailure = findEarlierFailure(message);
+    // A sequenced message fails the later ones of its key alone, when the partition refuses them.
+    if (earlierFailure != null || message.callback() instanceof SequencedSend) {
+      endUnacknowledged(message, earlierFailure != null ? earlierFailure : failure);
       return;
     }
     chain.fault = new Chain.Fault(message.sequence(), message.previousSequence(), failure);
@@ -126,12 +128,21 @@ final class Ledger {
     }
   }
 
+  private static @Nullable Failure findEarlierFailure(DetachedMessage message) {
+    if (message.callback() instanceof SequencedSend send) {
+      return send.findEarlierFailure();
+    }
+    Chain.Fault fault = message.chain().fault;
+    return fault != null && message.sequence() > fault.sequence()
+        ? fault.describeForLaterMessage()
+        : null;
+  }
+
   /** Fails the backlogged messages whose deadline is at or before {@code nowMillis}. */
   void expireBacklogs(long nowMillis, Function<@Nullable Failure, Failure> describeExpiry) {
     for (Chain chain : backloggedChains) {
       Backlog backlog = requireNonNull(chain.backlog);
-      DetachedMessage oldest = backlog.messages.peek();
-      if (oldest != null && oldest.deadlineMillis() <= nowMillis) {
+      while (!backlog.isEmpty() && backlog.messages.element().deadlineMillis() <= nowMillis) {
         fail(backlog.messages.remove(), describeExpiry.apply(backlog.getLastFailure()));
       }
     }
@@ -167,7 +178,7 @@ final class Ledger {
   }
 
   private void endUnacknowledged(DetachedMessage message, Failure failure) {
-    if (message.mayBeApplied()) {
+    if (message.mayBeApplied() && !(message.callback() instanceof SequencedSend)) {
       message.chain().recordUnknownOutcome(message.sequence());
     }
     message.chain().source.onFailure(message);

@@ -72,6 +72,10 @@ public final class Message {
     return partitioner.getPartition(streamId, key, keyOffset, keyLength);
   }
 
+  long computeKeyHash(Partitioner partitioner, int streamId) {
+    return partitioner.computeKeyHash(streamId, key, keyOffset, keyLength);
+  }
+
   /** Appends the bytes of {@code original} to {@code storage}, and becomes a view of them. */
   void setToCopy(Message original, WireWriter storage) {
     keyOffset = storage.getSize();

@@ -39,6 +39,11 @@ public final class Producer implements AutoCloseable {
     return new EphemeralSource(sender, streamId);
   }
 
+  /** Creates a source for messages that have their own sequences, without a request. */
+  public SequencedSource createSequencedSource() {
+    return new SequencedSource(sender);
+  }
+
   /** Creates a buffer through which one thread sends in bulk, for less CPU time per message. */
   public SendBuffer createSendBuffer(SendCallback callback) {
     return new SendBuffer(sender, callback);

@@ -19,6 +19,9 @@ public final class SendBuffer implements AutoCloseable {
     @SuppressWarnings("NullAway.Init") // Set before the entry counts.
     Source source;
 
+    @SuppressWarnings("NullAway.Init")
+    SendCallback callback;
+
     int partition;
     long sequence;
     int checksum;
@@ -50,12 +53,18 @@ public final class SendBuffer implements AutoCloseable {
    * Adds a copy of a message, and first submits if the buffer is full. If that throws, adds none.
    */
   public void add(EphemeralSource source, Message message, long tag) {
-    addEntry(source, 0, 0, message, tag);
+    addEntry(source, getPartition(source, message), 0, 0, message, callback, tag);
   }
 
   /** Like {@link #add(EphemeralSource, Message, long)}, for {@link NamedSource#send}. */
   public void add(NamedSource source, long sequence, int checksum, Message message, long tag) {
-    addEntry(source, sequence, checksum, message, tag);
+    addEntry(source, getPartition(source, message), sequence, checksum, message, callback, tag);
+  }
+
+  /** Like {@link #add(EphemeralSource, Message, long)}, for {@link SequencedSource#send}. */
+  public void add(SequencedSource source, int streamId, long sequence, Message message, long tag) {
+    SequencedSend send = source.createSend(streamId, sequence, message, callback);
+    addEntry(source, source.getPartition(send), sequence, 0, message, send, tag);
   }
 
   /**
@@ -75,7 +84,7 @@ public final class SendBuffer implements AutoCloseable {
               entry.sequence,
               entry.checksum,
               entry.message,
-              callback,
+              entry.callback,
               entry.tag,
               /* mayBlock= */ true);
         }
@@ -92,7 +101,18 @@ public final class SendBuffer implements AutoCloseable {
     submit();
   }
 
-  private void addEntry(Source source, long sequence, int checksum, Message message, long tag) {
+  private int getPartition(Source source, Message message) {
+    return message.getPartition(sender.getPartitioner(), source.streamId);
+  }
+
+  private void addEntry(
+      Source source,
+      int partition,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback entryCallback,
+      long tag) {
     if (source.sender != sender) {
       throw new IllegalArgumentException("the source belongs to another producer than this buffer");
     }
@@ -101,13 +121,15 @@ public final class SendBuffer implements AutoCloseable {
     }
     if (message.checkLimits() != null) {
       // It is refused without a copy.
-      sender.submit(source, sequence, checksum, message, callback, tag, /* mayBlock= */ true);
+      sender.submit(
+          source, partition, sequence, checksum, message, entryCallback, tag, /* mayBlock= */ true);
       return;
     }
     Entry entry = entries[endIndex++];
     entry.message.setToCopy(message, contents);
     entry.source = source;
-    entry.partition = message.getPartition(sender.getPartitioner(), source.streamId);
+    entry.callback = entryCallback;
+    entry.partition = partition;
     entry.sequence = sequence;
     entry.checksum = checksum;
     entry.tag = tag;

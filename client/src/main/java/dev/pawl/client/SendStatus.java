@@ -4,7 +4,7 @@ package dev.pawl.client;
 public enum SendStatus {
   /** The message is applied, and durable on a majority of replicas. */
   APPLIED,
-  /** The message was already applied, once, by an earlier run or idempotent request. */
+  /** The message was already applied, once, by an earlier run, request or attempt. */
   DUPLICATE,
   /** No attempt of this send was applied, and none will be. */
   REJECTED,

@@ -122,6 +122,18 @@ final class Sender {
       long tag,
       boolean mayBlock) {
     int partition = message.getPartition(partitioner, source.streamId);
+    return submit(source, partition, sequence, checksum, message, callback, tag, mayBlock);
+  }
+
+  boolean submit(
+      Source source,
+      int partition,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag,
+      boolean mayBlock) {
     long nowNanos = System.nanoTime();
     synchronized (this) {
       beginSubmission(nowNanos);
@@ -189,9 +201,30 @@ final class Sender {
       Message message,
       SendCallback callback,
       long tag) {
+    append(
+        chain,
+        chain.source.streamId,
+        epoch,
+        previousSequence,
+        sequence,
+        checksum,
+        message,
+        callback,
+        tag);
+  }
+
+  void append(
+      Chain chain,
+      int streamId,
+      long epoch,
+      long previousSequence,
+      long sequence,
+      int checksum,
+      Message message,
+      SendCallback callback,
+      long tag) {
     Backlog backlog = chain.backlog;
     Batch batch = backlog == null ? getQueue(chain.partition).getOpenBatch() : new Batch();
-    int streamId = chain.source.streamId;
     message.write(
         MessageCursor.writeHeader(
             batch.getBody(),

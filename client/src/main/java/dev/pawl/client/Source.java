@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A sender of messages to one stream. Its producer's lock guards all of its state. */
-abstract sealed class Source permits EphemeralSource, NamedSource, IdempotentSource {
+/** A sender of messages, usually to one stream. Its producer's lock guards all of its state. */
+abstract sealed class Source
+    permits EphemeralSource, NamedSource, IdempotentSource, SequencedSource {
   final Sender sender;
   final int streamId;
 

@@ -44,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -85,6 +86,9 @@ final class FakeCluster implements AutoCloseable {
   /** Sequences whose messages are applied, but get no answer. */
   final Set<Long> unansweredSequences = ConcurrentHashMap.newKeySet();
 
+  /** The sequences of sequenced messages that are refused as expired. */
+  final Set<Long> undecidableSequences = ConcurrentHashMap.newKeySet();
+
   /** Their reads fail as unavailable. */
   final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
 
@@ -110,6 +114,7 @@ final class FakeCluster implements AutoCloseable {
   private final List<FakeNode> nodes = new ArrayList<>();
   private final int[] leaderIds = new int[PARTITION_COUNT + 1];
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
+  private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
   private final List<List<Output>> outputsByPartition = new ArrayList<>();
   private final long[] committedCursors = new long[PARTITION_COUNT + 1];
 
@@ -266,6 +271,9 @@ final class FakeCluster implements AutoCloseable {
     if (refusal != null) {
       throw new PawlException(refusal, "scripted refusal");
     }
+    if (message.isSequenced()) {
+      return applySequencedMessage(partition, message);
+    }
     MarkKey key = new MarkKey(partition, message.getStreamId(), message.getSourceId());
     SourceMark mark = marks.getOrDefault(key, NO_MARK);
     if (Sources.isNamed(key.sourceId()) && message.getEpoch() != mark.epoch()) {
@@ -280,27 +288,50 @@ final class FakeCluster implements AutoCloseable {
     } else if (!marks.containsKey(key) && !isAccepted(message.getEpoch())) {
       throw new PawlException(ErrorCode.SOURCE_EXPIRED, "expired");
     }
+    addOutput(partition, message);
+    marks.put(
+        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum(), 0));
+    return Outcome.APPLIED;
+  }
+
+  private Outcome applySequencedMessage(int partition, MessageCursor message) {
+    String key =
+        new String(message.getArray(), message.getKeyOffset(), message.getKeyLength(), UTF_8);
+    Set<Long> sequences =
+        sequencesByKey.computeIfAbsent(
+            message.getStreamId() + "/" + key, name -> new HashSet<>(undecidableSequences));
+    if (undecidableSequences.contains(message.getSequence())) {
+      throw new PawlException(ErrorCode.SEQUENCE_EXPIRED, "undecidable");
+    } else if (sequences.contains(message.getSequence())) {
+      return Outcome.DUPLICATE;
+    } else if (message.getPreviousSequence() != Sources.NO_SEQUENCE
+        && !sequences.containsAll(List.of(message.getPreviousSequence(), message.getEpoch()))) {
+      throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
+    }
+    addOutput(partition, message);
+    sequences.add(message.getSequence());
+    return Outcome.APPLIED;
+  }
+
+  private void addOutput(int partition, MessageCursor message) {
     byte[] array = message.getArray();
     int payloadOffset = message.getPayloadOffset();
     if (refusedPayloads.contains(
         new String(array, payloadOffset, message.getPayloadLength(), UTF_8))) {
       throw new PawlException(ErrorCode.QUOTA_EXCEEDED, "scripted refusal");
     }
-    marks.put(
-        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum(), 0));
     List<Output> outputs = outputsByPartition.get(partition);
     outputs.add(
         new Output(
             partition,
             outputs.size() + 1L,
             "tenant",
-            "stream-" + key.streamId(),
+            "stream-" + message.getStreamId(),
             "module",
             new String(array, message.getKeyOffset(), message.getKeyLength(), UTF_8),
             1,
             0,
             Arrays.copyOfRange(array, payloadOffset, payloadOffset + message.getPayloadLength())));
-    return Outcome.APPLIED;
   }
 
   private boolean isAccepted(long epoch) {

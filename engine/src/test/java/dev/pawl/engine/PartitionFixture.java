@@ -171,6 +171,20 @@ final class PartitionFixture implements Clock, ClientSession {
     return lastRequestId;
   }
 
+  /** Sends a sequenced message to stream 1, and returns its outcome. */
+  String sendSequenced(String key, long sequence, String script) {
+    return getOutcome(await(submitSequenced(key, Sources.NO_SEQUENCE, 0, sequence, script)));
+  }
+
+  long submitSequenced(
+      String key, long previousSequence, long highestSequence, long sequence, String script) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
+    MessageCursor.writeHeader(
+        frame, 1, Sources.SEQUENCED_ID, highestSequence, previousSequence, sequence, 0);
+    engine.onClientFrame(this, frame.writeString(key).writeString(script).toByteArray());
+    return lastRequestId;
+  }
+
   long await(long requestId) {
     for (int turn = 0; turn < 10_000 && !repliesByRequestId.containsKey(requestId); turn++) {
       runTurns(1);

@@ -42,5 +42,7 @@ public enum ErrorCode {
   /** The node belongs to another cluster than the client does. The request had no effect. */
   CLUSTER_MISMATCH,
   /** A replay reached history that is damaged on the leader's disk. State is not affected. */
-  HISTORY_DAMAGED
+  HISTORY_DAMAGED,
+  /** The key's sequences around this one are no longer known, so the message was not applied. */
+  SEQUENCE_EXPIRED
 }

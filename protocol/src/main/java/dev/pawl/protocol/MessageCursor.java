@@ -10,6 +10,11 @@ package dev.pawl.protocol;
  *
  * <p>The previous sequence is the last that this source sent to this partition. The checksum is the
  * sender's choice: the partition stores it with the source's mark, and compares it on a retry.
+ *
+ * <p>A <em>sequenced</em> message has the source id {@link Sources#SEQUENCED_ID}, and its sequence
+ * identifies it within its stream and key. If its sender has unanswered messages of that key, the
+ * previous sequence is that of the last one, and the epoch is the highest of theirs. It applies
+ * only after both: the last alone could be a duplicate, which proves nothing about earlier ones.
  */
 public final class MessageCursor {
   private static final int SOURCE_ID_OFFSET = 4;
@@ -81,6 +86,10 @@ public final class MessageCursor {
 
   public long getSourceId() {
     return Bytes.getLong(getArray(), start + SOURCE_ID_OFFSET);
+  }
+
+  public boolean isSequenced() {
+    return getSourceId() == Sources.SEQUENCED_ID;
   }
 
   public long getEpoch() {

@@ -12,8 +12,21 @@ public record Partitioner(long hashKey0, long hashKey1, int partitionCount) {
   }
 
   public int getPartition(int streamId, byte[] key, int offset, int length) {
-    long hash = computeHash(hashKey0 ^ streamId, hashKey1, key, offset, length);
-    return 1 + (int) (((hash >>> 32) * partitionCount) >>> 32);
+    return getPartition(computeKeyHash(streamId, key, offset, length));
+  }
+
+  /** Takes the result of {@link #computeKeyHash}. */
+  public int getPartition(long keyHash) {
+    return 1 + (int) (((keyHash >>> 32) * partitionCount) >>> 32);
+  }
+
+  public long computeKeyHash(int streamId, byte[] key, int offset, int length) {
+    return computeHash(hashKey0 ^ streamId, hashKey1, key, offset, length);
+  }
+
+  /** Returns 64 further bits, with which {@link #computeKeyHash} can stand for the key. */
+  public long computeSecondKeyHash(int streamId, byte[] key, int offset, int length) {
+    return computeHash(hashKey0 ^ streamId, ~hashKey1, key, offset, length);
   }
 
   /** Computes SipHash-1-3 of a byte range. */

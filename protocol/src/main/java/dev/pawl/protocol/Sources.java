@@ -32,6 +32,9 @@ public final class Sources {
   public static final long MARK_RETENTION_MILLIS =
       EPHEMERAL_RETENTION_MILLIS + 2 * EXPIRY_MARGIN_MILLIS;
 
+  /** The source id of a message that its key and sequence identify. It has no mark. */
+  public static final long SEQUENCED_ID = Long.MIN_VALUE;
+
   private static final int EPOCH_RANDOM_BITS = 20;
 
   private Sources() {}
@@ -46,7 +49,8 @@ public final class Sources {
   }
 
   public static long getEphemeralId(long randomBits) {
-    return randomBits & ~1L;
+    long id = randomBits & ~1L;
+    return id == SEQUENCED_ID ? 0 : id;
   }
 
   public static boolean isNamed(long sourceId) {

@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.Request.Done;
@@ -105,7 +106,8 @@ final class Housekeeping {
       return;
     }
     for (int moduleId : held.getModuleIds()) {
-      if (definition.modules().stream().noneMatch(module -> module.id() == moduleId)) {
+      if (!SequenceRows.isOwnerId(moduleId)
+          && definition.modules().stream().noneMatch(module -> module.id() == moduleId)) {
         leader.log().append(RecordType.DROP_MODULE, held, moduleId, 0);
       }
     }

@@ -4,6 +4,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.ClientSession;
@@ -30,6 +31,7 @@ final class Intake {
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
   private final SourceCheck sourceCheck;
+  private final SequenceCheck sequenceCheck;
   private final SourceMarks marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
@@ -50,6 +52,7 @@ final class Intake {
     sourceCheck = new SourceCheck(leader, quotas);
     marks = leader.state().getMarks();
     directory = leader.loop().directory();
+    sequenceCheck = new SequenceCheck(leader.state().getInstances(), directory);
     prefetcher = new Prefetcher(leader.state());
     chunk = new MessageChunk(prefetcher, leader.state().getInstances(), directory);
     scheduler = leader.loop().scheduler();
@@ -136,8 +139,16 @@ final class Intake {
     } else if (leader.waiting().hasMessages(stream.id())
         || !scheduler.canRun(stream.tenant())
         || decideOutcome(stream, batch, ordinal, null) != Task.Progress.DONE) {
-      callbacks.requestInstances(stream, key);
+      requestRows(stream);
       enqueueMessage(stream, batch, ordinal);
+    }
+  }
+
+  /** Starts to load what the current message needs. */
+  private void requestRows(ActiveStream stream) {
+    callbacks.requestInstances(stream, key);
+    if (message.isSequenced() && !leader.state().getInstances().isComplete()) {
+      sequenceCheck.findRow(message);
     }
   }
 
@@ -159,11 +170,25 @@ final class Intake {
       return Task.Progress.BLOCKED;
     }
     Tenant tenant = stream.tenant();
-    int mark = marks.find(stream.id(), message.getSourceId());
-    Failure rejection = sourceCheck.checkMessage(message, tenant, mark);
-    if (rejection == null
-        && mark != SourceMarks.NO_SLOT
-        && message.getSequence() <= marks.getSequence(mark)) {
+    byte[] sequenceRow = null;
+    Failure rejection;
+    boolean isDuplicate;
+    if (message.isSequenced()) {
+      sequenceRow = sequenceCheck.findRow(message);
+      if (sequenceRow == null) {
+        return Task.Progress.BLOCKED;
+      }
+      isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
+      rejection = isDuplicate ? null : sequenceCheck.checkMessage(message);
+    } else {
+      int mark = marks.find(stream.id(), message.getSourceId());
+      rejection = sourceCheck.checkMessage(message, tenant, mark);
+      isDuplicate =
+          rejection == null
+              && mark != SourceMarks.NO_SLOT
+              && message.getSequence() <= marks.getSequence(mark);
+    }
+    if (isDuplicate) {
       tenant.getMetrics().duplicates().add(1);
       addOutcome(batch, ordinal, Outcome.DUPLICATE, null);
       return Task.Progress.DONE;
@@ -183,7 +208,7 @@ final class Intake {
       reject(tenant, batch, ordinal, rejection);
       return Task.Progress.DONE;
     }
-    return runCallbacks(stream, batch, ordinal, task);
+    return runCallbacks(stream, batch, ordinal, sequenceRow, task);
   }
 
   private static Failure describeMissingModule(ActiveStream stream) {
@@ -194,23 +219,42 @@ final class Intake {
             .formatted(path, path));
   }
 
+  /** {@code sequenceRow} is null unless the message is sequenced. */
   private Task.Progress runCallbacks(
-      ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
     Execution execution = callbacks.startMessage(stream, key, payload);
     if (execution.isFinished()) {
-      logMessage(stream, batch, ordinal, execution);
+      logMessage(stream, batch, ordinal, sequenceRow, execution);
       return Task.Progress.DONE;
     }
     // The message stays first in its queue, from which it runs again if the execution is abandoned.
     WaitingMessage first = task == null ? enqueueMessage(stream, batch, ordinal) : task;
-    callbacks.suspend(stream, execution, () -> first.onExecutionFinished(stream, execution));
+    callbacks.suspend(
+        stream, execution, () -> first.onExecutionFinished(stream, sequenceRow, execution));
     return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
   }
 
-  private void logMessage(ActiveStream stream, SendBatch batch, int ordinal, Execution execution) {
+  private void logMessage(
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      Execution execution) {
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    leader.log().appendMessage(stream, message, execution);
+    if (sequenceRow == null) {
+      leader.log().appendMessage(stream, message, execution);
+    } else {
+      boolean isFirst = !Instances.exists(sequenceRow);
+      leader
+          .log()
+          .appendSequencedMessage(
+              stream, sequenceCheck.getDigest(), message.getSequence(), isFirst, execution);
+    }
     addOutcome(batch, ordinal, Outcome.APPLIED, null);
   }
 
@@ -266,17 +310,25 @@ final class Intake {
 
     /**
      * While it was suspended, the message may have timed out, or its source may have been fenced.
+     * Its key's sequences may have left memory, but only the tenant's own work changes them.
      */
-    void onExecutionFinished(ActiveStream stream, Execution execution) {
+    void onExecutionFinished(
+        ActiveStream stream, byte @Nullable [] sequenceRow, Execution execution) {
       if (hasOutcome) {
         return;
       }
       makeCurrent();
-      Failure rejection =
-          sourceCheck.checkMessage(message, tenant, marks.find(stream.id(), message.getSourceId()));
+      Failure rejection = null;
+      if (sequenceRow == null) {
+        int mark = marks.find(stream.id(), message.getSourceId());
+        rejection = sourceCheck.checkMessage(message, tenant, mark);
+      } else {
+        leader.state().getInstances().restore(sequenceRow);
+        sequenceCheck.computeDigest(message);
+      }
       if (rejection == null) {
         hasOutcome = true;
-        logMessage(stream, batch, ordinal, execution);
+        logMessage(stream, batch, ordinal, sequenceRow, execution);
       } else {
         fail(rejection);
       }
@@ -302,7 +354,7 @@ final class Intake {
         makeCurrent();
         ActiveStream stream = directory.find(message.getStreamId());
         if (stream != null) {
-          callbacks.requestInstances(stream, key);
+          requestRows(stream);
         }
       }
     }

@@ -127,6 +127,15 @@ final class LeaderLog {
     appendCheckpoints(stream, execution);
   }
 
+  /** Like {@link #appendMessage}, for a sequenced message whose key's row is in memory. */
+  void appendSequencedMessage(
+      ActiveStream stream, Slice digest, long sequence, boolean isFirst, Execution execution) {
+    apply(
+        openEntry()
+            .writeKeySequence(stream.tenant().getId(), stream.id(), digest, sequence, isFirst));
+    appendCheckpoints(stream, execution);
+  }
+
   /** Appends a change of an existing instance that runs no callback. */
   void appendInstanceChange(
       RecordType type, ActiveStream stream, int moduleId, Slice key, long generation, int version) {

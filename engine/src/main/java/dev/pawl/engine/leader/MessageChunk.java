@@ -5,6 +5,7 @@ import static dev.pawl.engine.state.Prefetcher.MESSAGE_COUNT;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Prefetcher;
+import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.protocol.MessageCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class MessageChunk {
   private final Prefetcher prefetcher;
   private final InstanceCache instances;
   private final StreamDirectory directory;
+  private final SequenceCheck sequenceCheck;
   private final Slice key = new Slice();
   private final List<SendBatch> batches = new ArrayList<>();
   private final List<byte[]> frames = new ArrayList<>();
@@ -44,6 +46,7 @@ final class MessageChunk {
     this.prefetcher = prefetcher;
     this.instances = instances;
     this.directory = directory;
+    sequenceCheck = new SequenceCheck(instances, directory);
   }
 
   /** Adds the message with {@code ordinal} in the frame of {@code batch}. */
@@ -58,7 +61,11 @@ final class MessageChunk {
     streamIds[count] = message.getStreamId();
     key.wrap(message.getArray(), message.getKeyOffset(), message.getKeyLength());
     keyHashes[count] = instances.computeKeyHash(key);
-    if (startsStream(count) || message.getSourceId() != lastSourceId) {
+    if (message.isSequenced()) {
+      prefetcher.addInstance(
+          instances.computeKeyHash(sequenceCheck.computeDigest(message)),
+          SequenceRows.getOwnerId(streamIds[count]));
+    } else if (startsStream(count) || message.getSourceId() != lastSourceId) {
       lastSourceId = message.getSourceId();
       prefetcher.addMark(streamIds[count], lastSourceId);
     }

@@ -109,6 +109,21 @@ public final class EntryWriter {
     }
   }
 
+  public LogRecord writeKeySequence(
+      int tenantId, int streamId, Slice digest, long sequence, boolean isFirst) {
+    int head =
+        RecordType.KEY_SEQUENCE.ordinal()
+            | getStreamFlag(tenantId, streamId)
+            | (isFirst ? RecordCursor.IS_FIRST_SEQUENCE : 0);
+    writeHead(head);
+    writeStream(head, tenantId, streamId);
+    writeEffects(digest.getArray(), digest.getLength());
+    records.writeVarint(sequence);
+    last.value = sequence;
+    last.isFirstSequence = isFirst;
+    return last;
+  }
+
   public LogRecord writeSubject(int tenantId, int streamId, Slice key, Slice input) {
     int head = RecordType.SUBJECT.ordinal() | getStreamFlag(tenantId, streamId);
     writeHead(head);

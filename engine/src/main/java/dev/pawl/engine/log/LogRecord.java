@@ -31,6 +31,7 @@ public class LogRecord {
   long callbackTimeMillis;
   int effectsOffset;
   int effectsLength;
+  boolean isFirstSequence;
 
   /** Sets the fields that a record may omit to their values at the start of an entry. */
   final void resetFields(EntryHeader header) {
@@ -58,6 +59,7 @@ public class LogRecord {
     callbackTimeMillis = other.callbackTimeMillis;
     effectsOffset = other.effectsOffset;
     effectsLength = other.effectsLength;
+    isFirstSequence = other.isFirstSequence;
   }
 
   /** Points {@code view} at the key of the last subject, in the record's {@code entry}. */
@@ -79,6 +81,13 @@ public class LogRecord {
       case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT -> true;
       default -> false;
     };
+  }
+
+  /**
+   * Returns whether a {@link RecordType#KEY_SEQUENCE} creates its row. Its effects are the digest.
+   */
+  public boolean isFirstSequence() {
+    return isFirstSequence;
   }
 
   public Callback getCallback() {

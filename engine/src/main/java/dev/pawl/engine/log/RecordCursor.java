@@ -20,6 +20,9 @@ public final class RecordCursor extends LogRecord {
   static final int SAME_MODULE = 1 << 5;
   static final int SAME_CALL = 1 << 6;
 
+  /** In the first byte of a key's sequence, which may also have {@link #SAME_STREAM}. */
+  static final int IS_FIRST_SEQUENCE = 1 << 6;
+
   /** In the first byte of any record but a mark. */
   static final int HAS_POSITION_STEP = 1 << 7;
 
@@ -69,6 +72,12 @@ public final class RecordCursor extends LogRecord {
       case DECIDE_CHANGE -> {
         id = reader.readLong();
         readEffects();
+      }
+      case KEY_SEQUENCE -> {
+        readStream(head);
+        isFirstSequence = (head & IS_FIRST_SEQUENCE) != 0;
+        readEffects();
+        value = reader.readVarint();
       }
       default -> {
         readStream(head);

@@ -76,5 +76,10 @@ public enum RecordType {
    * {@code id u64, effects}, unlike the others: remembers the result of the change with the nonce
    * {@code id}. The effects are its encoded failure, or empty.
    */
-  DECIDE_CHANGE
+  DECIDE_CHANGE,
+  /**
+   * {@code tenant, stream, digest of the key, sequence}: adds a sequence to those of a key, whose
+   * checkpoints follow. A flag tells whether it is the key's first.
+   */
+  KEY_SEQUENCE
 }

@@ -78,8 +78,12 @@ public final class InstanceCache implements RowKind {
   /** Starts to load the store's instances, as far as the budget has room. */
   @Override
   public void onLoaded() {
-    nonResidentCount = streams.getTotal().get(Resource.INSTANCES);
+    nonResidentCount = countRows(streams.getTotal());
     warmCache(Table.INSTANCES.getRange());
+  }
+
+  private static long countRows(ResourceUsage usage) {
+    return usage.get(Resource.INSTANCES) + usage.get(Resource.SEQUENCED_KEYS);
   }
 
   private void warmCache(KeyRange range) {
@@ -248,7 +252,7 @@ public final class InstanceCache implements RowKind {
   @Override
   public void dropModule(StreamState stream, int moduleId) {
     droppedModuleIds.add(moduleId);
-    droppedInstanceCount += streams.getModuleUsage(stream, moduleId).get(Resource.INSTANCES);
+    droppedInstanceCount += countRows(streams.getModuleUsage(stream, moduleId));
     replica.requestFlush();
   }
 

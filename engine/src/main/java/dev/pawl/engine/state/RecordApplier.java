@@ -18,6 +18,7 @@ public final class RecordApplier {
   private final SourceMarks marks;
   private final InstanceTable table;
   private final InstanceRecordApplier instanceApplier;
+  private final SequenceRows sequenceRows;
   private final Prefetcher prefetcher;
   private final RecordCursor entryCursor = new RecordCursor();
   private final Slice view = new Slice();
@@ -36,6 +37,7 @@ public final class RecordApplier {
     marks = state.getMarks();
     prefetcher = new Prefetcher(state);
     instanceApplier = new InstanceRecordApplier(state, replica);
+    sequenceRows = new SequenceRows(state);
     table = state.getInstances().getTable();
     Arrays.setAll(chunk, _ -> new LogRecord());
   }
@@ -67,12 +69,15 @@ public final class RecordApplier {
     int count = 0;
     while (count < chunk.length && entryCursor.advance()) {
       RecordType type = entryCursor.getType();
-      if (type == RecordType.SUBJECT) {
-        keyHash = table.computeKeyHash(entryCursor.getKey());
-      } else if (type == RecordType.CHECKPOINT) {
-        prefetcher.addInstance(keyHash, entryCursor.getModuleId());
-      } else if (type == RecordType.MARK) {
-        prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
+      switch (type) {
+        case SUBJECT -> keyHash = table.computeKeyHash(entryCursor.getKey());
+        case CHECKPOINT -> prefetcher.addInstance(keyHash, entryCursor.getModuleId());
+        case MARK -> prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
+        case KEY_SEQUENCE ->
+            prefetcher.addInstance(
+                table.computeKeyHash(entryCursor.getEffects()),
+                SequenceRows.getOwnerId(entryCursor.getStreamId()));
+        default -> {}
       }
       if (type != RecordType.SUBJECT || entryCursor.getPositionStep() != 0) {
         keyHashes[count] = keyHash;
@@ -92,6 +97,10 @@ public final class RecordApplier {
           && entryCursor.getGeneration() != Instances.NO_GENERATION) {
         areAllResident &=
             state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey()) != null;
+      } else if (entryCursor.getType() == RecordType.KEY_SEQUENCE
+          && !entryCursor.isFirstSequence()) {
+        int ownerId = SequenceRows.getOwnerId(entryCursor.getStreamId());
+        areAllResident &= state.getInstances().find(ownerId, entryCursor.getEffects()) != null;
       }
     }
     state.getInstances().startLoads();
@@ -122,6 +131,7 @@ public final class RecordApplier {
     state.position += record.getPositionStep();
     switch (record.getType()) {
       case MARK -> moveMark(record, record.getChecksum());
+      case KEY_SEQUENCE -> sequenceRows.apply(record, entry);
       case CLAIM_IDEMPOTENCY_KEY -> {
         if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {
           moveMark(record, 0);

@@ -65,7 +65,8 @@ final class Problems {
           NO_MODULE,
           CONFIRMATION_REQUIRED ->
           HttpResponseStatus.CONFLICT;
-      case CURSOR_EXPIRED, HISTORY_EXPIRED, HISTORY_DAMAGED -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, HISTORY_EXPIRED, HISTORY_DAMAGED, SEQUENCE_EXPIRED ->
+          HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case SOURCE_MISMATCH, CALLBACK_TRAPPED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
       case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;

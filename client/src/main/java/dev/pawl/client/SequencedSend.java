@@ -1,0 +1,74 @@
+package dev.pawl.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Sources;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One message of a {@link SequencedSource}. It stands in for the caller's callback while the
+ * message is pending, so that batches need no further field. The producer's lock guards it.
+ */
+final class SequencedSend implements SendCallback {
+  /** The messages of one key, whose order does not depend on that of other keys. */
+  static final class Key {
+    long lastSequence = Sources.NO_SEQUENCE;
+
+    /**
+     * Means nothing without a last sequence, but must then differ from {@link Sources#NO_EPOCH}.
+     */
+    long highestSequence;
+
+    int pendingCount;
+
+    /** Of the earliest message that failed. */
+    long failedOrdinal = Long.MAX_VALUE;
+
+    @Nullable Failure failure;
+
+    Failure describeForLaterMessage() {
+      Failure cause = requireNonNull(failure);
+      return Failure.of(
+          Retries.isIndefinite(cause.code()) ? ErrorCode.UNAVAILABLE : cause.code(),
+          "an earlier message of this key failed: " + cause.message());
+    }
+  }
+
+  final int streamId;
+  final long keyHash;
+  private final SequencedSource source;
+  private final SendCallback callback;
+
+  /** Rises in the order of sending, which a key's sequences need not. */
+  long ordinal;
+
+  /** Null until the message is appended to a chain. */
+  @Nullable Key key;
+
+  SequencedSend(SequencedSource source, int streamId, long keyHash, SendCallback callback) {
+    this.source = source;
+    this.streamId = streamId;
+    this.keyHash = keyHash;
+    this.callback = callback;
+  }
+
+  /** Returns this message's failure if an earlier message of its key has failed, or else null. */
+  @Nullable Failure findEarlierFailure() {
+    return key != null && key.failedOrdinal < ordinal ? key.describeForLaterMessage() : null;
+  }
+
+  /** Ends the message, and returns the caller's callback. */
+  SendCallback end(@Nullable Failure failure) {
+    if (key != null) {
+      source.onEnded(this, key, failure);
+    }
+    return callback;
+  }
+
+  @Override
+  public void onComplete(long tag, SendStatus status, @Nullable Failure failure) {
+    callback.onComplete(tag, status, failure);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.LogRecord;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.WireWriter;
+
+/**
+ * Keeps each key's {@link SequenceRanges} in the {@link InstanceCache}, which loads, flushes and
+ * evicts them like instances. A row has the layout of an instance: its module id is derived from
+ * the stream's id, its key is a 128-bit keyed hash of the message's key, and its state is the
+ * ranges.
+ */
+public final class SequenceRows {
+  public static final int DIGEST_BYTES = 2 * Long.BYTES;
+
+  /** Above the id of every module. */
+  private static final int OWNER_ID_FLAG = 1 << 30;
+
+  /** What a row counts toward the tenant's state besides its ranges. */
+  private static final int OVERHEAD_BYTES = 32;
+
+  private static final long GENERATION = 1;
+
+  private final Streams streams;
+  private final InstanceTable table;
+  private final InstanceCollector collector;
+  private final SequenceRanges ranges = new SequenceRanges();
+  private final WireWriter encoded = new WireWriter();
+  private final Slice digest = new Slice();
+
+  SequenceRows(PartitionState state) {
+    streams = state.getStreams();
+    table = state.getInstances().getTable();
+    collector = state.getInstances().getCollector();
+  }
+
+  /** Returns the id under which a stream's rows are kept, where an instance has its module's. */
+  public static int getOwnerId(int streamId) {
+    return OWNER_ID_FLAG | streamId;
+  }
+
+  public static boolean isOwnerId(int moduleId) {
+    return (moduleId & OWNER_ID_FLAG) != 0;
+  }
+
+  public static SequenceRanges decode(byte[] row, SequenceRanges ranges) {
+    return ranges.decode(row, Instances.getStateOffset(row), row.length);
+  }
+
+  /** Applies a {@link RecordType#KEY_SEQUENCE}. A row that exists must be in memory. */
+  void apply(LogRecord record, byte[] entry) {
+    int ownerId = getOwnerId(record.getStreamId());
+    int slot = table.find(ownerId, record.viewEffects(entry, digest));
+    if (slot == InstanceTable.NO_SLOT) {
+      slot = table.insert(Instances.createAbsent(ownerId, digest), 0);
+    }
+    collector.collectBeforeChange(slot);
+    byte[] row = table.get(slot);
+    boolean isNew = !Instances.exists(row);
+    if (isNew != record.isFirstSequence()) {
+      throw new IllegalStateException(
+          "sequence %d of stream %d has isFirstSequence=%s, unlike its key's row"
+              .formatted(record.getValue(), record.getStreamId(), record.isFirstSequence()));
+    }
+    decode(row, ranges).add(record.getValue());
+    encoded.truncate(0);
+    ranges.encode(encoded);
+
+    int oldSize = Instances.getStateSize(row);
+    if (encoded.getSize() != oldSize) {
+      row = Instances.resize(row, encoded.getSize(), 0);
+      Instances.setGeneration(row, GENERATION);
+      table.replace(slot, row);
+      ResourceUsage usage =
+          streams.getModuleUsage(streams.edit(record.getTenantId(), record.getStreamId()), ownerId);
+      usage.add(Resource.SEQUENCED_KEYS, isNew ? 1 : 0);
+      usage.add(Resource.STATE_BYTES, encoded.getSize() - oldSize + (isNew ? OVERHEAD_BYTES : 0));
+    }
+    System.arraycopy(encoded.getArray(), 0, row, Instances.getStateOffset(row), encoded.getSize());
+    collector.markDirty(row, Delta.getPages(0, Math.max(oldSize, encoded.getSize())));
+    table.setFlags(slot, InstanceTable.DIRTY | InstanceTable.REFERENCED);
+    table.clearFlags(slot, InstanceTable.EXPENDABLE);
+  }
+}

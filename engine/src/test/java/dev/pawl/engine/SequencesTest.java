@@ -1,0 +1,147 @@
+package dev.pawl.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Sources;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks messages that their key and sequence identify. */
+class SequencesTest {
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @Test
+  void backlogThatArrivesNewestFirstAppliesOnce() {
+    for (long sequence : new long[] {0, 9, 8, 7, Long.MAX_VALUE}) {
+      assertThat(fixture.sendSequenced("k", sequence, "append " + sequence % 10))
+          .isEqualTo("APPLIED");
+      assertThat(fixture.sendSequenced("k", sequence, "append x")).isEqualTo("DUPLICATE");
+    }
+    assertThat(fixture.sendSequenced("other", 8, "append y")).isEqualTo("APPLIED");
+    assertThat(fixture.sendSequenced("k", -1, "append x")).startsWith("INVALID_ARGUMENT");
+    assertThat(fixture.getState("k")).isEqualTo("09877");
+    assertThat(fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @Test
+  void sequencesOutliveTimeInstancesAndModules() {
+    fixture.sendSequenced("k", 1, "append a");
+    fixture.sendSequenced("k", 2, "trap once");
+    fixture.call(new ChangeInstance(1, "m", "k", Change.DELETE, null));
+    fixture.changeCatalog(catalog -> catalog.resetModule(1));
+    fixture.advanceMillis(2 * Sources.MARK_RETENTION_MILLIS);
+    fixture.flush();
+    fixture.restart();
+
+    assertThat(fixture.sendSequenced("k", 1, "append a")).isEqualTo("DUPLICATE");
+    assertThat(fixture.sendSequenced("k", 2, "trap once")).isEqualTo("DUPLICATE");
+    assertThat(fixture.getUsage().instanceCount()).isZero();
+  }
+
+  @Test
+  void messageWaitsForBothOfItsPredecessors() {
+    fixture.sendSequenced("k", 1, "append a");
+    long afterUnapplied = fixture.submitSequenced("k", 2, 2, 3, "append c");
+    long afterDuplicate = fixture.submitSequenced("k", 1, 2, 3, "append c");
+    assertThat(fixture.getOutcome(fixture.await(afterUnapplied))).startsWith("OUT_OF_ORDER");
+    assertThat(fixture.getOutcome(fixture.await(afterDuplicate))).startsWith("OUT_OF_ORDER");
+
+    fixture.sendSequenced("k", 2, "append b");
+    fixture.await(fixture.submitSequenced("k", 1, 2, 3, "append c"));
+    assertThat(fixture.getState("k")).isEqualTo("abc");
+  }
+
+  @Test
+  void sequenceInAMergedRangeIsRefused() {
+    for (int index = 0; index < Limits.MAX_SEQUENCE_RANGES_PER_KEY + 2; index++) {
+      fixture.sendSequenced("k", 10 + 2L * index, "size 1");
+    }
+    assertThat(fixture.sendSequenced("k", 11, "append x")).startsWith("SEQUENCE_EXPIRED");
+    assertThat(fixture.sendSequenced("k", 12, "append x")).startsWith("SEQUENCE_EXPIRED");
+    assertThat(fixture.sendSequenced("k", 3, "size 1")).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).hasSize(1);
+  }
+
+  @Test
+  void rowsCountAsStateAndLeaveWithTheirStream() {
+    fixture.changeCatalog(
+        catalog ->
+            catalog.setQuotas(
+                Quotas.DEFAULT.withLimits(
+                    List.of(
+                        new Quotas.Limit(Quotas.Kind.STATE_BYTES, 60),
+                        new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 0)))));
+    assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("APPLIED");
+    assertThat(fixture.sendSequenced("second-key", 1, "size 0")).isEqualTo("APPLIED");
+    assertThat(fixture.getUsage().stateBytes()).isEqualTo(2 * 34);
+    assertThat(fixture.sendSequenced("third-key", 1, "size 0")).startsWith("QUOTA_EXCEEDED");
+    assertThat(fixture.sendSequenced("first-key", 1, "size 0")).isEqualTo("DUPLICATE");
+    fixture.flush();
+    assertThat(listInstanceRowKeys()).hasSize(2).noneMatch(rowKey -> rowKey.contains("-key"));
+
+    fixture.changeCatalog(catalog -> catalog.removeStream(1));
+    fixture.advanceMillis(2_000);
+    assertThat(listInstanceRowKeys()).isEmpty();
+    assertThat(fixture.engine.getMetrics().getInstanceMemoryBytes().get()).isZero();
+  }
+
+  private List<String> listInstanceRowKeys() {
+    return fixture.replica.rows.keySet().stream()
+        .map(rowKey -> new String(rowKey, UTF_8))
+        .filter(rowKey -> rowKey.startsWith("i"))
+        .toList();
+  }
+
+  @Test
+  void rowMayBeEvictedDuringASuspendedCallback() {
+    PartitionFixture small = new PartitionFixture(1);
+    small.sendSequenced("k", 1, "append a");
+    long suspended = small.submitSequenced("k", -1, 0, 2, "append b; burn 1900000");
+    long repeat = small.submitSequenced("k", -1, 0, 2, "append b");
+    small.submitSequenced("other", -1, 0, 2, "append c");
+    small.runTurns(10);
+    assertThat(small.getOutcome(suspended)).isEqualTo("PENDING");
+
+    assertThat(small.getOutcome(small.await(repeat))).isEqualTo("DUPLICATE");
+    assertThat(small.sendSequenced("k", 1, "append a")).isEqualTo("DUPLICATE");
+    assertThat(small.getState("k")).isEqualTo("ab");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void agreesWithASetThroughEvictionsFlushesAndRestarts(long seed) {
+    Random random = new Random(seed);
+    PartitionFixture small = new PartitionFixture(seed == 1 ? 1 << 20 : 2_000);
+    Set<String> applied = new HashSet<>();
+    int undecidedCount = 0;
+    for (int step = 0; step < 6_000; step++) {
+      int keyIndex = random.nextInt(random.nextBoolean() ? 2 : 40);
+      // The ranges of key 0 take two pages.
+      long sequence = random.nextLong(400) * (keyIndex == 0 ? Long.MAX_VALUE / 400 : 1);
+      String identity = keyIndex + "/" + sequence;
+      String outcome = small.sendSequenced("k" + keyIndex, sequence, "size 1");
+      if (outcome.startsWith("SEQUENCE_EXPIRED")) {
+        undecidedCount++;
+      } else {
+        assertThat(outcome).as(identity).isEqualTo(applied.add(identity) ? "APPLIED" : "DUPLICATE");
+      }
+      if (random.nextInt(100) == 0) {
+        small.flush();
+      } else if (random.nextInt(100) == 0) {
+        small.restart();
+      }
+    }
+    assertThat(undecidedCount).isPositive();
+  }
+}
