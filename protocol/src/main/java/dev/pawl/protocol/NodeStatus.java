@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     answered are too few
  * @param highestHistoryEpoch the newest of any override or replica that the node knows
  * @param highestId the highest id of a catalog object, or floor of such ids, that the node knows
+ * @param isVolumeFull whether it refuses intake for lack of disk space
  * @param hasQuarantinedData whether it had damaged data set aside when it started
  * @param registeredAddress null, unless the node stays out of its cluster because that has this
  *     other address for it
@@ -40,6 +41,7 @@ public record NodeStatus(
     List<Wait> lossWaits,
     long highestHistoryEpoch,
     int highestId,
+    boolean isVolumeFull,
     boolean hasQuarantinedData,
     @Nullable String registeredAddress,
     List<Integer> givenUpNodeIds) {

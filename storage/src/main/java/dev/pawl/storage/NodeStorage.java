@@ -196,7 +196,8 @@ public final class NodeStorage implements Closeable {
     return recoveredGroupIds;
   }
 
-  boolean hasFreeSpace() {
+  /** See {@link Storage#hasFreeSpace}. */
+  public boolean hasFreeSpace() {
     return context.volume().hasFreeSpace();
   }
 

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -43,6 +44,7 @@ public final class StatusService {
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Supplier<ProcessUsage> processUsage;
+  private final BooleanSupplier hasFreeSpace;
   private final boolean hasQuarantinedData;
 
   public StatusService(
@@ -55,6 +57,7 @@ public final class StatusService {
       PartitionLoops loops,
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
+      BooleanSupplier hasFreeSpace,
       boolean hasQuarantinedData) {
     this.self = self;
     this.identities = identities;
@@ -65,6 +68,7 @@ public final class StatusService {
     this.loops = loops;
     this.peers = peers;
     this.processUsage = processUsage;
+    this.hasFreeSpace = hasFreeSpace;
     this.hasQuarantinedData = hasQuarantinedData;
   }
 
@@ -175,6 +179,7 @@ public final class StatusService {
         lossWaits,
         highestEpoch,
         Math.max(overrides.getIdFloor(), catalogCopy.getCatalog().getCounters().getHighestId()),
+        !hasFreeSpace.getAsBoolean(),
         hasQuarantinedData,
         identities.findRegisteredAddress(),
         overrides.getGivenUpNodeIds());

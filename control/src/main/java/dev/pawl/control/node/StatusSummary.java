@@ -89,6 +89,11 @@ final class StatusSummary {
           countPartitions(assignedIds),
           ProcessUsage.NONE);
     }
+    if (status.isVolumeFull()) {
+      problems.add(
+          "The volume of node %d is full, so it refuses messages. Remove data, or enlarge it."
+              .formatted(nodeId));
+    }
     Set<Integer> normalIds = new HashSet<>(status.groupIds());
     status.recoveringGroupIds().forEach(normalIds::remove);
     abnormalIds.removeAll(normalIds);

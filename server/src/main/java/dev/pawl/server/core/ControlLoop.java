@@ -131,6 +131,7 @@ final class ControlLoop implements NodeLoop {
             partitionLoops,
             peers,
             environment::getProcessUsage,
+            resources.storage()::hasFreeSpace,
             environment.hasQuarantinedData());
     nodeRequests =
         new NodeRequestRouter(

@@ -284,6 +284,9 @@ final class Api {
     if (node.findDefinitions() == null) {
       throw new PawlException(ErrorCode.NOT_INITIALIZED, "the node has no catalog yet");
     }
+    if (metrics.isVolumeFull()) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "the node's volume is full");
+    }
     if (!node.isCatalogCurrent()) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "the node has not caught up with the catalog");
     }

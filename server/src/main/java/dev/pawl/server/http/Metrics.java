@@ -190,6 +190,10 @@ final class Metrics {
         followers.stream().mapToLong(ReplicaStatus.Follower::lagEntryCount).max().orElse(0));
   }
 
+  boolean isVolumeFull() {
+    return !storage.hasFreeSpace();
+  }
+
   private static void writeStorage(StringBuilder text, StorageMetrics sample) {
     writeMetric(text, "fsyncs_total", "Commits of the write-ahead log", sample.fsyncCount());
     writeMetric(

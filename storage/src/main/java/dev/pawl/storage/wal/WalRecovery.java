@@ -56,7 +56,7 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
     return new WalRecovery(tail, segments, new ArrayList<>(newestFirst.reversed()));
   }
 
-  /** Makes durable the frames that were kept, and the deletion of unused files. */
+  /** Deletes unused files, and makes durable the frames that were kept. */
   void makeDurable(WalDirectory directory) throws IOException {
     long activeNumber = tail.header().segmentNumber();
     directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
