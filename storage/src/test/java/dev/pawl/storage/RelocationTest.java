@@ -31,6 +31,21 @@ class RelocationTest {
     checkEntries();
   }
 
+  /** A backlog of reads starts before the relocation, and outlasts the original segment. */
+  @Test
+  void readThatSpansARelocationReturnsItsEntry() {
+    createNode(1, 10);
+    List<List<LogEntry>> results = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      for (int readIndex = 0; readIndex < 100; readIndex++) {
+        node.getLog(STALLED_GROUP_ID).read(1, 1 << 20, results::add);
+      }
+      appendToBusyGroup();
+    }
+    node.waitUntil(() -> results.size() == 4000);
+    assertThat(results.stream().filter(List::isEmpty).count()).isZero();
+  }
+
   @Test
   void copiesThatExceedTheLogAreNotCopiedAgainOnAnIdleNode() {
     createNode(1, 20_000);

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** A {@link SimulatedDisk} with its own event queue and clock. */
-final class SimulatedNode extends TestNode implements Scheduler {
+public final class SimulatedNode extends TestNode implements Scheduler {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   /** Ends a test's operation after a failed I/O, as the node's exit would. */
@@ -36,7 +36,7 @@ final class SimulatedNode extends TestNode implements Scheduler {
   private Storage storage;
 
   /** The storage opens at its first use, in this and each later boot. */
-  SimulatedNode(long seed) {
+  public SimulatedNode(long seed) {
     disk = new SimulatedDisk(new SplittableRandom(seed), this);
     disk.setFatalErrorHandler(
         error -> {
@@ -44,7 +44,7 @@ final class SimulatedNode extends TestNode implements Scheduler {
         });
   }
 
-  SimulatedDisk getDisk() {
+  public SimulatedDisk getDisk() {
     return disk;
   }
 

@@ -1,4 +1,6 @@
 package dev.pawl.server.core;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +84,28 @@ class DiskDamageTest {
     cluster.events.runFor(SCRUB_MILLIS);
     assertThat(disk.getStorage().getMetrics().damagedFileCount()).isZero();
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(2);
+  }
+
+  /** The pairs put the damage on the leader of each group, and on both of its followers. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 3", "2, 3"})
+  void twoDamagedReplicasAreRebuiltFromTheThird(int firstNodeId, int secondNodeId) {
+    TestCluster cluster = createCluster(3);
+    List<Integer> damagedIds = List.of(firstNodeId, secondNodeId);
+    damagedIds.forEach(nodeId -> damageAllRuns(cluster.getDisk(nodeId)));
+
+    cluster.events.runFor(SCRUB_MILLIS + FLUSH_MILLIS);
+
+    for (int nodeId : damagedIds) {
+      SimulatedDisk disk = cluster.getDisk(nodeId);
+      assertThat(disk.getStorage().getMetrics().damagedFileCount()).isEqualTo(3);
+      cluster.kill(nodeId);
+      cluster.start(nodeId);
+      cluster.events.runFor(SCRUB_MILLIS);
+      assertThat(disk.getStorage().getMetrics().damagedFileCount()).isZero();
+    }
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
   }
 
   private static TestCluster createCluster(int nodeCount) {

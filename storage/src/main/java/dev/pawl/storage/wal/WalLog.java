@@ -92,23 +92,43 @@ final class WalLog implements GroupLog {
 
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    if (!contains(fromIndex)) {
+      wal.execute(() -> callback.accept(List.of()));
+      return;
+    }
+    long firstOrdinal = state.getOrdinal(fromIndex);
     WalReaders.ReadCallback onRead =
         new WalReaders.ReadCallback() {
           @Override
           public void onEntries(List<LogEntry> entries) {
-            wal.execute(() -> callback.accept(entries));
+            wal.execute(
+                () -> {
+                  if (!entries.isEmpty() || !tryRepeatRead()) {
+                    callback.accept(entries);
+                  }
+                });
           }
 
           @Override
           public void onDamage(long ordinal, DamagedDataException damage) {
-            wal.execute(() -> containDamage(ordinal, damage, callback));
+            wal.execute(
+                () -> {
+                  if (!tryRepeatRead()) {
+                    containDamage(ordinal, damage, callback);
+                  }
+                });
+          }
+
+          /** A {@link Relocation} may have moved the entry since this read began. */
+          private boolean tryRepeatRead() {
+            boolean hasMoved = contains(fromIndex) && state.getOrdinal(fromIndex) != firstOrdinal;
+            if (hasMoved) {
+              read(fromIndex, maxBytes, callback);
+            }
+            return hasMoved;
           }
         };
-    if (deleted || fromIndex <= getBaseIndex() || fromIndex > getLastIndex()) {
-      onRead.onEntries(List.of());
-    } else {
-      wal.copyGroup(groupId, group -> wal.getReaders().read(group, fromIndex, maxBytes, onRead));
-    }
+    wal.copyGroup(groupId, group -> wal.getReaders().read(group, fromIndex, maxBytes, onRead));
   }
 
   @Override
@@ -169,6 +189,10 @@ final class WalLog implements GroupLog {
 
   void setRelocatedBytes(long relocatedBytes) {
     this.relocatedBytes = relocatedBytes;
+  }
+
+  private boolean contains(long index) {
+    return !deleted && index > getBaseIndex() && index <= getLastIndex();
   }
 
   /** The state store covers a released entry, so the log can start after it. */
