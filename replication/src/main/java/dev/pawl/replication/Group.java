@@ -51,7 +51,7 @@ final class Group {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
-  private final RebuildPoll rebuildPoll = new RebuildPoll(this);
+  final RebuildPoll rebuildPoll = new RebuildPoll(this);
   private @Nullable Membership targetMembership;
   private int leaderId = Replica.NO_NODE;
   private int announcedLeaderId = Replica.NO_NODE;
@@ -380,7 +380,9 @@ final class Group {
     if (follower != null && follower.isFromRestartedLeader(envelope)) {
       election.onNodeLost(envelope.senderId());
     }
-    recovery.onPollRequest(envelope, request);
+    if (request.round() != RebuildPoll.ROUND || rebuildPoll.onPollRequest(envelope.senderId())) {
+      recovery.onPollRequest(envelope, request);
+    }
   }
 
   private void onLeaderMessage(Envelope envelope) {

@@ -148,6 +148,7 @@ final class Handover {
 
   private boolean isLessFit(Peer peer) {
     return isSlower(peer.syncDelayNanos, host.walSyncer.getDelayNanos())
+        || (group.rebuildPoll.isDamaged(peer.nodeId) && !group.store.hasLatentDamage())
         || peer.stallStatus.isWorseThan(host.scheduler.getStallStatus());
   }
 
