@@ -6,6 +6,7 @@ import dev.pawl.replication.Message.AppendRejected;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.KeepAliveResponse;
 import dev.pawl.replication.Message.RecoveryTarget;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.storage.LogEntry;
 
 /** Appends the entries of one term's leader to the log, and reports how far they are durable. */
@@ -21,6 +22,7 @@ final class Follower {
   private long confirmationRound;
   private long reportedIndex;
   private boolean hasReportedNormal;
+  private boolean hasReportedFull;
   private boolean isResponseDue;
   private boolean isIdle;
   private boolean isKeepAliveResponseDue;
@@ -62,6 +64,12 @@ final class Follower {
       isKeepAliveResponseDue = false;
       send(new KeepAliveResponse());
     }
+    boolean isFull = !group.host.storage.hasFreeSpace();
+    if (isFull || hasReportedFull) {
+      boolean isExhausted = group.host.storage.isSpaceExhausted();
+      send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes()));
+    }
+    hasReportedFull = isFull;
   }
 
   void onAppend(Envelope envelope, Append append) {

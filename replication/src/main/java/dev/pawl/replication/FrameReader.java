@@ -15,6 +15,7 @@ import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotChunk;
 import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.storage.KeyValue;
@@ -105,6 +106,8 @@ final class FrameReader {
       case FrameWriter.APPEND_REJECTED ->
           new AppendRejected(readNonNegative(), readPosition(), readPosition());
       case FrameWriter.KEEP_ALIVE -> new KeepAlive(readNonNegative());
+      case FrameWriter.VOLUME_STATUS ->
+          new VolumeStatus(fields.readBoolean(), fields.readBoolean(), readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->

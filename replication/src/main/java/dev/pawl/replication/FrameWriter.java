@@ -14,6 +14,7 @@ import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotChunk;
 import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.storage.KeyValue;
@@ -50,6 +51,7 @@ final class FrameWriter {
   static final int KEEP_ALIVE_RESPONSE = 11;
   static final int FETCH_REQUEST = 12;
   static final int FETCH_RESPONSE = 13;
+  static final int VOLUME_STATUS = 14;
 
   private static final int HEADER_BYTES = 23;
 
@@ -132,6 +134,12 @@ final class FrameWriter {
         rejected.committed().writeTo(fields);
       }
       case KeepAlive keepAlive -> fields.writeByte(KEEP_ALIVE).writeVarint(keepAlive.commitIndex());
+      case VolumeStatus status ->
+          fields
+              .writeByte(VOLUME_STATUS)
+              .writeBoolean(status.isFull())
+              .writeBoolean(status.isExhausted())
+              .writeVarint(status.storeBytes());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

@@ -13,6 +13,7 @@ import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotChunk;
 import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
 import dev.pawl.storage.LogEntry;
@@ -156,6 +157,7 @@ final class Group {
       case AppendAccepted _,
           AppendRejected _,
           KeepAliveResponse _,
+          VolumeStatus _,
           SnapshotResponse _,
           FetchResponse _ -> {
         if (leader != null && envelope.term() == getTerm()) {

@@ -34,6 +34,7 @@ final class Leader {
   private long uncommittedBytes;
   private long confirmationRound;
   private boolean isConfirmationDue;
+  private boolean hasQuorumWithSpace = true;
 
   /** The commit index at the last heartbeat, and at the one before. */
   private long recentCommitIndex;
@@ -72,7 +73,15 @@ final class Leader {
     return uncommittedBytes < host.config.windowBytes()
         && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
-        && host.storage.hasFreeSpace();
+        && host.storage.hasFreeSpace()
+        && hasQuorumWithSpace;
+  }
+
+  /** Returns whether entries commit without the followers that pass {@code isExcluded}. */
+  private boolean hasQuorumWithout(Predicate<Replicator> isExcluded) {
+    return log.getMembership()
+        .hasQuorum(
+            id -> matches(id, it -> it.isNormal() && it.isResponsive() && !isExcluded.test(it)));
   }
 
   EntryFetcher getFetcher() {
@@ -211,13 +220,20 @@ final class Leader {
     if (deferral != null) {
       deferral.process();
     }
+    boolean hasFullFollower = false;
     for (Replicator replicator : replicatorsByNodeId.values()) {
+      hasFullFollower |= replicator.isVolumeFull();
+      replicator.setPaused(
+          replicator.isVolumeExhausted()
+              && group.id != ReplicaHost.CATALOG_GROUP_ID
+              && hasQuorumWithout(Replicator::isVolumeExhausted));
       long lastIndex =
           deferral == null || handover.isInProgress()
               ? log.getLastIndex()
               : deferral.getLastSendableIndex(replicator);
       replicator.process(confirmationRound, lastIndex);
     }
+    hasQuorumWithSpace = !hasFullFollower || hasQuorumWithout(Replicator::isVolumeFull);
     fetcher.process();
   }
 

@@ -6,9 +6,11 @@ import dev.pawl.replication.Message.AppendRejected;
 import dev.pawl.replication.Message.KeepAlive;
 import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotResponse;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>probing: sends only heartbeats, until one shows where the logs match;
  *   <li>sending a snapshot, because the log no longer holds what the follower needs.
  * </ul>
+ *
+ * <p>A follower whose volume is exhausted is <i>paused</i> while the quorum does not need it: it
+ * stays in the probing state, and gets a snapshot only if that would free space.
  */
 final class Replicator {
   private static final System.Logger LOGGER = System.getLogger(Replicator.class.getName());
+  private static final double MAX_SHRUNK_FRACTION = 0.85;
+  private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final int nodeId;
   private final Group group;
@@ -36,6 +43,13 @@ final class Replicator {
   private long sentCommitIndex;
   private boolean isHeartbeatDue = true;
   private long lastResponseNanos;
+  private boolean isPaused;
+
+  /** The follower's last report, if that was of a full volume and has not expired. */
+  private @Nullable VolumeStatus fullVolume;
+
+  private long fullVolumeExpiryNanos;
+  private long nextShrinkNanos;
 
   // These describe one boot of the follower.
   private long bootId = Envelope.UNKNOWN_BOOT;
@@ -80,15 +94,28 @@ final class Replicator {
     return !isProbing && snapshotSender == null;
   }
 
+  boolean isVolumeFull() {
+    return fullVolume != null;
+  }
+
+  boolean isVolumeExhausted() {
+    return fullVolume != null && fullVolume.isExhausted();
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+  }
+
   /** Returns the last entry that need not stay in the cache for this follower. */
   long getUnneededIndex() {
-    return snapshotSender == null && isResponsive() ? nextIndex - 1 : Long.MAX_VALUE;
+    return snapshotSender == null && isResponsive() && !isPaused ? nextIndex - 1 : Long.MAX_VALUE;
   }
 
   /** Returns whether the follower needs nothing, and has been answering. */
   boolean isIdle(long confirmationRound) {
     return isStreaming()
         && isNormal
+        && fullVolume == null
         && matchIndex == log.getLastIndex()
         && sentCommitIndex == matchIndex
         && unappliedCount == 0
@@ -106,6 +133,9 @@ final class Replicator {
 
   void onHeartbeatInterval() {
     isHeartbeatDue = true;
+    if (host.getNowNanos() >= fullVolumeExpiryNanos) {
+      fullVolume = null;
+    }
     if (!isProbing && !isResponsive()) {
       startProbe(nextIndex);
     }
@@ -127,6 +157,8 @@ final class Replicator {
       onAccepted(accepted);
     } else if (envelope.message() instanceof AppendRejected rejected) {
       onRejected(rejected);
+    } else if (envelope.message() instanceof VolumeStatus report) {
+      onVolumeStatus(report);
     } else if (envelope.message() instanceof SnapshotResponse response && snapshotSender != null) {
       snapshotSender.onResponse(response);
     }
@@ -144,6 +176,9 @@ final class Replicator {
       if (snapshotSender.isFinished()) {
         startProbe(log.getLastIndex() + 1);
       }
+    }
+    if (isPaused && isStreaming()) {
+      startProbe(nextIndex);
     }
     boolean hasMore = isStreaming();
     while (hasMore && nextIndex <= lastIndex && window.hasRoom()) {
@@ -192,14 +227,14 @@ final class Replicator {
     confirmedRound = Math.max(confirmedRound, accepted.confirmationRound());
     isNormal |= accepted.isNormal();
     window.removeThrough(matchIndex);
-    if (isProbing && accepted.verifiedIndex() >= nextIndex - 1) {
+    if (isProbing && !isPaused && accepted.verifiedIndex() >= nextIndex - 1) {
       isProbing = false;
       nextIndex = accepted.verifiedIndex() + 1;
     }
   }
 
   private void onRejected(AppendRejected rejected) {
-    if (rejected.probeId() != probeId || snapshotSender != null) {
+    if (rejected.probeId() != probeId || snapshotSender != null || isPaused) {
       return;
     }
     long index = log.findPossibleMatch(rejected.hint());
@@ -209,6 +244,20 @@ final class Replicator {
       startSnapshot(false);
     } else {
       startProbe(index + 1);
+    }
+  }
+
+  /** A paused follower misses deletions, so a snapshot replaces its rows once they have shrunk. */
+  private void onVolumeStatus(VolumeStatus report) {
+    fullVolume = report.isFull() ? report : null;
+    fullVolumeExpiryNanos = host.getNowNanos() + host.electionTimeoutNanos;
+    if (isPaused
+        && snapshotSender == null
+        && host.getNowNanos() >= nextShrinkNanos
+        && log.getStoredCut().position().index() > matchIndex
+        && group.store.getSizeBytes() < MAX_SHRUNK_FRACTION * report.storeBytes()) {
+      nextShrinkNanos = host.getNowNanos() + SHRINK_INTERVAL_NANOS;
+      startSnapshot(false);
     }
   }
 

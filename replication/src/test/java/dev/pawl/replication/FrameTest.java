@@ -17,6 +17,7 @@ import dev.pawl.replication.Message.RecoveryTarget;
 import dev.pawl.replication.Message.SnapshotChunk;
 import dev.pawl.replication.Message.SnapshotResponse;
 import dev.pawl.replication.Message.TimeoutNow;
+import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VotePhase;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
@@ -53,6 +54,7 @@ class FrameTest {
           new AppendRejected(10, POSITION, new LogPosition(2, 11)),
           new KeepAlive(16),
           new KeepAliveResponse(),
+          new VolumeStatus(true, false, 18),
           new TimeoutNow(),
           new FetchRequest(List.of(POSITION)),
           new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),

@@ -58,6 +58,11 @@ final class LoopStorage implements Storage {
   }
 
   @Override
+  public boolean isSpaceExhausted() {
+    return node.isSpaceExhausted();
+  }
+
+  @Override
   public void setOwner(long clusterId, int nodeId) {
     node.setOwner(clusterId, nodeId);
   }

@@ -196,6 +196,10 @@ public final class NodeStorage implements Closeable {
     return recoveredGroupIds;
   }
 
+  boolean isSpaceExhausted() {
+    return context.volume().isSpaceExhausted();
+  }
+
   /** See {@link Storage#hasFreeSpace}. */
   public boolean hasFreeSpace() {
     return context.volume().hasFreeSpace();

@@ -16,6 +16,9 @@ public interface SnapshotStore extends StoreReader {
   /** Makes earlier writes durable soon, instead of when the store would choose to. */
   void requestSync();
 
+  /** Returns the size of the stored rows, with the garbage that no merge has removed yet. */
+  long getSizeBytes();
+
   /** Returns whether some rows are damaged that no read has needed yet. */
   boolean hasLatentDamage();
 

@@ -33,6 +33,9 @@ public interface Storage {
   /** Returns whether the volume has room for new intake. */
   boolean hasFreeSpace();
 
+  /** Returns whether the volume has so little room that the rest must be kept for deletions. */
+  boolean isSpaceExhausted();
+
   /**
    * Binds the node's files to it, so that no other node starts on them. Call it in each boot, once
    * the node's membership of that cluster is durable.

@@ -91,7 +91,7 @@ final class StatusSummary {
     }
     if (status.isVolumeFull()) {
       problems.add(
-          "The volume of node %d is full, so it refuses messages. Remove data, or enlarge it."
+          "The volume of node %d is full. Remove data, or enlarge it. Partitions refuse messages while most of their replicas are on full volumes."
               .formatted(nodeId));
     }
     Set<Integer> normalIds = new HashSet<>(status.groupIds());

@@ -46,6 +46,11 @@ public final class Volume {
     return getFreeBytesAfterFlushes() > getReserveBytes();
   }
 
+  /** Returns whether half of the reserve is used, so that replication must leave the rest. */
+  public boolean isSpaceExhausted() {
+    return getFreeBytesAfterFlushes() < getReserveBytes() / 2;
+  }
+
   /** Returns how many bytes of history to delete early, because others share the volume. */
   public long getHistoryDeficitBytes() {
     return Math.clamp(totalBytes / 5, 3 * getReserveBytes(), MAX_HEADROOM_BYTES)

@@ -77,6 +77,11 @@ final class GroupStore implements SnapshotStore {
   }
 
   @Override
+  public long getSizeBytes() {
+    return group.getRuns().stream().mapToLong(Run::getSizeBytes).sum();
+  }
+
+  @Override
   public boolean hasLatentDamage() {
     return group.findLatentDamage() != null;
   }
@@ -153,15 +158,19 @@ final class GroupStore implements SnapshotStore {
     private final WireWriter encodedRow = new WireWriter();
     private final Row row = new Row();
     private byte @Nullable [] lastKey;
+    private long stagedBytes;
     private boolean isFinished;
 
     @Override
     public void writeChunk(List<KeyValue> chunk, Runnable onWritten) {
       checkNotFinished();
       List<KeyValue> ownedChunk = List.copyOf(chunk);
+      stagedBytes +=
+          chunk.stream().mapToLong(it -> (long) it.key().length + it.value().length).sum();
+      long runBytes = stagedBytes;
       executor.submitWhenReady(
           Pool.WRITE,
-          () -> group.isAbandoned() || files.hasBulkSpace(),
+          () -> group.isAbandoned() || files.canExtendRun(runBytes),
           () -> {
             for (KeyValue next : ownedChunk) {
               addRow(next.key(), next.value());

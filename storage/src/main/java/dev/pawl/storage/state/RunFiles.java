@@ -205,8 +205,9 @@ final class RunFiles {
     return Math.max(SMALL_RUN_BYTES, volume.getBulkWriteBytes());
   }
 
-  boolean hasBulkSpace() throws IOException {
-    return getMaxRunBytes() > SMALL_RUN_BYTES;
+  /** Returns whether a run whose final size is unknown may grow to {@code runBytes}. */
+  boolean canExtendRun(long runBytes) throws IOException {
+    return runBytes <= SMALL_RUN_BYTES || getMaxRunBytes() > SMALL_RUN_BYTES;
   }
 
   boolean isSpaceLow() {

@@ -187,6 +187,11 @@ final class DurabilityMonitor {
     }
 
     @Override
+    public boolean isSpaceExhausted() {
+      return storage.isSpaceExhausted();
+    }
+
+    @Override
     public void setOwner(long clusterId, int ownerId) {
       storage.setOwner(clusterId, ownerId);
     }
