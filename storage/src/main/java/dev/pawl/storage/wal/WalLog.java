@@ -119,7 +119,7 @@ final class WalLog implements GroupLog {
                 });
           }
 
-          /** A {@link Relocation} may have moved the entry since this read began. */
+          // A relocation may have moved the entry since this read began.
           private boolean tryRepeatRead() {
             boolean hasMoved = contains(fromIndex) && state.getOrdinal(fromIndex) != firstOrdinal;
             if (hasMoved) {
