@@ -2,6 +2,7 @@
 
 use json_guests::{emit_alert, read_state, update_digest, write_state};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// The corners, as latitude and longitude.
 const SERVICE_AREA: [(f64, f64); 6] = [
@@ -41,7 +42,11 @@ fn is_in_service_area(lat: f64, lon: f64) -> bool {
 }
 
 fn check_position() {
-    let report: Report = serde_json::from_slice(&pawl::read_input()).expect("invalid report");
+    let message: Value = serde_json::from_slice(&pawl::read_input()).expect("invalid JSON");
+    if message.get("lat").is_none() {
+        return; // The device has no position fix.
+    }
+    let report = Report::deserialize(&message).expect("invalid report");
     let mut state: State = read_state()
         .map(|bytes| serde_json::from_slice(&bytes).expect("invalid state"))
         .unwrap_or_default();

@@ -1,7 +1,10 @@
-//! Summarizes a trip when the ignition goes off. A derived struct as input, and a `bincode` state.
+//! Summarizes a trip when the ignition goes off. A derived struct with a map of further fields as
+//! input, and a `bincode` state.
 
 use json_guests::{emit_alert, read_state, update_digest, write_state};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::collections::HashMap;
 
 #[derive(Deserialize)]
 struct Report {
@@ -12,6 +15,9 @@ struct Report {
     odometer_m: i64,
     ignition: bool,
     sent_at: i64,
+    /// Fields that only some devices send.
+    #[serde(flatten)]
+    extra: HashMap<String, Value>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +46,9 @@ pawl::export_callbacks! {
 
 fn track_trip() {
     let report: Report = serde_json::from_slice(&pawl::read_input()).expect("invalid report");
+    if let Some(code) = report.extra.get("fault_code") {
+        pawl::log(&format!("fault code {code}"));
+    }
     let mut state: State = read_state()
         .map(|bytes| bincode::deserialize(&bytes).expect("invalid state"))
         .unwrap_or_default();
