@@ -51,7 +51,9 @@ final class DispatchLoop {
   static void run(Machine machine) {
     final Unsafe u = Machine.UNSAFE; // A local takes less bytecode than a field.
     final long[] code = machine.code;
-    final long frame = machine.frame;
+    // Equals machine.frame. C2 needs no sign extension for an operand if its address has a
+    // constant.
+    final long frame = ((machine.frame - 1) & -Long.BYTES) + Long.BYTES;
     final byte[] memory = machine.memory.getBytes();
     final boolean[] isMapped = machine.memory.getMappedFlags();
     final long size = machine.memory.getSizeBytes();

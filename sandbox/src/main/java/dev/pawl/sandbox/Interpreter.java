@@ -5,17 +5,20 @@ import static dev.pawl.sandbox.Instruction.getA;
 import static dev.pawl.sandbox.Instruction.getB;
 import static dev.pawl.sandbox.Instruction.getC;
 import static dev.pawl.sandbox.Instruction.getD;
+import static dev.pawl.sandbox.Machine.UNSAFE;
 import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 
 import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.util.Arrays;
+import jdk.internal.misc.Unsafe;
 import org.jspecify.annotations.Nullable;
 
 /** Runs callbacks on one thread: drives {@link DispatchLoop} and executes what it leaves. */
 final class Interpreter implements GuestExecutor {
   static final int MAX_CALL_DEPTH = 1024;
 
+  private static final int ARGUMENTS_PER_WORD = 4;
   private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
@@ -104,7 +107,7 @@ final class Interpreter implements GuestExecutor {
 
   /** Sets a parameter of the next {@link #invoke}. */
   void setArgument(int index, long value) {
-    Machine.UNSAFE.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
+    UNSAFE.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
   }
 
   /** Returns a result of the last {@link #invoke}. */
@@ -167,18 +170,24 @@ final class Interpreter implements GuestExecutor {
       } else {
         DispatchLoop.run(machine);
       }
-      machine.charge(0);
       long word = machine.code[machine.pc - 1];
-      switch (Instruction.getOp(word)) {
+      int op = Instruction.getOp(word);
+      // Neither has a visible effect, so a later check of the fuel gives the same result.
+      if (op == Op.CALL) {
+        callFunction(word, module.getFunctionEntry((int) machine.code[machine.pc]));
+        continue;
+      }
+      if (op == Op.RETURN && callDepth > 0) {
+        returnToCaller(word);
+        continue;
+      }
+      machine.charge(0);
+      switch (op) {
         case Op.CALL_HOST -> HostCalls.execute(machine, word, host);
-        case Op.CALL -> callFunction(word, module.getFunctionEntry((int) machine.code[machine.pc]));
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
-          if (callDepth == 0) {
-            prefetcher.onEnd();
-            return true;
-          }
-          returnToCaller(word);
+          prefetcher.onEnd();
+          return true;
         }
         case Op.MEMORY_SIZE, Op.MEMORY_GROW, Op.MEMORY_COPY, Op.MEMORY_FILL, Op.MEMORY_INIT ->
             BulkMemory.execute(machine, module, word);
@@ -237,16 +246,24 @@ final class Interpreter implements GuestExecutor {
     long[] code = machine.code;
     long callerFrame = machine.frame;
     int argumentCount = getD(word);
-    callPcs[callDepth] = machine.pc - 1;
+    int pc = machine.pc;
+    callPcs[callDepth] = pc - 1;
     callerFrames[callDepth++] = callerFrame;
     // The callee's lowest constant goes in the caller's first free register.
     int lowestConstant = FIRST_LOCAL - FunctionHeader.getConstantCount(code[entry]);
-    machine.setFrame(callerFrame + (getB(word) - lowestConstant) * 8L);
-    for (int i = 0; i < argumentCount; i++) {
-      int source = (char) (code[machine.pc + 1 + (i >> 2)] >>> (16 * (i & 3)));
-      machine.setRegister(FIRST_LOCAL + i, Machine.UNSAFE.getLong(callerFrame + source * 8L));
+    long frame = callerFrame + (getB(word) - lowestConstant) * 8L;
+    machine.setFrame(frame);
+    // Whole words, since a loop of varying length is mispredicted. The surplus goes to locals that
+    // are cleared next, or to temporaries.
+    for (long i = 0; i < argumentCount; i += ARGUMENTS_PER_WORD) {
+      long sources = code[++pc];
+      long target = frame + (FIRST_LOCAL + i) * 8;
+      UNSAFE.putLong(target, UNSAFE.getLong(callerFrame + (sources & 0xFFFF) * 8));
+      UNSAFE.putLong(target + 8, UNSAFE.getLong(callerFrame + (sources >>> 16 & 0xFFFF) * 8));
+      UNSAFE.putLong(target + 16, UNSAFE.getLong(callerFrame + (sources >>> 32 & 0xFFFF) * 8));
+      UNSAFE.putLong(target + 24, UNSAFE.getLong(callerFrame + (sources >>> 48) * 8));
     }
-    machine.charge(CALL_WORDS + argumentCount / 2);
+    machine.horizon -= CALL_WORDS + argumentCount / 2;
     enterFunction(entry);
   }
 
@@ -257,12 +274,14 @@ final class Interpreter implements GuestExecutor {
     int constantCount = FunctionHeader.getConstantCount(header);
     int localCount = FunctionHeader.getLocalCount(header);
     machine.chargeBytes((long) (constantCount + localCount) * Long.BYTES);
-    for (int i = 0; i < constantCount; i++) {
-      machine.setRegister(FIRST_LOCAL - constantCount + i, code[entry + 1 + i]);
-    }
-    for (int i = FunctionHeader.getParameterCount(header); i < localCount; i++) {
-      machine.setRegister(FIRST_LOCAL + i, 0);
-    }
+    UNSAFE.copyMemory(
+        code,
+        Unsafe.ARRAY_LONG_BASE_OFFSET + (entry + 1) * 8L,
+        null,
+        machine.frame + (FIRST_LOCAL - constantCount) * 8L,
+        constantCount * 8L);
+    machine.clearRegisters(
+        FIRST_LOCAL + FunctionHeader.getParameterCount(header), FIRST_LOCAL + localCount);
     machine.jump(entry + 1 + constantCount);
     if (prefetcher.isSampling()) {
       prefetcher.addToSample(entry, machine.pc);
@@ -275,10 +294,12 @@ final class Interpreter implements GuestExecutor {
     long results = machine.frame + getB(word) * 8L;
     int resultCount = getD(word);
     machine.frame = callerFrames[callDepth];
-    for (int i = 0; i < resultCount; i++) {
-      machine.setRegister(getA(call) + i, Machine.UNSAFE.getLong(results + i * 8L));
+    if (resultCount == 1) {
+      machine.setRegister(getA(call), UNSAFE.getLong(results));
+    } else if (resultCount > 1) {
+      UNSAFE.copyMemory(results, machine.frame + getA(call) * 8L, resultCount * 8L);
     }
-    machine.charge(resultCount / 2);
+    machine.horizon -= resultCount / 2;
     machine.jump(callPc + 2 + (getD(call) + 3) / 4);
   }
 }

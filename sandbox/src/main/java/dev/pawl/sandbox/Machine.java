@@ -27,6 +27,9 @@ final class Machine {
   private static final int STACK_BYTES = 1 << 20;
   private static final int FRAME_BYTES = Instruction.REGISTER_COUNT * Long.BYTES;
 
+  /** How far beyond its last local the setup of a frame may write. */
+  private static final int SURPLUS_BYTES = 64;
+
   /**
    * Off the heap, so that a register is one indexed operand. A whole frame fits after the highest
    * permitted {@link #frame}, so no register number can address anything outside the stack.
@@ -49,7 +52,7 @@ final class Machine {
   long frame;
 
   Machine(Arena arena) {
-    stack = arena.allocate(STACK_BYTES + FRAME_BYTES, 64);
+    stack = arena.allocate(STACK_BYTES + FRAME_BYTES + SURPLUS_BYTES, 64);
   }
 
   long getStackAddress() {
@@ -69,6 +72,23 @@ final class Machine {
 
   void setRegister(int register, long value) {
     UNSAFE.putLong(frame + register * 8L, value);
+  }
+
+  /** Clears the registers from {@code start} up to {@code end}, and up to eight after them. */
+  void clearRegisters(int start, int end) {
+    long address = frame + start * 8L;
+    long endAddress = frame + end * 8L;
+    do {
+      UNSAFE.putLong(address, 0);
+      UNSAFE.putLong(address + 8, 0);
+      UNSAFE.putLong(address + 16, 0);
+      UNSAFE.putLong(address + 24, 0);
+      UNSAFE.putLong(address + 32, 0);
+      UNSAFE.putLong(address + 40, 0);
+      UNSAFE.putLong(address + 48, 0);
+      UNSAFE.putLong(address + 56, 0);
+      address += SURPLUS_BYTES;
+    } while (address < endAddress);
   }
 
   void jump(int target) {
