@@ -3,9 +3,7 @@
 **Problem.** Serve HTTP from a node's own process without a second authorization path, without blocking its network threads, and without letting
 a caller exhaust its heap, which ends the process.
 
-**Forwarding.** Each request goes through the Java client with the caller's token. That costs a loopback hop, and threads and connections per
-token, so a node caches 128 clients and closes idle ones. One shared operator client would be cheaper for thousands of active tokens, but it would
-need its own copy of every permission check. It was not built.
+**Forwarding.** At first each request went through a Java client with the caller's token, of which a node cached 128. [One client for all tokens](http-gateway.md) replaced them.
 
 **Threads.** Each connection has a virtual thread that pulls from a Netty channel with automatic reads off. Netty's `HttpObjectAggregator` was ruled
 out because it buffers a whole body before the token is checked.

@@ -49,6 +49,9 @@ final class Chain {
    */
   @Nullable UnappliedSequences unapplied;
 
+  /** See {@link ChainPool}. */
+  @Nullable Chain nextIdle;
+
   private long lastUnknownSequence = Sources.NO_SEQUENCE;
 
   Chain(Source source, int partition, long sourceId, long lastSequence) {

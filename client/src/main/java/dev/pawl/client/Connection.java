@@ -20,6 +20,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -117,10 +118,16 @@ final class Connection {
   /**
    * Queues a copy of a request for the next {@link #flush}. Returns false, with no effect, if the
    * connection is closed.
+   *
+   * @param tokenIds those of the request's {@link Delegation}s
    */
-  synchronized boolean enqueue(int type, int groupId, WireWriter body, Handler handler) {
+  synchronized boolean enqueue(
+      int type, int groupId, Set<String> tokenIds, WireWriter body, Handler handler) {
     if (closeCause != null) {
       return false;
+    }
+    if (!tokenIds.isEmpty()) {
+      queueFrame(Frames.encodeDelegation(tokenIds));
     }
     handlersByRequestId.put(++lastRequestId, handler);
     queued.writeInt(Frames.HEADER_BYTES + body.getSize());
@@ -208,7 +215,10 @@ final class Connection {
   }
 
   private synchronized void queueUntracked(NodeRequest<?> request) {
-    byte[] frame = Frames.encodeCall(UNTRACKED_REQUEST_ID, Frames.NO_GROUP, request);
+    queueFrame(Frames.encodeCall(UNTRACKED_REQUEST_ID, Frames.NO_GROUP, request));
+  }
+
+  private void queueFrame(byte[] frame) {
     queued.writeInt(frame.length).writeRaw(frame, 0, frame.length);
   }
 

@@ -16,8 +16,8 @@ public final class EphemeralSource extends Source {
   /** An idle chain is renewed early enough for its next message's retries to find the mark. */
   private static final long MAX_IDLE_MILLIS = Sources.EPHEMERAL_RETENTION_MILLIS / 4;
 
-  /** The sequence of the current batch's first message. A single send is a batch of one. */
-  private long batchStartSequence;
+  /** The index of a batch's first message on a chain. A single send is a batch of one. */
+  static final long FIRST_OF_BATCH = 0;
 
   EphemeralSource(Sender sender, int streamId) {
     super(sender, streamId);
@@ -72,12 +72,9 @@ public final class EphemeralSource extends Source {
       SendCallback callback,
       long tag) {
     long sequence = sender.createSequence();
-    if (indexInBatch == 0) {
-      batchStartSequence = sequence;
-    }
     Chain.Fault fault = chain.fault;
     if (fault != null) {
-      if (!chain.isDrained() || fault.sequence() >= batchStartSequence) {
+      if (!chain.isDrained() || indexInBatch != FIRST_OF_BATCH) {
         sender.complete(callback, tag, SendStatus.REJECTED, fault.describeForLaterMessage());
         return;
       }

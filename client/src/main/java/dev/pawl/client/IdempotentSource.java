@@ -10,7 +10,6 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +48,10 @@ final class IdempotentSource extends Source {
             + Math.min(sender.getDeliveryTimeout().toMillis(), MAX_CLAIM_TIMEOUT_MILLIS);
   }
 
-  /** Waits until the key is claimed, and then submits the messages. */
+  /** Waits until the key is claimed, and then submits the messages, numbered by their indexes. */
   CompletableFuture<List<SendResult>> sendBatch(PawlClient client) {
+    BatchCallback callback = new BatchCallback(messages.size(), client.findDelegation());
+    int submittedCount = 0;
     int partition = sender.getPartitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
     var claim = new ClaimIdempotencyKey(streamId, Sources.getEphemeralId(idempotencyKey), digest);
     try {
@@ -60,11 +61,15 @@ final class IdempotentSource extends Source {
             sender.getEpochs()::fetch,
             Sources.EPHEMERAL_RETENTION_MILLIS + Sources.EXPIRY_MARGIN_MILLIS);
       }
+      for (; submittedCount < messages.size(); submittedCount++) {
+        Message message = messages.get(submittedCount);
+        sender.submit(
+            this, submittedCount, 0, message, callback, submittedCount, /* mayBlock= */ true);
+      }
     } catch (PawlException e) {
-      return CompletableFuture.completedFuture(
-          Collections.nCopies(messages.size(), SendResult.ofUnsent(e)));
+      callback.rejectUnsent(submittedCount, e);
     }
-    return submitBatch(messages);
+    return callback.getFuture();
   }
 
   @Override

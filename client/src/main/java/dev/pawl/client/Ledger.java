@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ final class Ledger {
   private final Set<Chain> backloggedChains = new LinkedHashSet<>();
   private Completions completions = new Completions();
   private long pendingBytes;
+
+  /** Only a gateway's producer pays for {@link #collectTokenIds}. Set without the lock. */
+  private volatile boolean hasDelegations;
 
   Ledger(ProducerOptions options) {
     this.options = options;
@@ -76,6 +80,37 @@ final class Ledger {
     chain.markedAtMillis = nowMillis;
     release(chain, batch.getLength(index));
     complete(batch.getCallback(index), batch.getTag(index), status, null);
+  }
+
+  void enableDelegations() {
+    if (!hasDelegations) {
+      hasDelegations = true;
+    }
+  }
+
+  /** Returns the tokens for which a batch is sent, after failing the messages of revoked ones. */
+  Set<String> collectTokenIds(Batch batch) {
+    if (!hasDelegations) {
+      return Set.of();
+    }
+    Set<String> tokenIds = new HashSet<>();
+    for (int index = 0; index < batch.getSize(); index++) {
+      Delegation delegation =
+          batch.getCallback(index) instanceof BatchCallback callback
+              ? callback.getDelegation()
+              : null;
+      if (delegation == null
+          || !batch.isPending(index)
+          || tokenIds.contains(delegation.getTokenId())) {
+        continue;
+      }
+      if (delegation.isRevoked()) {
+        fail(batch.detach(index), Retries.REVOKED);
+      } else {
+        tokenIds.add(delegation.getTokenId());
+      }
+    }
+    return tokenIds;
   }
 
   /** Handles the refusal of one message: it waits in its chain's backlog, or fails. */

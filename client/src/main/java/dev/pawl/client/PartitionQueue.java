@@ -130,9 +130,12 @@ final class PartitionQueue {
       return nowMillis + SLOW_NODE_INTERVAL_MILLIS;
     }
     dequeueOldest();
-    if (connection == null) {
+    Set<String> tokenIds = ledger.collectTokenIds(batch);
+    if (batch.getPendingCount() == 0) {
+      pool.release(batch);
+    } else if (connection == null) {
       requeueOrFail(batch, requireNonNull(route.failure()), round, nowMillis);
-    } else if (startFlight(batch, route, connection, nowMillis)) {
+    } else if (startFlight(batch, tokenIds, route, connection, nowMillis)) {
       unflushed.add(connection);
     } else {
       requeueOrFail(
@@ -182,10 +185,14 @@ final class PartitionQueue {
   }
 
   private boolean startFlight(
-      Batch batch, Router.Route route, Connection connection, long nowMillis) {
+      Batch batch,
+      Set<String> tokenIds,
+      Router.Route route,
+      Connection connection,
+      long nowMillis) {
     batch.prepareFrame();
     Flight flight = new Flight(batch, route);
-    if (!connection.enqueue(Frames.SEND, partition, batch.getBody(), flight)) {
+    if (!connection.enqueue(Frames.SEND, partition, tokenIds, batch.getBody(), flight)) {
       return false;
     }
     flights.add(flight);

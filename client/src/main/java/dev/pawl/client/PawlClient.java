@@ -16,8 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a Pawl cluster, and the factory of producers and consumers. Thread-safe: one
@@ -38,20 +40,39 @@ public final class PawlClient implements AutoCloseable {
   private final Duration timeout;
   private final Router router;
   private final StreamFinder streamFinder;
-  private final ClusterBinding binding = new ClusterBinding();
-  private final SourceEpochs sourceEpochs = new SourceEpochs(this);
-  private final Scheduler scheduler = new Scheduler();
-  private final Set<Call<?>> activeCalls = ConcurrentHashMap.newKeySet();
-  private volatile boolean isClosed;
+  private final ClusterBinding binding;
+  private final SourceEpochs sourceEpochs;
+  private final Scheduler scheduler;
+  private final Set<Call<?>> activeCalls;
+  private final AtomicBoolean isClosed;
+  private final @Nullable Delegation delegation;
 
   private PawlClient(ClientOptions options, boolean requiresCluster) {
     timeout = options.timeout();
+    binding = new ClusterBinding();
+    sourceEpochs = new SourceEpochs(this);
+    scheduler = new Scheduler();
+    activeCalls = ConcurrentHashMap.newKeySet();
+    isClosed = new AtomicBoolean();
+    delegation = null;
     streamFinder = new StreamFinder(this, timeout);
     router =
         new Router(
             options,
             new RoutingRefresher(this::fetchRouting),
             requiresCluster ? binding::checkNode : welcome -> {});
+  }
+
+  private PawlClient(PawlClient shared, Delegation delegation) {
+    timeout = shared.timeout;
+    binding = shared.binding;
+    sourceEpochs = shared.sourceEpochs;
+    scheduler = shared.scheduler;
+    activeCalls = shared.activeCalls;
+    isClosed = shared.isClosed;
+    router = shared.router;
+    this.delegation = delegation;
+    streamFinder = new StreamFinder(this, timeout);
   }
 
   /** Connects, and waits until one of the addresses has answered with the routing table. */
@@ -94,6 +115,15 @@ public final class PawlClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a view of this client whose calls have the rights of another token, and count against
+   * its tenant. It shares all threads and connections, so it need not be closed. This client must
+   * have {@code operator-token}. For sends, see {@link Producer#delegate}.
+   */
+  public PawlClient delegate(Delegation delegation) {
+    return new PawlClient(this, delegation);
+  }
+
   public Admin getAdmin() {
     return new Admin(this);
   }
@@ -103,6 +133,9 @@ public final class PawlClient implements AutoCloseable {
   }
 
   public Producer createProducer(ProducerOptions options) {
+    if (delegation != null) {
+      throw new IllegalStateException("a delegated client sends through Producer.delegate");
+    }
     return new Producer(this, router, sourceEpochs, options);
   }
 
@@ -190,14 +223,18 @@ public final class PawlClient implements AutoCloseable {
   /** Closes all connections and fails pending calls. Close producers first, to flush them. */
   @Override
   public void close() {
-    isClosed = true;
+    isClosed.set(true);
     activeCalls.forEach(call -> call.abort(CLOSED));
     scheduler.close();
     router.close();
   }
 
   boolean isClosed() {
-    return isClosed;
+    return isClosed.get();
+  }
+
+  @Nullable Delegation findDelegation() {
+    return delegation;
   }
 
   static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
@@ -209,9 +246,11 @@ public final class PawlClient implements AutoCloseable {
   private <R extends Record> CompletableFuture<R> startCall(
       int groupId, Supplier<Router.Route> routeSupplier, Request<R> request, Duration timeout) {
     Call<R> call =
-        new Call<>(new RoutedCallEnvironment(router, scheduler, groupId, routeSupplier), request);
+        new Call<>(
+            new RoutedCallEnvironment(router, scheduler, groupId, routeSupplier, delegation),
+            request);
     activeCalls.add(call);
-    if (isClosed) {
+    if (isClosed()) {
       call.abort(CLOSED);
     }
     CompletableFuture<R> result = call.start(timeout);

@@ -25,13 +25,28 @@ public final class Producer implements AutoCloseable {
 
   private final PawlClient client;
   private final Sender sender;
-  private final SourcePool batchSources;
+  private final ChainPool batchChains;
 
   Producer(PawlClient client, Router router, SourceEpochs epochs, ProducerOptions options) {
     this.client = client;
     sender = new Sender(router, epochs, options);
-    batchSources = new SourcePool(sender);
+    batchChains = new ChainPool(sender, options);
     sender.start();
+  }
+
+  private Producer(Producer shared, Delegation delegation) {
+    client = shared.client.delegate(delegation);
+    sender = shared.sender;
+    batchChains = shared.batchChains;
+  }
+
+  /**
+   * Returns a view of this producer whose batches stop applying once a token is revoked. The caller
+   * must check that the token may send to their streams, and must not use the view's sources.
+   */
+  public Producer delegate(Delegation delegation) {
+    sender.enableDelegations();
+    return new Producer(this, delegation);
   }
 
   /** Creates a source, without a request. Keep one per stream: partitions store a mark for each. */
@@ -71,11 +86,14 @@ public final class Producer implements AutoCloseable {
    * @return a result for each message, in order
    */
   public CompletableFuture<List<SendResult>> sendBatch(int streamId, List<Message> messages) {
-    requireWithinLimits(messages);
-    EphemeralSource source = batchSources.acquire(streamId);
-    return source
-        .submitBatch(messages)
-        .whenComplete((results, error) -> batchSources.release(source));
+    return sendBatch(
+        messages.stream().map(message -> new StreamMessage(streamId, message)).toList());
+  }
+
+  /** Like {@link #sendBatch(int, List)}. A failure affects no message of another stream. */
+  public CompletableFuture<List<SendResult>> sendBatch(List<StreamMessage> messages) {
+    messages.forEach(next -> requireWithinLimits(next.message()));
+    return new PooledBatch(sender, batchChains, messages, client.findDelegation()).submit();
   }
 
   /**
@@ -90,7 +108,7 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<List<SendResult>> sendIdempotent(
       int streamId, String idempotencyKey, List<Message> messages) {
-    requireWithinLimits(messages);
+    messages.forEach(Producer::requireWithinLimits);
     return new IdempotentSource(sender, streamId, idempotencyKey, messages).sendBatch(client);
   }
 
@@ -114,12 +132,10 @@ public final class Producer implements AutoCloseable {
     sender.stop();
   }
 
-  private static void requireWithinLimits(List<Message> messages) {
-    for (Message message : messages) {
-      Failure tooLarge = message.checkLimits();
-      if (tooLarge != null) {
-        throw tooLarge.toException();
-      }
+  private static void requireWithinLimits(Message message) {
+    Failure tooLarge = message.checkLimits();
+    if (tooLarge != null) {
+      throw tooLarge.toException();
     }
   }
 

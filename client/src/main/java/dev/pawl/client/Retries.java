@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which failures are retried, and after what delay. */
 final class Retries {
+  static final Failure REVOKED = Failure.of(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+
   private static final int MAX_FAILOVER_DELAY_MILLIS = 40;
   private static final int MAX_OUTAGE_DELAY_MILLIS = 250;
 

@@ -4,6 +4,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.WireWriter;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Runs a call on a client's connections and threads, and tells the router what its attempts show.
  */
 record RoutedCallEnvironment(
-    Router router, Scheduler scheduler, int groupId, Supplier<Router.Route> routeSupplier)
+    Router router,
+    Scheduler scheduler,
+    int groupId,
+    Supplier<Router.Route> routeSupplier,
+    @Nullable Delegation delegation)
     implements CallEnvironment {
   @Override
   public Link selectLink() {
@@ -41,9 +46,13 @@ record RoutedCallEnvironment(
   private @Nullable Failure send(
       Router.Route route, int frameType, WireWriter body, AnswerHandler handler) {
     Connection connection = route.connection();
-    if (connection == null) {
+    Set<String> tokenIds = delegation == null ? Set.of() : Set.of(delegation.getTokenId());
+    if (delegation != null && delegation.isRevoked()) {
+      return Retries.REVOKED;
+    } else if (connection == null) {
       return route.failure();
-    } else if (!connection.enqueue(frameType, groupId, body, adapt(route.nodeId(), handler))) {
+    } else if (!connection.enqueue(
+        frameType, groupId, tokenIds, body, adapt(route.nodeId(), handler))) {
       return Failure.of(ErrorCode.UNAVAILABLE, "the connection closed");
     }
     connection.flush();

@@ -85,6 +85,10 @@ final class Sender {
     thread.start();
   }
 
+  void enableDelegations() {
+    ledger.enableDelegations();
+  }
+
   Partitioner getPartitioner() {
     return partitioner;
   }

@@ -1,13 +1,6 @@
 package dev.pawl.client;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.pawl.protocol.Failure;
-import dev.pawl.protocol.PawlException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A sender of messages, usually to one stream. Its producer's lock guards all of its state. */
@@ -59,25 +52,6 @@ abstract sealed class Source
 
   /** Learns that an appended message has ended without an acknowledgement. */
   void onFailure(DetachedMessage message) {}
-
-  /**
-   * Submits messages with their indexes as sequences, and waits while the buffer is full. If the
-   * thread is interrupted or the producer is closed, the rest are rejected.
-   */
-  CompletableFuture<List<SendResult>> submitBatch(List<Message> messages) {
-    List<CompletableFuture<SendResult>> futures = new ArrayList<>(messages.size());
-    try {
-      for (Message message : messages) {
-        SendFuture future = new SendFuture();
-        sender.submit(this, futures.size(), 0, message, future, 0, /* mayBlock= */ true);
-        futures.add(future);
-      }
-    } catch (PawlException e) {
-      CompletableFuture<SendResult> rejection = completedFuture(SendResult.ofUnsent(e));
-      futures.addAll(Collections.nCopies(messages.size() - futures.size(), rejection));
-    }
-    return PawlClient.collectResults(futures);
-  }
 
   /** Ends a message at once, or appends it to {@code chain} with {@link Sender#append}. */
   abstract void admit(

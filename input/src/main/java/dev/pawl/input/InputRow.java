@@ -1,6 +1,8 @@
 package dev.pawl.input;
 
 import dev.pawl.client.Message;
+import dev.pawl.protocol.Sources;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message of an input.
@@ -8,9 +10,21 @@ import dev.pawl.client.Message;
  * @param lineNumber the line, counted from 1, on which it starts
  * @param sequence rises from row to row: the line number, or more once rows have shared a line
  * @param isHeader whether it only counts in a checksum; see {@link CsvOptions#isVerbatim}
+ * @param messageSequence identifies the message within its key, or is {@link Sources#NO_SEQUENCE}
+ * @param stream see {@link ExtraFields#hasStream}
  */
 public record InputRow(
-    long lineNumber, long sequence, byte[] key, byte[] payload, boolean isHeader) {
+    long lineNumber,
+    long sequence,
+    byte[] key,
+    byte[] payload,
+    boolean isHeader,
+    long messageSequence,
+    @Nullable String stream) {
+  public InputRow(long lineNumber, long sequence, byte[] key, byte[] payload, boolean isHeader) {
+    this(lineNumber, sequence, key, payload, isHeader, Sources.NO_SEQUENCE, null);
+  }
+
   InputRow toHeader() {
     return new InputRow(lineNumber, sequence, key, payload, true);
   }

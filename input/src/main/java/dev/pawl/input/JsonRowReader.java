@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Base64;
@@ -37,13 +38,22 @@ public final class JsonRowReader implements RowReader {
 
   private final JsonParser parser;
   private final KeySource keySource;
+  private final ExtraFields extraFields;
   private final Advice advice;
   private final RowBuilder builder;
 
   /** The key of the row that is being read, once it has been found. */
   private @Nullable String key;
 
+  private long sequence;
+
   public JsonRowReader(Reader reader, KeySource keySource, Advice advice) throws IOException {
+    this(reader, keySource, ExtraFields.NONE, advice);
+  }
+
+  public JsonRowReader(Reader reader, KeySource keySource, ExtraFields extraFields, Advice advice)
+      throws IOException {
+    this.extraFields = extraFields;
     this.keySource = keySource;
     this.advice = advice;
     parser = FACTORY.createParser(reader);
@@ -63,10 +73,11 @@ public final class JsonRowReader implements RowReader {
         throw builder.createError("expected a JSON object");
       }
       key = null;
+      sequence = Sources.NO_SEQUENCE;
       return switch (keySource) {
         case KeySource.Envelope _ -> readEnvelope();
         case KeySource.Field field -> readRowWithKeyField(field.name());
-        case KeySource.Constant constant -> builder.finishRow(constant.key(), copyValue(null));
+        case KeySource.Constant constant -> finishRow(constant.key(), copyRow(null), null);
       };
     } catch (StreamConstraintsException e) {
       throw builder.createTooLarge(
@@ -100,10 +111,18 @@ public final class JsonRowReader implements RowReader {
 
   private InputRow readEnvelope() throws IOException {
     byte[] payload = null;
+    String stream = null;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
       if (name.equals("key")) {
         readKey(name);
+      } else if (name.equals(extraFields.sequencePath())) {
+        readSequence(name);
+      } else if (extraFields.hasStream() && name.equals("stream")) {
+        if (stream != null || !parser.hasToken(JsonToken.VALUE_STRING)) {
+          throw builder.createError("field \"stream\" must appear once, as a string");
+        }
+        stream = parser.getText();
       } else if (!name.equals("payload") && !name.equals("payload_base64")) {
         parser.skipChildren();
       } else if (payload != null) {
@@ -116,18 +135,36 @@ public final class JsonRowReader implements RowReader {
       throw builder.createError(
           "missing field \"%s\"; %s"
               .formatted(key == null ? "key" : "payload", advice.onMissingField()));
+    } else if (extraFields.hasStream() && stream == null) {
+      throw builder.createError("missing field \"stream\"");
     }
-    return builder.finishRow(key, payload);
+    return finishRow(key, payload, stream);
   }
 
   private InputRow readRowWithKeyField(String keyField) throws IOException {
-    byte[] payload = copyValue(keyField);
+    byte[] payload = copyRow(keyField);
     if (key == null) {
       throw builder.createError("missing key field \"" + keyField + "\"");
     } else if (key.isBlank()) {
       throw builder.createError("key field \"" + keyField + "\" is empty");
     }
-    return builder.finishRow(key, payload);
+    return finishRow(key, payload, null);
+  }
+
+  private InputRow finishRow(String rowKey, byte[] payload, @Nullable String stream) {
+    if (sequence == Sources.NO_SEQUENCE && !extraFields.isSequenceOptional()) {
+      throw builder.createError("missing sequence field \"" + extraFields.sequencePath() + "\"");
+    }
+    return builder.finishRow(rowKey, payload, sequence, stream);
+  }
+
+  /** A string is accepted too, because JavaScript's numbers have only 53 bits. */
+  private void readSequence(String name) throws IOException {
+    if (sequence != Sources.NO_SEQUENCE) {
+      throw builder.createError("field \"" + name + "\" appears twice");
+    } else if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+      sequence = builder.parseSequence(name, parser.getText());
+    }
   }
 
   private void readKey(String name) throws IOException {
@@ -140,9 +177,11 @@ public final class JsonRowReader implements RowReader {
   }
 
   private byte[] readPayload() throws IOException {
-    return parser.hasToken(JsonToken.VALUE_STRING)
-        ? builder.checkText(parser.getText()).getBytes(UTF_8)
-        : copyValue(null);
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return builder.checkText(parser.getText()).getBytes(UTF_8);
+    }
+    copyTokens();
+    return builder.takeJson();
   }
 
   private byte[] readBase64Payload() throws IOException {
@@ -156,18 +195,15 @@ public final class JsonRowReader implements RowReader {
     }
   }
 
-  /** Returns the current value without whitespace, and reads the key at {@code keyPath} in it. */
-  private byte[] copyValue(@Nullable String keyPath) throws IOException {
-    if (keyPath == null) {
-      copyTokens();
-    } else {
-      copyObject(keyPath);
-    }
+  /** Returns the current object without whitespace, and reads its key and its sequence. */
+  private byte[] copyRow(@Nullable String keyPath) throws IOException {
+    copyObject(keyPath, extraFields.sequencePath());
     return builder.takeJson();
   }
 
   /** A field's name may itself contain dots, so each name is matched against the rest of a path. */
-  private void copyObject(String keyPath) throws IOException {
+  private void copyObject(@Nullable String keyPath, @Nullable String sequencePath)
+      throws IOException {
     JsonGenerator generator = builder.getGenerator();
     generator.writeStartObject();
     for (String name; (name = parser.nextFieldName()) != null; ) {
@@ -176,13 +212,25 @@ public final class JsonRowReader implements RowReader {
       if (name.equals(keyPath)) {
         readKey(name);
       }
-      if (isObject && keyPath.startsWith(name) && keyPath.startsWith(".", name.length())) {
-        copyObject(keyPath.substring(name.length() + 1));
-      } else {
+      if (name.equals(sequencePath)) {
+        readSequence(name);
+      }
+      String innerKeyPath = isObject ? findInnerPath(keyPath, name) : null;
+      String innerSequencePath = isObject ? findInnerPath(sequencePath, name) : null;
+      if (innerKeyPath == null && innerSequencePath == null) {
         copyTokens();
+      } else {
+        copyObject(innerKeyPath, innerSequencePath);
       }
     }
     generator.writeEndObject();
+  }
+
+  /** Returns the part of {@code path} that lies inside the field {@code name}, or null. */
+  private static @Nullable String findInnerPath(@Nullable String path, String name) {
+    return path != null && path.startsWith(name) && path.startsWith(".", name.length())
+        ? path.substring(name.length() + 1)
+        : null;
   }
 
   private void copyTokens() throws IOException {

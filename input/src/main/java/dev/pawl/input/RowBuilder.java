@@ -11,8 +11,10 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
 import java.io.Closeable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one row's JSON payload at a time, and checks the row's text and size. */
 final class RowBuilder implements Closeable {
@@ -69,9 +71,20 @@ final class RowBuilder implements Closeable {
   }
 
   InputRow finishRow(String key, byte[] payload) {
+    return finishRow(key, payload, Sources.NO_SEQUENCE, null);
+  }
+
+  InputRow finishRow(String key, byte[] payload, long messageSequence, @Nullable String stream) {
     long sequence = Math.max(lineNumber, lastSequence + 1);
     InputRow row =
-        new InputRow(lineNumber, sequence, checkText(key).getBytes(UTF_8), payload, false);
+        new InputRow(
+            lineNumber,
+            sequence,
+            checkText(key).getBytes(UTF_8),
+            payload,
+            false,
+            messageSequence,
+            stream);
     Failure failure = row.toMessage().checkLimits();
     if (failure != null) {
       throw createTooLarge(failure.message());
@@ -80,6 +93,19 @@ final class RowBuilder implements Closeable {
     lastRowLineNumber = lineNumber;
     lastSequence = sequence;
     return row;
+  }
+
+  /** Parses the text of the field or column {@code name} as a message's sequence. */
+  long parseSequence(String name, String text) {
+    try {
+      if (!text.isEmpty() && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+        return Long.parseLong(text);
+      }
+    } catch (NumberFormatException e) {
+      // The value has more than 63 bits.
+    }
+    throw createError(
+        "field \"%s\" must be an integer from 0 to %d".formatted(name, Long.MAX_VALUE));
   }
 
   PawlException createError(String cause) {

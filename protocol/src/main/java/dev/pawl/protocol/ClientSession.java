@@ -16,6 +16,14 @@ public interface ClientSession {
 
   boolean isOpen();
 
+  /**
+   * Returns why a frame that has waited for its event loop must not run, or null. A token may have
+   * been revoked since the frame arrived.
+   */
+  default @Nullable Failure checkToken() {
+    return null;
+  }
+
   /** Reports that an event loop has taken a frame of this session from its queue. */
   default void releaseFrame(byte[] frame) {}
 

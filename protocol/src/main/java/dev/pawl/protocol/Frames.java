@@ -2,6 +2,8 @@ package dev.pawl.protocol;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * CHANGE       a request that is a {@linkplain Operation.Effect#CHANGE change}, and its {@link ChangeId}
  * REPLY        the request's result
  * FAILURE      a {@link Failure} that answers a request, or all unanswered messages of a SEND
+ * DELEGATE     the ids of the tokens for which an operator's connection sends its next frame
  * </pre>
  *
  * <p>The first frame is a CALL of {@link NodeRequest.Hello}, which carries the protocol version.
@@ -29,6 +32,7 @@ public final class Frames {
   public static final int REPLY = 4;
   public static final int FAILURE = 5;
   public static final int CHANGE = 6;
+  public static final int DELEGATE = 7;
 
   /** The group id of a {@link NodeRequest}. */
   public static final int NO_GROUP = -1;
@@ -101,6 +105,17 @@ public final class Frames {
               .formatted(getType(frame), request.getClass().getSimpleName()));
     }
     return new Call(request, request.isChange() ? RecordCodec.read(reader, ChangeId.class) : null);
+  }
+
+  public static byte[] encodeDelegation(Collection<String> tokenIds) {
+    WireWriter writer = writeHeader(new WireWriter(), DELEGATE, 0, NO_GROUP);
+    writer.writeVarint(tokenIds.size());
+    tokenIds.forEach(writer::writeString);
+    return writer.toByteArray();
+  }
+
+  public static List<String> decodeDelegation(byte[] frame) {
+    return readBody(frame).readList(WireReader::readString);
   }
 
   public static byte[] encodeReply(long requestId, int groupId, Record result) {

@@ -1,5 +1,7 @@
 package dev.pawl.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.protocol.ClientSession;
@@ -31,6 +33,7 @@ import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -266,6 +270,8 @@ final class NodeServer implements AutoCloseable {
   }
 
   private final class NodeFrameHandler implements FrameHandler {
+    private final byte[] gatewayToken = HttpServer.deriveGatewayToken(config).getBytes(UTF_8);
+
     @Override
     public long getClusterId() {
       return node.getClusterId();
@@ -273,7 +279,14 @@ final class NodeServer implements AutoCloseable {
 
     @Override
     public CompletableFuture<Authentication> authenticate(String token) {
-      return node.authenticate(token);
+      return MessageDigest.isEqual(token.getBytes(UTF_8), gatewayToken)
+          ? CompletableFuture.completedFuture(Authentication.OPERATOR)
+          : node.authenticate(token);
+    }
+
+    @Override
+    public @Nullable Authentication findToken(String tokenId) {
+      return node.findToken(tokenId);
     }
 
     @Override

@@ -23,13 +23,11 @@ public record Pools(
     Pool replies,
     Pool modules,
     Pool httpRequests,
-    Pool httpTokens,
     Pool httpBodies,
     Pool httpStreams) {
   public static final int MAX_HTTP_REQUESTS = 1536;
   public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
 
-  private static final int MAX_HTTP_TOKENS = 128;
   private static final int MAX_CATALOG_CALLS = 256;
 
   /** A connection's TLS buffers, and one read from its socket. */
@@ -50,7 +48,6 @@ public record Pools(
         new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("module_bytes", heapBytes / 4),
         new Pool("http_requests", MAX_HTTP_REQUESTS),
-        new Pool("http_tokens", MAX_HTTP_TOKENS),
         new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
         // A tenant with its share of streams has requests left for sends and commits.
         new Pool(
@@ -67,7 +64,6 @@ public record Pools(
         replies,
         modules,
         httpRequests,
-        httpTokens,
         httpBodies,
         httpStreams);
   }

@@ -40,6 +40,11 @@ final class Authenticator {
     return result;
   }
 
+  @Nullable Authentication findToken(String tokenId) {
+    TokenRow row = catalogCopy.isTrusted() ? catalogCopy.getCatalog().findToken(tokenId) : null;
+    return row == null ? null : toAuthentication(row);
+  }
+
   boolean isValid(Authentication authentication) {
     return authentication.equals(Authentication.OPERATOR)
         || catalogCopy.getCatalog().findToken(authentication.tokenId()) != null;
@@ -70,8 +75,10 @@ final class Authenticator {
       return null;
     }
     TokenRow row = catalogCopy.getCatalog().findToken(Secrets.getTokenId(sha256));
-    return row == null || !row.secretSha256().equals(sha256)
-        ? null
-        : new Authentication(new Principal(row.tenantId(), row.token().role()), row.token().id());
+    return row == null || !row.secretSha256().equals(sha256) ? null : toAuthentication(row);
+  }
+
+  private static Authentication toAuthentication(TokenRow row) {
+    return new Authentication(new Principal(row.tenantId(), row.token().role()), row.token().id());
   }
 }

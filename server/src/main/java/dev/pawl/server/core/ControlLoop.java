@@ -204,6 +204,11 @@ final class ControlLoop implements NodeLoop {
   void onClientFrame(ClientSession session, byte[] frame) {
     session.releaseFrame(frame);
     Responder responder = Responder.of(session, frame);
+    Failure refusal = session.checkToken();
+    if (refusal != null) {
+      responder.fail(refusal);
+      return;
+    }
     try {
       Frames.Call call = Frames.decodeRequest(frame);
       call.request().authorize(session.getPrincipal());

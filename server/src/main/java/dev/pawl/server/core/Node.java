@@ -2,6 +2,7 @@ package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
+import dev.pawl.control.service.Checks;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.EngineConfig;
 import dev.pawl.protocol.ClientSession;
@@ -12,6 +13,8 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +120,30 @@ public final class Node {
    */
   public boolean isValid(Authentication authentication) {
     return authenticator.isValid(authentication);
+  }
+
+  /** Returns the token with this id, or null if this node cannot tell that it is valid. */
+  public @Nullable Authentication findToken(String tokenId) {
+    return authenticator.findToken(tokenId);
+  }
+
+  /**
+   * Looks a stream up in this node's copy of the catalog, which may lack the latest changes. Throws
+   * a {@link PawlException} if the copy has none that {@code principal} reaches, or is not trusted.
+   */
+  public StreamDefinition getStream(Principal principal, String tenant, String stream) {
+    Catalog catalog = controlLoop.getCatalogCopy().getTrustedCatalog();
+    return Checks.getStream(catalog, principal, tenant, stream).definition();
+  }
+
+  /**
+   * Completes with whether this node's copy has every change that was committed before this call.
+   * Concurrent callers share one request to the catalog's leader.
+   */
+  public CompletableFuture<Boolean> syncCatalog() {
+    CompletableFuture<Boolean> isCaughtUp = new CompletableFuture<>();
+    controlExecutor.execute(() -> controlLoop.getCatalogCopy().sync(isCaughtUp::complete));
+    return isCaughtUp;
   }
 
   /** Returns the index of the loop that handles frames with {@code groupId}, valid or not. */

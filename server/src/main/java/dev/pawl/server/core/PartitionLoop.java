@@ -2,10 +2,12 @@ package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.Reconciler;
+import dev.pawl.control.rpc.Responder;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaListener;
@@ -98,6 +100,11 @@ final class PartitionLoop implements NodeLoop {
     ClientSession session = arrival.session();
     byte[] frame = arrival.frame();
     session.releaseFrame(frame);
+    Failure refusal = session.checkToken();
+    if (refusal != null) {
+      Responder.of(session, frame).fail(refusal);
+      return;
+    }
     if (Frames.getType(frame) == Frames.SEND) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
       session = sampler.startBatch(session, arrival.timeNanos());

@@ -14,6 +14,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.console.ConsoleFile;
+import dev.pawl.server.core.Authentication;
 import dev.pawl.server.core.Node;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -29,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Routes requests. Those under {@code /v1} go to the cluster through a client with the caller's own
- * token, so this package decides no permission but that for metrics. Thread-safe.
+ * Routes requests. Those under {@code /v1} go to the cluster with the id of the caller's token, so
+ * this package decides no permission but those for sends and metrics. Thread-safe.
  */
 final class Api {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
@@ -51,19 +52,25 @@ final class Api {
   }
 
   private final Node node;
-  private final ClientCache clients;
+  private final GatewayClient gateway;
   private final ReplicaSampler sampler;
   private final Metrics metrics;
   private final List<Route> routes;
 
-  Api(Node node, ClientCache clients, ReplicaSampler sampler, Metrics metrics, Pool streams) {
+  Api(Node node, GatewayClient gateway, ReplicaSampler sampler, Metrics metrics, Pool streams) {
     this.node = node;
-    this.clients = clients;
+    this.gateway = gateway;
     this.sampler = sampler;
     this.metrics = metrics;
     routes =
         List.of(
-            Route.of("POST", STREAM + "/messages", bindClient(SendEndpoint::sendMessages))
+            Route.of("POST", "/v1/messages", bindClient(SendEndpoint::sendToStreams))
+                .withInputs(BODY),
+            Route.of(
+                    "POST",
+                    STREAM + "/messages",
+                    bindClient(SendEndpoint::sendMessages),
+                    "key_field")
                 .withInputs(BODY, IDEMPOTENCY_KEY)
                 .allowRepeatIf(exchange -> exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)),
             Route.of(
@@ -229,17 +236,8 @@ final class Api {
   }
 
   private Route.Handler bindClient(ClientHandler handler) {
-    return exchange -> {
-      // An unknown token must not take an entry of the cache.
-      int tenantId = authenticate(exchange).tenantId();
-      String token = getBearerToken(exchange);
-      TokenClient client = clients.acquire(token, tenantId);
-      try {
-        handler.handle(exchange, client);
-      } finally {
-        clients.release(token, tenantId);
-      }
-    };
+    return exchange ->
+        handler.handle(exchange, new TokenClient(gateway, node, authenticate(exchange)));
   }
 
   private Route.Handler bindAdmin(AdminHandler handler) {
@@ -249,20 +247,11 @@ final class Api {
   }
 
   /** Checks the request's token, and admits the request within its tenant's share. */
-  private Principal authenticate(Exchange exchange) throws IOException {
-    Principal principal = PawlClient.await(node.authenticate(getBearerToken(exchange))).principal();
-    exchange.admit(principal);
-    exchange.setTokenCheck(() -> !isRevoked(getBearerToken(exchange)));
-    return principal;
-  }
-
-  private boolean isRevoked(String token) {
-    try {
-      PawlClient.await(node.authenticate(token));
-      return false;
-    } catch (PawlException e) {
-      return e.getCode() == ErrorCode.UNAUTHENTICATED;
-    }
+  private Authentication authenticate(Exchange exchange) throws IOException {
+    Authentication authentication = PawlClient.await(node.authenticate(getBearerToken(exchange)));
+    exchange.admit(authentication.principal());
+    exchange.setTokenCheck(() -> node.isValid(authentication));
+    return authentication;
   }
 
   private static String getBearerToken(Exchange exchange) {
@@ -302,7 +291,7 @@ final class Api {
   }
 
   private void getMetrics(Exchange exchange) throws IOException {
-    authenticate(exchange).require(Principal.Role.READ, Principal.ALL_TENANTS);
+    authenticate(exchange).principal().require(Principal.Role.READ, Principal.ALL_TENANTS);
     exchange.respond(
         Responses.createText(
             HttpResponseStatus.OK,
@@ -311,7 +300,7 @@ final class Api {
   }
 
   private void getCaller(Exchange exchange) throws IOException {
-    Principal principal = authenticate(exchange);
+    Principal principal = authenticate(exchange).principal();
     exchange.respond(
         Responses.createJson(
             Responses.createObject()

@@ -179,6 +179,11 @@ final class Exchange implements AutoCloseable {
     return body.toByteArray();
   }
 
+  /** Raises the reserved memory to {@code sizeBytes}, for what a small body was parsed into. */
+  void reserveMemory(long sizeBytes) {
+    reserveBody(Math.min(sizeBytes, MAX_BODY_BYTES));
+  }
+
   void respond(FullHttpResponse response) throws IOException {
     if (!response.status().equals(HttpResponseStatus.NO_CONTENT)) {
       HttpUtil.setContentLength(response, response.content().readableBytes());

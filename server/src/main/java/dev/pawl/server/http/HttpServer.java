@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.NodeConfig;
@@ -42,10 +43,18 @@ public final class HttpServer {
     api =
         new Api(
             node,
-            new ClientCache(config, node::getClusterId, pools.httpTokens()),
+            new GatewayClient(config, node::getClusterId, bodyBytes),
             sampler,
             new Metrics(node, loops.size(), sampler, storage, pools),
             pools.httpStreams());
+  }
+
+  /**
+   * Returns the token with which the nodes' HTTP ports reach each other as the operator. Unlike
+   * {@code operator-token}, it is the same on all nodes even while that is being replaced.
+   */
+  public static String deriveGatewayToken(NodeConfig config) {
+    return Secrets.computeSha256("pawl http gateway\n" + config.clusterSecret());
   }
 
   /** Serves {@code address} until {@code sockets} is closed. */

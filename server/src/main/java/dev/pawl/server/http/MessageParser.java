@@ -2,8 +2,8 @@ package dev.pawl.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pawl.client.Message;
 import dev.pawl.input.Advice;
+import dev.pawl.input.ExtraFields;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.InputText;
 import dev.pawl.input.JsonRowReader;
@@ -28,16 +28,17 @@ final class MessageParser {
   private MessageParser() {}
 
   /** Returns every message, or throws a {@link PawlException} for the first invalid one. */
-  static List<Message> parseMessages(byte[] body) throws IOException {
-    List<Message> messages = new ArrayList<>();
+  static List<InputRow> parseMessages(byte[] body, KeySource keySource, ExtraFields extraFields)
+      throws IOException {
+    List<InputRow> messages = new ArrayList<>();
     Reader text = InputText.decode(new ByteArrayInputStream(body), UTF_8);
-    try (RowReader reader = new JsonRowReader(text, new KeySource.Envelope(), ADVICE)) {
+    try (RowReader reader = new JsonRowReader(text, keySource, extraFields, ADVICE)) {
       for (InputRow row; (row = reader.readRow()) != null; ) {
         if (messages.size() == MAX_MESSAGES) {
           throw new PawlException(
               ErrorCode.TOO_LARGE, "a request may have at most " + MAX_MESSAGES + " messages");
         }
-        messages.add(row.toMessage());
+        messages.add(row);
       }
     }
     if (messages.isEmpty()) {

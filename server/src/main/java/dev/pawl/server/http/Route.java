@@ -74,7 +74,7 @@ record Route(
         && !inputs.contains(Input.IDEMPOTENCY_KEY)
         && exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)) {
       throw Problems.createInvalidArgument(
-          "only a send supports the header " + SendEndpoint.IDEMPOTENCY_KEY_HEADER);
+          "only a send to one stream supports the header " + SendEndpoint.IDEMPOTENCY_KEY_HEADER);
     }
     if (!inputs.contains(Input.BODY) && exchange.hasBody()) {
       throw Problems.createInvalidArgument(

@@ -2,20 +2,32 @@ package dev.pawl.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Message;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.SendStatus;
+import dev.pawl.client.StreamMessage;
+import dev.pawl.input.ExtraFields;
+import dev.pawl.input.InputRow;
+import dev.pawl.input.KeySource;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a request's messages, and answers when each has a result. */
 final class SendEndpoint {
@@ -24,20 +36,109 @@ final class SendEndpoint {
   /** A string of RFC 8941, in which a backslash escapes a quote or a backslash. */
   private static final Pattern QUOTED_KEY = Pattern.compile("\"((?:[^\"\\\\]|\\\\[\"\\\\])*+)\"");
 
+  /** The approximate memory of a parsed, pending message, apart from its key and payload. */
+  private static final long MESSAGE_OVERHEAD_BYTES = 256;
+
+  /** A stream's name, with its id or else the reason that it has none. */
+  private record Target(String tenant, String stream, int streamId, @Nullable Failure refusal) {
+    /** A stale id must not make a stream that exists look missing. */
+    SendResult confirmResult(SendResult result, TokenClient client) {
+      Failure failure = result.failure();
+      if (failure == null
+          || failure.code() != ErrorCode.NOT_FOUND
+          || !client.isStreamReplaced(tenant, stream, streamId)) {
+        return result;
+      }
+      String message =
+          "stream %s/%s was removed, and may have been created again".formatted(tenant, stream);
+      return new SendResult(result.status(), Failure.of(ErrorCode.UNAVAILABLE, message));
+    }
+  }
+
   private SendEndpoint() {}
 
+  /** Sends to the stream that the path names. */
   static void sendMessages(Exchange exchange, TokenClient client) throws IOException {
     String header = exchange.findHeader(IDEMPOTENCY_KEY_HEADER);
     String idempotencyKey = header == null ? null : parseIdempotencyKey(header);
+    String keyField = exchange.findQueryParameter("key_field");
+    if ("".equals(keyField)) {
+      throw Problems.createInvalidArgument("key_field is empty");
+    }
     int streamId = client.findStreamId(exchange);
-    List<Message> messages = MessageParser.parseMessages(exchange.readBody());
     Producer producer = client.getProducer();
+    List<InputRow> rows =
+        readRows(
+            exchange,
+            keyField == null ? new KeySource.Envelope() : new KeySource.Field(keyField),
+            ExtraFields.NONE);
+    List<Message> messages = rows.stream().map(InputRow::toMessage).toList();
     List<SendResult> results =
         PawlClient.await(
             idempotencyKey == null
                 ? producer.sendBatch(streamId, messages)
                 : producer.sendIdempotent(streamId, idempotencyKey, messages));
+    Target target =
+        new Target(
+            exchange.getPathParameter("tenant"),
+            exchange.getPathParameter("stream"),
+            streamId,
+            null);
+    results = results.stream().map(result -> target.confirmResult(result, client)).toList();
     exchange.respond(createResponse(results, /* isIdempotent= */ idempotencyKey != null));
+  }
+
+  /** Sends each message to its own stream. One that does not exist fails only its own messages. */
+  static void sendToStreams(Exchange exchange, TokenClient client) throws IOException {
+    Producer producer = client.getProducer();
+    List<InputRow> rows =
+        readRows(exchange, new KeySource.Envelope(), new ExtraFields(null, true, true));
+    Map<String, Target> targetsByPath = new HashMap<>();
+    List<Target> targets = new ArrayList<>(rows.size());
+    List<StreamMessage> messages = new ArrayList<>(rows.size());
+    for (InputRow row : rows) {
+      Target target =
+          targetsByPath.computeIfAbsent(
+              requireNonNull(row.stream()), path -> findTarget(client, path, targets.size()));
+      targets.add(target);
+      if (target.refusal() == null) {
+        messages.add(new StreamMessage(target.streamId(), row.toMessage()));
+      }
+    }
+    Iterator<SendResult> sent = PawlClient.await(producer.sendBatch(messages)).iterator();
+    List<SendResult> results = new ArrayList<>(rows.size());
+    for (Target target : targets) {
+      results.add(
+          target.refusal() == null
+              ? target.confirmResult(sent.next(), client)
+              : new SendResult(SendStatus.REJECTED, target.refusal()));
+    }
+    exchange.respond(createResponse(results, /* isIdempotent= */ false));
+  }
+
+  private static List<InputRow> readRows(
+      Exchange exchange, KeySource keySource, ExtraFields extraFields) throws IOException {
+    List<InputRow> rows = MessageParser.parseMessages(exchange.readBody(), keySource, extraFields);
+    exchange.reserveMemory(rows.size() * MESSAGE_OVERHEAD_BYTES);
+    return rows;
+  }
+
+  private static Target findTarget(TokenClient client, String path, int messageIndex) {
+    int separatorIndex = path.indexOf('/');
+    String tenant = path.substring(0, Math.max(separatorIndex, 0));
+    String stream = path.substring(separatorIndex + 1);
+    try {
+      if (separatorIndex < 0) {
+        throw Problems.createInvalidArgument("field \"stream\" must have the form TENANT/STREAM");
+      }
+      return new Target(tenant, stream, client.findStreamId(tenant, stream), null);
+    } catch (PawlException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+        throw new PawlException(
+            e.getCode(), "message at index " + messageIndex + ": " + e.toFailure().message());
+      }
+      return new Target(tenant, stream, 0, e.toFailure());
+    }
   }
 
   /** Returns the same key for its quoted and its unquoted form. */
@@ -78,6 +179,9 @@ final class SendEndpoint {
             : Problems.describeProblem(status, cause.code().name(), detail);
     problem.setAll(counts);
     rejectedIndexes.forEach(problem.putArray("rejected_indexes")::add);
+    ArrayNode rejectedCodes = problem.putArray("rejected_codes");
+    rejectedIndexes.forEach(
+        index -> rejectedCodes.add(requireNonNull(results.get(index).failure()).code().name()));
     unknownIndexes.forEach(problem.putArray("unknown_indexes")::add);
     return Problems.createResponse(problem);
   }

@@ -1,76 +1,116 @@
 package dev.pawl.server.http;
 
-import dev.pawl.client.ClientOptions;
+import dev.pawl.client.Delegation;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
-import dev.pawl.client.ProducerOptions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import dev.pawl.protocol.Principal;
+import dev.pawl.server.core.Authentication;
+import dev.pawl.server.core.Node;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
-/** The client and the producer of one token, each created on first use. Thread-safe. */
-final class TokenClient implements AutoCloseable {
-  private static final long PRODUCER_BUFFER_BYTES = 4L * Exchange.MAX_BODY_BYTES;
+/** One request's view of the node's {@link GatewayClient}, with the rights of its token. */
+final class TokenClient implements Delegation {
+  private final GatewayClient gateway;
+  private final Node node;
+  private final Authentication authentication;
+  private boolean isCatalogSynced;
 
-  private final ClientOptions options;
-  private final LongSupplier clusterId;
-  private @Nullable PawlClient client;
-  private @Nullable Producer producer;
+  /** Set by the first wait, and shared by all of the request's lookups. */
+  private OptionalLong syncDeadlineNanos = OptionalLong.empty();
 
-  /** {@code clusterId} supplies the cluster of the node that has authenticated the token. */
-  TokenClient(ClientOptions options, LongSupplier clusterId) {
-    this.options = options;
-    this.clusterId = clusterId;
+  TokenClient(GatewayClient gateway, Node node, Authentication authentication) {
+    this.gateway = gateway;
+    this.node = node;
+    this.authentication = authentication;
   }
 
-  synchronized PawlClient getClient() {
-    if (client == null) {
-      PawlClient connected = PawlClient.connect(options);
-      if (connected.getClusterId() != clusterId.getAsLong()) {
-        connected.close();
-        throw new PawlException(
-            ErrorCode.CLUSTER_MISMATCH,
-            "this node's address %s reaches a node of cluster %016x, which is not its own"
-                .formatted(options.addresses().getFirst(), connected.getClusterId()));
-      }
-      client = connected;
-    }
-    return client;
+  @Override
+  public String getTokenId() {
+    return authentication.tokenId();
   }
 
-  synchronized Producer getProducer() {
-    if (producer == null) {
-      producer =
-          getClient()
-              .createProducer(
-                  ProducerOptions.DEFAULT
-                      .withDeliveryTimeout(options.timeout())
-                      .withBufferBytes(PRODUCER_BUFFER_BYTES));
-    }
-    return producer;
+  @Override
+  public boolean isRevoked() {
+    return !node.isValid(authentication);
+  }
+
+  PawlClient getClient() {
+    PawlClient client = gateway.getConnected().client();
+    return isOperator() ? client : client.delegate(this);
+  }
+
+  /** Returns a producer for batches, to streams whose ids this object has returned. */
+  Producer getProducer() {
+    Principal principal = authentication.principal();
+    principal.require(Principal.Role.SEND, principal.tenantId());
+    Producer producer = gateway.getConnected().producer();
+    return isOperator() ? producer : producer.delegate(this);
+  }
+
+  /** Looks up the stream that the request's path names. */
+  int findStreamId(Exchange exchange) {
+    return findStreamId(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
   }
 
   /**
-   * Looks up the stream that the request's path names. The id is never cached, because a partition
-   * may still accept a removed stream's id after another stream has taken its name.
+   * Looks a stream up in this node's copy of the catalog, and asks the catalog's leader only before
+   * it reports that there is none. A stale id is harmless: no change that reuses a name succeeds
+   * before every partition refuses the id of the removed stream.
    */
-  int findStreamId(Exchange exchange) {
-    return getClient()
-        .findStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"))
-        .id();
+  int findStreamId(String tenant, String stream) {
+    while (true) {
+      try {
+        return node.getStream(authentication.principal(), tenant, stream).id();
+      } catch (PawlException e) {
+        if (isCatalogSynced
+            || e.getCode() == ErrorCode.INVALID_ARGUMENT
+            || e.getCode() == ErrorCode.PERMISSION_DENIED
+            || e.getCode() == ErrorCode.NOT_INITIALIZED) {
+          throw e;
+        }
+      }
+      syncCatalog(() -> hasStream(tenant, stream));
+    }
   }
 
-  /** Also drops the buffers, because the cache's expiry task may still refer to this object. */
-  @Override
-  public synchronized void close() {
-    if (producer != null) {
-      producer.abort();
-      producer = null;
+  /** Returns whether a stream that a partition has reported missing has a successor of its name. */
+  boolean isStreamReplaced(String tenant, String stream, int streamId) {
+    try {
+      syncCatalog(() -> false);
+      return findStreamId(tenant, stream) != streamId;
+    } catch (PawlException e) {
+      return e.getCode() == ErrorCode.UNAVAILABLE;
     }
-    if (client != null) {
-      client.close();
-      client = null;
+  }
+
+  private boolean hasStream(String tenant, String stream) {
+    try {
+      var _ = node.getStream(authentication.principal(), tenant, stream);
+      return true;
+    } catch (PawlException _) {
+      return false;
     }
+  }
+
+  /** Waits until the copy has every change from before this request, or {@code isEnough} holds. */
+  private void syncCatalog(BooleanSupplier isEnough) {
+    long deadlineNanos =
+        syncDeadlineNanos.orElse(System.nanoTime() + GatewayClient.REQUEST_TIMEOUT.toNanos());
+    syncDeadlineNanos = OptionalLong.of(deadlineNanos);
+    while (!isCatalogSynced && !isEnough.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE,
+            "this node's copy of the catalog lacks the stream, and the catalog's leader does not answer");
+      }
+      isCatalogSynced = PawlClient.await(node.syncCatalog());
+    }
+  }
+
+  private boolean isOperator() {
+    return authentication.equals(Authentication.OPERATOR);
   }
 }

@@ -1,5 +1,6 @@
 package dev.pawl.server.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.protocol.ClientSession;
@@ -15,6 +16,7 @@ import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +64,11 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private final Set<Long> unansweredChangeIds = new HashSet<>();
 
   private volatile boolean isOpen = true;
+  private volatile boolean isRevoked;
+
+  /** From a DELEGATE frame, for the frame that follows it. */
+  private @Nullable List<String> delegatedTokenIds;
+
   private boolean isPaused;
   private boolean isRetryScheduled;
   private int retryCount;
@@ -76,7 +83,7 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     replies = new FrameQueue(channel.eventLoop(), this::writeReplies);
     pools = transport.getPools();
     tenantId = authentication.principal().tenantId();
-    calls = new OpenCalls(pools, tenantId);
+    calls = new OpenCalls(pools);
   }
 
   @Override
@@ -123,9 +130,15 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     return isOpen;
   }
 
+  @Override
+  public @Nullable Failure checkToken() {
+    return isRevoked ? REVOKED : null;
+  }
+
   /** Any thread may call it. */
   void closeIfRevoked() {
     if (!transport.getHandler().isValid(authentication)) {
+      isRevoked = true;
       isOpen = false;
       channel.eventLoop().execute(this::closeIfAnswered);
     }
@@ -156,10 +169,17 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if (frame.length == PING_BYTES && Arrays.equals(frame, encodePing(requestId))) {
       // Answered here, so that a client does not take a busy loop for a dead node.
       sendPingReply(requestId);
+    } else if (Frames.getType(frame) == Frames.DELEGATE) {
+      if (!authentication.equals(Authentication.OPERATOR)) {
+        throw new MalformedDataException("only operator-token may send a DELEGATE frame");
+      }
+      delegatedTokenIds = Frames.decodeDelegation(frame);
     } else {
-      Failure refusal = checkRequest(frame);
+      ClientSession session = takeSession(frame);
+      Failure refusal =
+          session == null ? DelegatedSession.UNKNOWN_TOKEN : checkRequest(session, frame);
       if (refusal == null) {
-        submitFrame(frame);
+        submitFrame(requireNonNull(session), frame);
         return;
       }
       calls.markAnswered(requestId);
@@ -168,22 +188,30 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     releasePartialFrame();
   }
 
-  private @Nullable Failure checkRequest(byte[] frame) {
+  private @Nullable ClientSession takeSession(byte[] frame) {
+    List<String> tokenIds = delegatedTokenIds;
+    delegatedTokenIds = null;
+    return tokenIds == null
+        ? this
+        : DelegatedSession.create(this, transport.getHandler(), tokenIds, frame);
+  }
+
+  private @Nullable Failure checkRequest(ClientSession session, byte[] frame) {
     if (!isOpen) {
       return REVOKED;
     }
     boolean isCall = Frames.getType(frame) == Frames.CALL || Frames.getType(frame) == Frames.CHANGE;
-    return isCall ? calls.openCall(frame) : null;
+    return isCall ? calls.openCall(session.getPrincipal().tenantId(), frame) : null;
   }
 
-  private void submitFrame(byte[] frame) {
+  private void submitFrame(ClientSession session, byte[] frame) {
     if (Frames.getType(frame) == Frames.CHANGE
         && Frames.getGroupId(frame) == Frames.CATALOG_GROUP) {
       unansweredChangeIds.add(Frames.getRequestId(frame));
     }
     queuedFrameBytes.addAndGet(partialFrameBytes);
     partialFrameBytes = 0;
-    transport.getHandler().onClientFrame(this, frame);
+    transport.getHandler().onClientFrame(session, frame);
   }
 
   private void releasePartialFrame() {

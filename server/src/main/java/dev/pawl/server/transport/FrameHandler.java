@@ -3,6 +3,7 @@ package dev.pawl.server.transport;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.server.core.Authentication;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node behind a {@link Transport}, with the contracts of {@link dev.pawl.server.core.Node}. I/O
@@ -14,6 +15,8 @@ public interface FrameHandler {
   CompletableFuture<Authentication> authenticate(String token);
 
   boolean isValid(Authentication authentication);
+
+  @Nullable Authentication findToken(String tokenId);
 
   void onClientFrame(ClientSession session, byte[] frame);
 

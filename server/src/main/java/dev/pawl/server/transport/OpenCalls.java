@@ -20,66 +20,66 @@ final class OpenCalls {
   /** What a waiting call, such as a long poll, costs besides its frame. */
   private static final int CALL_OVERHEAD_BYTES = 384;
 
-  private record Charge(Pool pool, long amount) {}
+  private record Charge(Pool pool, int tenantId, long amount) {}
+
+  private record OpenCall(int tenantId, List<Charge> charges) {}
 
   private final Pools pools;
-  private final int tenantId;
-  private final Map<Long, List<Charge>> chargesByRequestId = new HashMap<>();
+  private final Map<Long, OpenCall> callsByRequestId = new HashMap<>();
   private final List<Charge> answeredCharges = new ArrayList<>();
 
-  OpenCalls(Pools pools, int tenantId) {
+  OpenCalls(Pools pools) {
     this.pools = pools;
-    this.tenantId = tenantId;
   }
 
   /** Admits the call in {@code frame}, or returns its refusal. Either way it must be answered. */
-  synchronized @Nullable Failure openCall(byte[] frame) {
-    List<Charge> charges = new ArrayList<>(2);
+  synchronized @Nullable Failure openCall(int tenantId, byte[] frame) {
+    OpenCall call = new OpenCall(tenantId, new ArrayList<>(2));
     long requestId = Frames.getRequestId(frame);
-    if (chargesByRequestId.putIfAbsent(requestId, charges) != null) {
+    if (callsByRequestId.putIfAbsent(requestId, call) != null) {
       throw new MalformedDataException("request id " + requestId + " is that of an open call");
     }
-    Failure refusal = acquire(charges, pools.calls(), frame.length + CALL_OVERHEAD_BYTES);
+    Failure refusal = acquire(call, pools.calls(), frame.length + CALL_OVERHEAD_BYTES);
     return refusal == null && Frames.getGroupId(frame) == Frames.CATALOG_GROUP
-        ? acquire(charges, pools.catalogCalls(), 1)
+        ? acquire(call, pools.catalogCalls(), 1)
         : refusal;
   }
 
   synchronized @Nullable Failure reserveReply(long requestId, long sizeBytes) {
-    List<Charge> charges = chargesByRequestId.get(requestId);
-    return charges == null
+    OpenCall call = callsByRequestId.get(requestId);
+    return call == null
         ? Failure.of(ErrorCode.UNAVAILABLE, "the connection has closed")
-        : acquire(charges, pools.replies(), sizeBytes);
+        : acquire(call, pools.replies(), sizeBytes);
   }
 
   /** The call's charges stay until {@link #releaseAnswered}, since they cover its queued reply. */
   synchronized void markAnswered(long requestId) {
-    List<Charge> charges = chargesByRequestId.remove(requestId);
-    if (charges != null) {
-      answeredCharges.addAll(charges);
+    OpenCall call = callsByRequestId.remove(requestId);
+    if (call != null) {
+      answeredCharges.addAll(call.charges());
     }
   }
 
   synchronized void releaseAnswered() {
-    answeredCharges.forEach(charge -> charge.pool().release(tenantId, charge.amount()));
+    answeredCharges.forEach(charge -> charge.pool().release(charge.tenantId(), charge.amount()));
     answeredCharges.clear();
   }
 
   synchronized boolean hasUnanswered() {
-    return !chargesByRequestId.isEmpty();
+    return !callsByRequestId.isEmpty();
   }
 
   synchronized void releaseAll() {
-    List.copyOf(chargesByRequestId.keySet()).forEach(this::markAnswered);
+    List.copyOf(callsByRequestId.keySet()).forEach(this::markAnswered);
     releaseAnswered();
   }
 
-  private @Nullable Failure acquire(List<Charge> charges, Pool pool, long amount) {
-    Failure refusal = pool.acquireOrRefuse(tenantId, amount);
+  private static @Nullable Failure acquire(OpenCall call, Pool pool, long amount) {
+    Failure refusal = pool.acquireOrRefuse(call.tenantId(), amount);
     if (refusal != null) {
       return Failure.of(ErrorCode.UNAVAILABLE, refusal.message());
     }
-    charges.add(new Charge(pool, amount));
+    call.charges().add(new Charge(pool, call.tenantId(), amount));
     return null;
   }
 }

@@ -8,6 +8,18 @@ info:
 security:
   - bearerToken: []
 paths:
+  /v1/messages:
+    post:
+      operationId: sendToStreams
+      summary: Sends each message to the stream that it names. A stream that does not exist fails only its own messages.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/StreamMessage" } } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SendCounts" } } } }
+        "424": { $ref: "#/components/responses/PartialSend" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/messages:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -17,14 +29,15 @@ paths:
       summary: Sends messages, and answers when each is durable or has failed.
       parameters:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key, quoted or not, applies once within 10 minutes. Another batch under that key gets status 422, and none of it applies." }
+        - { name: key_field, in: query, schema: { type: string }, description: "Each JSON object of the body is then a whole payload, and this field, or dotted path of fields, is its key." }
       requestBody:
         required: true
+        description: A single object, or one object per line, is accepted too.
         content:
-          application/json: { schema: { oneOf: [{ $ref: "#/components/schemas/Message" }, { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Message" } }] } }
-          application/x-ndjson: { schema: { $ref: "#/components/schemas/Message" } }
+          application/json: { schema: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Message" } } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SendCounts" } } } }
-        "424": { description: "Without an Idempotency-Key, some messages failed and others are or may be applied. Send only those in rejected_indexes again.", content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+        "424": { $ref: "#/components/responses/PartialSend" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/outputs:
     parameters:
@@ -244,7 +257,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/wasm: { schema: {} }
+          application/octet-stream: { schema: { type: string, format: binary } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -331,6 +344,10 @@ components:
         Retry-After: { description: "Seconds, with status 429 and 503.", schema: { type: integer } }
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+    PartialSend:
+      description: Some messages failed, and a repeat of the request could apply others twice. Send only those in rejected_indexes again.
+      content:
+        application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
     UnknownOutcome:
       description: >-
         The change may take effect, and a repeat could do harm, so check its result first. A request that is safe to repeat gets status 504
@@ -345,6 +362,12 @@ components:
         key: { type: string }
         payload: { description: "A string is sent as UTF-8, and any other value as its JSON text without whitespace. Required, unless there is payload_base64." }
         payload_base64: { type: string, contentEncoding: base64 }
+    StreamMessage:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Message" }]
+      required: [stream]
+      properties:
+        stream: { type: string, description: "TENANT/STREAM" }
     SendCounts:
       type: object
       required: [applied, duplicates]
@@ -556,4 +579,5 @@ components:
         applied: { type: integer, format: int64 }
         duplicates: { type: integer, format: int64 }
         rejected_indexes: { type: array, items: { type: integer, format: int64 } }
+        rejected_codes: { type: array, items: { type: string }, description: "The cause for each of rejected_indexes." }
         unknown_indexes: { type: array, items: { type: integer, format: int64 } }

@@ -26,6 +26,7 @@ class SendEndpointTest {
     assertThat(response.status().code()).isEqualTo(status);
     assertThat(response.content().toString(UTF_8))
         .contains(
-            "\"code\":\"OUTCOME_UNKNOWN\"", "\"rejected_indexes\":[0],\"unknown_indexes\":[1]");
+            "\"code\":\"OUTCOME_UNKNOWN\"",
+            "\"rejected_indexes\":[0],\"rejected_codes\":[\"UNAVAILABLE\"],\"unknown_indexes\":[1]");
   }
 }

@@ -75,16 +75,22 @@ class TenantShareTest extends HttpTestBase {
   }
 
   @Test
-  void aTenantGetsAShareOfTheTokensInUse() throws Exception {
+  void tokensInUseTakeNoConnectionsBetweenNodes() throws Exception {
     String prefix = createTenant("tokens").prefix();
-    Caller other = createTenant("tokens-other");
-    int status;
-    do {
-      String token = createToken("tokens", "send").get("secret").asText();
-      status = startUpload(new Caller(3, token, prefix), 1);
-    } while (status == CONTINUE);
-    assertThat(status).isEqualTo(TOO_MANY_REQUESTS);
-    new Caller(3, other.token(), other.prefix()).callSuccessfully("POST", "/messages", MESSAGE);
+    List<Caller> callers = new ArrayList<>();
+    for (int count = 0; count < 150; count++) {
+      callers.add(new Caller(3, createToken("tokens", "send").get("secret").asText(), prefix));
+      assertThat(startUpload(callers.getLast(), 1)).isEqualTo(CONTINUE);
+    }
+
+    for (Caller caller : callers) {
+      caller.callSuccessfully("POST", "/messages", MESSAGE);
+    }
+
+    String metrics = new Caller(3, operator.token(), "").callSuccessfully("GET", "/metrics", "");
+    assertThat(getSuffixes(metrics, "pawl_pool_used{pool=\"connections\"} "))
+        .singleElement()
+        .satisfies(count -> assertThat(Double.parseDouble(count)).isBetween(1.0, 6.0));
   }
 
   @Test

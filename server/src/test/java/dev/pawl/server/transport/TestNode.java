@@ -86,6 +86,11 @@ final class TestNode implements FrameHandler, AutoCloseable {
   }
 
   @Override
+  public Authentication findToken(String tokenId) {
+    return null;
+  }
+
+  @Override
   public void onClientFrame(ClientSession session, byte[] frame) {
     loopExecutor.execute(() -> session.releaseFrame(frame));
     clientFrames.add(new ClientFrame(session, frame));

@@ -1,0 +1,92 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.PawlException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@link Producer#sendBatch}, with the chains that it has leased. */
+final class PooledBatch {
+  /** The lock is released this often, so that a large batch does not delay transmissions. */
+  private static final int MESSAGES_PER_LOCK = 128;
+
+  private final Sender sender;
+  private final ChainPool pool;
+  private final List<StreamMessage> messages;
+  private final BatchCallback callback;
+
+  /** Guarded by the producer's lock. */
+  private final Map<Long, ChainPool.Lease> leasesByStreamAndPartition = new HashMap<>();
+
+  private int submittedCount;
+
+  PooledBatch(
+      Sender sender,
+      ChainPool pool,
+      List<StreamMessage> messages,
+      @Nullable Delegation delegation) {
+    this.sender = sender;
+    this.pool = pool;
+    this.messages = messages;
+    callback = new BatchCallback(messages.size(), delegation);
+  }
+
+  /**
+   * Submits the messages, and waits while the buffer is full. If the thread is interrupted or the
+   * producer is closed, the rest are rejected.
+   */
+  CompletableFuture<List<SendResult>> submit() {
+    int[] partitions = new int[messages.size()];
+    for (int index = 0; index < partitions.length; index++) {
+      StreamMessage next = messages.get(index);
+      partitions[index] = next.message().getPartition(sender.getPartitioner(), next.streamId());
+    }
+    try {
+      while (submittedCount < partitions.length) {
+        submitChunk(partitions);
+      }
+    } catch (PawlException e) {
+      callback.rejectUnsent(submittedCount, e);
+    }
+    return callback.getFuture().whenComplete((results, error) -> releaseChains());
+  }
+
+  private void submitChunk(int[] partitions) {
+    int endIndex = Math.min(partitions.length, submittedCount + MESSAGES_PER_LOCK);
+    long nowNanos = System.nanoTime();
+    synchronized (sender) {
+      sender.beginSubmission(nowNanos);
+      for (; submittedCount < endIndex; submittedCount++) {
+        submitMessage(messages.get(submittedCount), partitions[submittedCount]);
+      }
+    }
+  }
+
+  private void submitMessage(StreamMessage next, int partition) {
+    // A partition has 16 bits, and Long's hash would combine a higher shift with them.
+    Long key = (long) next.streamId() << Short.SIZE | partition;
+    ChainPool.Lease lease = leasesByStreamAndPartition.get(key);
+    long indexInBatch = submittedCount;
+    if (lease == null) {
+      lease = pool.acquire(next.streamId(), partition);
+      leasesByStreamAndPartition.put(key, lease);
+      indexInBatch = EphemeralSource.FIRST_OF_BATCH;
+    }
+    sender.admit(
+        lease.chain(),
+        indexInBatch,
+        0,
+        next.message(),
+        callback,
+        submittedCount,
+        /* mayBlock= */ true);
+  }
+
+  private void releaseChains() {
+    synchronized (sender) {
+      leasesByStreamAndPartition.values().forEach(ChainPool.Lease::release);
+    }
+  }
+}

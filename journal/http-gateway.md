@@ -1,0 +1,35 @@
+# One client for all tokens
+
+**Problem.** Each token had its own client, with threads, connections and a buffer. With 3,000 tenants' tokens a node served 200 requests/s with 1,175 threads, and
+refused the 129th token. Every send also asked the catalog's leader for the stream's id, and a batch covered one stream.
+
+## Who checks the token
+
+| Option | Verdict |
+|---|---|
+| The HTTP node checks everything, and forwards as the operator | Rejected. It would repeat every permission check, and a node that was paused during a revocation is not waited for, so it would get a revoked token's messages applied |
+| Confirm the node's catalog with the leader before each group of requests | Rejected. It adds a round trip, and is not exact while the catalog has no leader |
+| One frame for each token | Rejected. 3,000 tokens would share no batch |
+| Frames carry the version of the HTTP node's catalog | Rejected. Any revocation would fail every tenant's frames in flight |
+| A `DELEGATE` frame lists the token ids of the next frame | Chosen |
+
+The serving node runs a call with the principal of its own copy of the token, and charges that tenant's pools. A `SEND` frame mixes tenants, so the HTTP node checks
+role and scope, which never change, and the serving node only checks that each token exists. It cannot tell a revoked token from one that it has not heard of, so it
+refuses the frame as `UNAVAILABLE`. Before each attempt, the HTTP node drops the messages of tokens that its own copy lacks. Whichever copy is behind catches up.
+
+The check runs on the event loop, where the catalog that the engine uses is known to be no newer. Direct clients had a gap there: a frame that waited for the intake
+tick still ran after its connection was closed. They now get the same check. A long poll's reply is checked again, since no closing connection discards it.
+
+The connections authenticate with a hash of `cluster-secret`. With `operator-token`, replacing it node by node would have stopped all HTTP traffic.
+
+## Stream ids
+
+The node's copy of the catalog resolves names. An earlier cache [was removed](first-use.md#defaults), because a lagging partition could accept a removed stream's id.
+Since [changes are enforced](administrative-changes.md), a deploy that reuses the name succeeds only after every partition refuses that id. A miss, or a partition's
+`NOT_FOUND`, first waits for one catalog version from the leader, which concurrent requests share.
+
+## Sources
+
+A batch had a whole source to itself, so that its failure reached no other. A batch over 700 streams would take 700 sources, and marks would grow as streams times
+concurrent requests times partitions. One shared source per stream would let one request's refusal fail another's messages. So a batch leases single chains, one for each
+stream and partition that it reaches, and only pairs that are really in use at once get a second.

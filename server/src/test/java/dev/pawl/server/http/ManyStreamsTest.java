@@ -1,0 +1,169 @@
+package dev.pawl.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pawl.client.Delegation;
+import dev.pawl.client.Message;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.SendResult;
+import dev.pawl.client.SendStatus;
+import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Sends to many streams and with many tokens through the one client of a node. */
+class ManyStreamsTest extends HttpTestBase {
+  @Test
+  void oneRequestReachesManyStreamsInOrder() throws Exception {
+    List<Caller> tenants = List.of(createTenant("many-0"), createTenant("many-1"));
+    String body =
+        IntStream.range(0, 400)
+            .mapToObj(
+                index -> createMessage("many-" + index % 2 + "/gps", "key-" + index % 10, index))
+            .collect(Collectors.joining(",", "[", "]"));
+
+    assertThat(operator.callSuccessfully("POST", "/v1/messages", body)).contains("\"applied\":400");
+
+    for (int key = 0; key < 10; key++) {
+      assertThat(getState(tenants.get(key % 2), "key-" + key))
+          .asString(UTF_8)
+          .isEqualTo("" + (390 + key));
+    }
+    assertThat(readEventFields(tenants.getFirst(), "data", "")).hasSize(200);
+  }
+
+  @Test
+  void aMissingStreamFailsOnlyItsOwnMessages() throws Exception {
+    Caller caller = createTenant("missing");
+    String body =
+        createMessage("missing/none", "a", 1)
+            + createMessage("missing/gps", "a", 2)
+            + createMessage("nobody/gps", "a", 3);
+
+    HttpResponse<String> response = operator.call("POST", "/v1/messages", body);
+
+    assertProblem(response, 424, "PARTIALLY_APPLIED");
+    assertThat(response.body())
+        .contains("\"rejected_indexes\":[0,2],\"rejected_codes\":[\"NOT_FOUND\",\"NOT_FOUND\"]");
+    assertThat(getState(caller, "a")).asString(UTF_8).isEqualTo("2");
+  }
+
+  @Test
+  void aMessageOutsideTheTokensRightsRefusesTheWholeRequest() throws Exception {
+    Caller own = createTenant("scope");
+    Caller other = createTenant("scope-other");
+    Caller reader = new Caller(2, createToken("scope", "read").get("secret").asText(), "");
+    String first = createMessage("scope/gps", "a", 1);
+
+    for (String stream : List.of("scope-other/gps", "nobody/gps")) {
+      assertProblem(
+          own.withPrefix("").call("POST", "/v1/messages", first + createMessage(stream, "a", 2)),
+          403,
+          "PERMISSION_DENIED");
+    }
+    assertProblem(reader.call("POST", "/v1/messages", first), 403, "PERMISSION_DENIED");
+    assertProblem(
+        reader.withPrefix(own.prefix()).call("POST", "/messages", MESSAGE),
+        403,
+        "PERMISSION_DENIED");
+    for (String invalid :
+        List.of(createMessage("gps", "a", 2), createMessage("scope/a/b", "a", 2), MESSAGE)) {
+      assertProblem(
+          operator.call("POST", "/v1/messages", first + invalid), 400, "INVALID_ARGUMENT");
+    }
+
+    assertThat(readEventFields(own, "data", "")).isEmpty();
+    assertThat(readEventFields(other, "data", "")).isEmpty();
+  }
+
+  @Test
+  void aDevicesOwnJsonNamesItsKey() throws Exception {
+    Caller caller = createTenant("device");
+
+    caller.callSuccessfully(
+        "POST", "/messages?key_field=device.id", "{\"device\": {\"id\": 7}, \"v\": 1.50}");
+
+    assertThat(getState(caller, "7"))
+        .asString(UTF_8)
+        .isEqualTo("{\"device\":{\"id\":7},\"v\":1.50}");
+    assertProblem(caller.call("POST", "/messages?key_field=id", "{}"), 400, "INVALID_ARGUMENT");
+  }
+
+  @Test
+  void aSendFollowsAStreamThatIsCreatedAgain() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      Caller caller = createTenant("again");
+      for (int nodeId : cluster.getNodeIds()) {
+        new Caller(nodeId, operator.token(), caller.prefix())
+            .callSuccessfully("POST", "/messages", MESSAGE);
+      }
+      assertThat(readEventFields(caller, "data", "")).hasSize(3);
+      operator.callSuccessfully("DELETE", "/v1/tenants/again", "");
+    }
+  }
+
+  /** The delegation stands for a gateway whose copy of the catalog has missed the revocation. */
+  @Test
+  void theServingNodeRefusesARevokedTokenThatTheGatewayAccepts() throws Exception {
+    Caller admin = createTenant("stale");
+    String tokenId = createToken("stale", "admin").get("id").asText();
+    AtomicBoolean isRevocationKnown = new AtomicBoolean();
+    Delegation delegation =
+        new Delegation() {
+          @Override
+          public String getTokenId() {
+            return tokenId;
+          }
+
+          @Override
+          public boolean isRevoked() {
+            return isRevocationKnown.get();
+          }
+        };
+    List<Message> messages = List.of(Message.of("k", new byte[] {1}));
+    try (PawlClient client = cluster.connect();
+        Producer producer = client.createProducer()) {
+      int streamId = client.findStream("stale", "gps").id();
+      PawlClient view = client.delegate(delegation);
+      assertThat(producer.delegate(delegation).sendBatch(streamId, messages).join())
+          .allMatch(SendResult::isAcknowledged);
+      assertThatThrownBy(() -> view.getAdmin().createTenant("forbidden"))
+          .hasMessageContaining("outside the tenant");
+      var retained =
+          client
+              .call(1, new ReadOutputs(streamId, null, PartitionRequest.STORED_CURSOR, 0, 0))
+              .join();
+      var poll = view.call(1, new ReadOutputs(streamId, null, retained.nextCursor(), 20_000, 0));
+
+      client.getAdmin().revokeToken(tokenId);
+      var send = producer.delegate(delegation).sendBatch(streamId, messages);
+      var list = view.call(Frames.CATALOG_GROUP, new ListTokens("stale"));
+      admin.callSuccessfully("POST", "/messages", createBatch(100));
+      Thread.sleep(300);
+      isRevocationKnown.set(true);
+
+      assertThat(send.join().getFirst().status()).isEqualTo(SendStatus.REJECTED);
+      assertThat(send.join().getFirst().failure().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThatThrownBy(poll::join).hasMessageContaining("revoked");
+      assertThatThrownBy(list::join).hasMessageContaining("revoked");
+      assertThat(readEventFields(admin, "data", "")).hasSize(101);
+      assertThat(producer.sendBatch(streamId, messages).join())
+          .allMatch(SendResult::isAcknowledged);
+    }
+  }
+
+  private static String createMessage(String stream, String key, int payload) {
+    return "{\"stream\":\"%s\",\"key\":\"%s\",\"payload\":%d}".formatted(stream, key, payload);
+  }
+}
