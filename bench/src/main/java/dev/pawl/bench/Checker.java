@@ -17,14 +17,14 @@ import java.util.concurrent.atomic.LongAdder;
  * or altered output shows. One thread adds outputs; afterwards, any threads check instances.
  */
 public final class Checker {
-  private static final byte NOT_OWNED = -1;
+  private static final short NOT_OWNED = -1;
 
   private final Workload workload;
   private final List<SendHistory> histories;
   private final List<String> moduleNames;
 
   // Indexed by key: where its history is.
-  private final byte[] historyNumbers;
+  private final short[] historyNumbers;
   private final int[] historyIndexes;
 
   // Indexed by getSlot.
@@ -41,13 +41,13 @@ public final class Checker {
     this.workload = workload;
     this.histories = histories;
     moduleNames = workload.getModuleNames();
-    historyNumbers = new byte[workload.getKeyCount()];
+    historyNumbers = new short[workload.getKeyCount()];
     historyIndexes = new int[workload.getKeyCount()];
     Arrays.fill(historyNumbers, NOT_OWNED);
     for (int number = 0; number < histories.size(); number++) {
       SendHistory history = histories.get(number);
       for (int index = 0; index < history.getKeyCount(); index++) {
-        historyNumbers[history.getKey(index)] = (byte) number;
+        historyNumbers[history.getKey(index)] = (short) number;
         historyIndexes[history.getKey(index)] = index;
       }
     }

@@ -2,11 +2,13 @@ package dev.pawl.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,28 @@ final class HttpBenchCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 
   @Mixin private TemporaryClusterOptions temporaryClusterOptions = new TemporaryClusterOptions();
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description =
+          "zipf (the default) goes to one stream. Any other but burst goes to POST /v1/messages.")
+  private WorkloadKind workload = WorkloadKind.ZIPF;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Messages per second (default: as many as the connections can send).")
+  private long rate = HttpBenchmark.UNLIMITED_RATE;
+
+  @Option(names = "--sequences", description = "Gives each message a sequence.")
+  private boolean usesSequences;
+
+  @Option(
+      names = "--tenant-tokens",
+      description =
+          "Sends each message to its stream's path, with its tenant's own token. It needs --batch-size 1.")
+  private boolean usesTenantTokens;
 
   @Option(
       names = "--batch-size",
@@ -59,8 +83,8 @@ final class HttpBenchCommand implements Callable<Integer> {
       description = "The timed part, after preloading (default: 20s).")
   private Duration duration = Duration.ofSeconds(20);
 
-  @Option(names = "--keys", paramLabel = "N", description = "Keys (default: 1000000).")
-  private int keyCount = 1_000_000;
+  @Option(names = "--keys", paramLabel = "N", description = "Keys (default: the workload's).")
+  private @Nullable Integer keyCount;
 
   @Option(
       names = "--seed",
@@ -78,11 +102,15 @@ final class HttpBenchCommand implements Callable<Integer> {
     try {
       options =
           new HttpBenchmark.Options(
+              workload,
               seed,
-              keyCount,
+              Objects.requireNonNullElse(keyCount, workload.getDefaultKeyCount()),
               connectionCount,
               batchSize,
+              rate,
               usesIdempotencyKeys,
+              usesSequences,
+              usesTenantTokens,
               emitsAlways,
               duration);
     } catch (IllegalArgumentException e) {

@@ -2,23 +2,51 @@ package dev.pawl.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpBenchmarkTest {
-  @Test
-  void sendsAndTheEventStreamMatchTheModel() throws Exception {
-    var options = new HttpBenchmark.Options(7, 500, 3, 20, true, true, Duration.ofSeconds(1));
+  @ParameterizedTest
+  @CsvSource({
+    "ZIPF,  20, 0,    true,  false, false",
+    "FLEET, 20, 2000, false, true,  false",
+    "FLEET, 1,  0,    false, false, true"
+  })
+  void statesAndOutputsMatchTheModel(
+      WorkloadKind workload,
+      int batchSize,
+      long rate,
+      boolean usesIdempotencyKeys,
+      boolean usesSequences,
+      boolean usesTenantTokens)
+      throws Exception {
+    boolean emitsAlways = workload == WorkloadKind.ZIPF;
+    var options =
+        new HttpBenchmark.Options(
+            workload,
+            7,
+            500,
+            3,
+            batchSize,
+            rate,
+            usesIdempotencyKeys,
+            usesSequences,
+            usesTenantTokens,
+            emitsAlways,
+            Duration.ofSeconds(1));
     try (var cluster =
             LocalCluster.startTemporary(
                 LocalClusterSpec.ofNodes(1).withPartitionCount(4).withSmallFootprint());
         var benchmark = new HttpBenchmark(options, _ -> {})) {
       Verification verification = benchmark.run(cluster).verification();
+
       assertThat(verification.mismatches()).isEmpty();
       assertThat(verification.instanceCount()).isEqualTo(500);
-      assertThat(verification.outputCount()).isGreaterThan(500);
+      assertThat(verification.outputCount()).isGreaterThanOrEqualTo(emitsAlways ? 501 : 0);
     }
   }
 }

@@ -95,10 +95,7 @@ final class Ledger {
     }
     Set<String> tokenIds = new HashSet<>();
     for (int index = 0; index < batch.getSize(); index++) {
-      Delegation delegation =
-          batch.getCallback(index) instanceof BatchCallback callback
-              ? callback.getDelegation()
-              : null;
+      Delegation delegation = findDelegation(batch.getCallback(index));
       if (delegation == null
           || !batch.isPending(index)
           || tokenIds.contains(delegation.getTokenId())) {
@@ -111,6 +108,11 @@ final class Ledger {
       }
     }
     return tokenIds;
+  }
+
+  private static @Nullable Delegation findDelegation(SendCallback callback) {
+    SendCallback unwrapped = callback instanceof SequencedSend send ? send.callback : callback;
+    return unwrapped instanceof BatchCallback batch ? batch.getDelegation() : null;
   }
 
   /** Handles the refusal of one message: it waits in its chain's backlog, or fails. */

@@ -20,6 +20,8 @@ final class PooledBatch {
   /** Guarded by the producer's lock. */
   private final Map<Long, ChainPool.Lease> leasesByStreamAndPartition = new HashMap<>();
 
+  private final SequencedSource sequencedSource;
+  private final @Nullable SequencedSend[] sequencedSends;
   private int submittedCount;
 
   PooledBatch(
@@ -31,6 +33,8 @@ final class PooledBatch {
     this.pool = pool;
     this.messages = messages;
     callback = new BatchCallback(messages.size(), delegation);
+    sequencedSource = new SequencedSource(sender);
+    sequencedSends = new SequencedSend[messages.size()];
   }
 
   /**
@@ -41,7 +45,14 @@ final class PooledBatch {
     int[] partitions = new int[messages.size()];
     for (int index = 0; index < partitions.length; index++) {
       StreamMessage next = messages.get(index);
-      partitions[index] = next.message().getPartition(sender.getPartitioner(), next.streamId());
+      if (next.hasSequence()) {
+        SequencedSend send =
+            sequencedSource.createSend(next.streamId(), next.sequence(), next.message(), callback);
+        sequencedSends[index] = send;
+        partitions[index] = sequencedSource.getPartition(send);
+      } else {
+        partitions[index] = next.message().getPartition(sender.getPartitioner(), next.streamId());
+      }
     }
     try {
       while (submittedCount < partitions.length) {
@@ -65,6 +76,18 @@ final class PooledBatch {
   }
 
   private void submitMessage(StreamMessage next, int partition) {
+    SequencedSend send = sequencedSends[submittedCount];
+    if (send != null) {
+      sender.admit(
+          sequencedSource.getChain(partition),
+          next.sequence(),
+          0,
+          next.message(),
+          send,
+          submittedCount,
+          /* mayBlock= */ true);
+      return;
+    }
     // A partition has 16 bits, and Long's hash would combine a higher shift with them.
     Long key = (long) next.streamId() << Short.SIZE | partition;
     ChainPool.Lease lease = leasesByStreamAndPartition.get(key);

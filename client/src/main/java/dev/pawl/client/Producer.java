@@ -90,7 +90,11 @@ public final class Producer implements AutoCloseable {
         messages.stream().map(message -> new StreamMessage(streamId, message)).toList());
   }
 
-  /** Like {@link #sendBatch(int, List)}. A failure affects no message of another stream. */
+  /**
+   * Like {@link #sendBatch(int, List)}. A failure affects no message of another stream. Messages
+   * with a sequence behave as those of one new {@link SequencedSource}, and have no order with the
+   * others.
+   */
   public CompletableFuture<List<SendResult>> sendBatch(List<StreamMessage> messages) {
     messages.forEach(next -> requireWithinLimits(next.message()));
     return new PooledBatch(sender, batchChains, messages, client.findDelegation()).submit();

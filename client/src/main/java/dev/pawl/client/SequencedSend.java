@@ -39,7 +39,7 @@ final class SequencedSend implements SendCallback {
   final int streamId;
   final long keyHash;
   private final SequencedSource source;
-  private final SendCallback callback;
+  final SendCallback callback;
 
   /** Rises in the order of sending, which a key's sequences need not. */
   long ordinal;

@@ -1,4 +1,24 @@
 package dev.pawl.client;
 
-/** A message of a batch that covers several streams. */
-public record StreamMessage(int streamId, Message message) {}
+import dev.pawl.protocol.Sources;
+
+/**
+ * A message of a batch that may cover several streams.
+ *
+ * @param sequence as for a {@link SequencedSource}, or {@link Sources#NO_SEQUENCE}
+ */
+public record StreamMessage(int streamId, long sequence, Message message) {
+  public StreamMessage {
+    if (sequence < Sources.NO_SEQUENCE) {
+      throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
+    }
+  }
+
+  public StreamMessage(int streamId, Message message) {
+    this(streamId, Sources.NO_SEQUENCE, message);
+  }
+
+  public boolean hasSequence() {
+    return sequence != Sources.NO_SEQUENCE;
+  }
+}

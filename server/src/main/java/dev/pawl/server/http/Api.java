@@ -70,7 +70,8 @@ final class Api {
                     "POST",
                     STREAM + "/messages",
                     bindClient(SendEndpoint::sendMessages),
-                    "key_field")
+                    "key_field",
+                    "sequence_field")
                 .withInputs(BODY, IDEMPOTENCY_KEY)
                 .allowRepeatIf(exchange -> exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)),
             Route.of(

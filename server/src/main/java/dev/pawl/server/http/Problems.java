@@ -41,13 +41,17 @@ final class Problems {
     HttpResponseStatus status = HttpResponseStatus.valueOf(problem.path("status").intValue());
     FullHttpResponse response =
         Responses.createText(status, "application/problem+json", problem + "\n");
-    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
-        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+    if (isTemporary(status)) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
     } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response;
+  }
+
+  static boolean isTemporary(HttpResponseStatus status) {
+    return status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
   }
 
   static HttpResponseStatus getStatus(ErrorCode code) {

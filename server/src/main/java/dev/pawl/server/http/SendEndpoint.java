@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.pawl.client.Message;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
@@ -16,6 +15,7 @@ import dev.pawl.input.KeySource;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -61,23 +61,34 @@ final class SendEndpoint {
   static void sendMessages(Exchange exchange, TokenClient client) throws IOException {
     String header = exchange.findHeader(IDEMPOTENCY_KEY_HEADER);
     String idempotencyKey = header == null ? null : parseIdempotencyKey(header);
-    String keyField = exchange.findQueryParameter("key_field");
-    if ("".equals(keyField)) {
-      throw Problems.createInvalidArgument("key_field is empty");
+    String keyField = findFieldParameter(exchange, "key_field");
+    String sequenceField = findFieldParameter(exchange, "sequence_field");
+    if (keyField == null && sequenceField != null) {
+      throw Problems.createInvalidArgument(
+          "sequence_field needs key_field; without it, a message has the field \"sequence\"");
     }
     int streamId = client.findStreamId(exchange);
     Producer producer = client.getProducer();
     List<InputRow> rows =
-        readRows(
-            exchange,
-            keyField == null ? new KeySource.Envelope() : new KeySource.Field(keyField),
-            ExtraFields.NONE);
-    List<Message> messages = rows.stream().map(InputRow::toMessage).toList();
+        keyField == null
+            ? readRows(exchange, new KeySource.Envelope(), new ExtraFields("sequence", true, false))
+            : readRows(
+                exchange,
+                new KeySource.Field(keyField),
+                sequenceField == null ? ExtraFields.NONE : ExtraFields.ofSequence(sequenceField));
+    List<StreamMessage> messages = rows.stream().map(row -> createMessage(streamId, row)).toList();
+    if (idempotencyKey != null && messages.stream().anyMatch(StreamMessage::hasSequence)) {
+      throw Problems.createInvalidArgument(
+          "a request has either sequences or the header " + IDEMPOTENCY_KEY_HEADER + ", not both");
+    }
     List<SendResult> results =
         PawlClient.await(
             idempotencyKey == null
-                ? producer.sendBatch(streamId, messages)
-                : producer.sendIdempotent(streamId, idempotencyKey, messages));
+                ? producer.sendBatch(messages)
+                : producer.sendIdempotent(
+                    streamId,
+                    idempotencyKey,
+                    messages.stream().map(StreamMessage::message).toList()));
     Target target =
         new Target(
             exchange.getPathParameter("tenant"),
@@ -85,14 +96,14 @@ final class SendEndpoint {
             streamId,
             null);
     results = results.stream().map(result -> target.confirmResult(result, client)).toList();
-    exchange.respond(createResponse(results, /* isIdempotent= */ idempotencyKey != null));
+    exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
   }
 
   /** Sends each message to its own stream. One that does not exist fails only its own messages. */
   static void sendToStreams(Exchange exchange, TokenClient client) throws IOException {
     Producer producer = client.getProducer();
     List<InputRow> rows =
-        readRows(exchange, new KeySource.Envelope(), new ExtraFields(null, true, true));
+        readRows(exchange, new KeySource.Envelope(), new ExtraFields("sequence", true, true));
     Map<String, Target> targetsByPath = new HashMap<>();
     List<Target> targets = new ArrayList<>(rows.size());
     List<StreamMessage> messages = new ArrayList<>(rows.size());
@@ -102,7 +113,7 @@ final class SendEndpoint {
               requireNonNull(row.stream()), path -> findTarget(client, path, targets.size()));
       targets.add(target);
       if (target.refusal() == null) {
-        messages.add(new StreamMessage(target.streamId(), row.toMessage()));
+        messages.add(createMessage(target.streamId(), row));
       }
     }
     Iterator<SendResult> sent = PawlClient.await(producer.sendBatch(messages)).iterator();
@@ -113,7 +124,23 @@ final class SendEndpoint {
               ? target.confirmResult(sent.next(), client)
               : new SendResult(SendStatus.REJECTED, target.refusal()));
     }
-    exchange.respond(createResponse(results, /* isIdempotent= */ false));
+    exchange.respond(createResponse(results, haveSequences(rows)));
+  }
+
+  private static @Nullable String findFieldParameter(Exchange exchange, String name) {
+    String field = exchange.findQueryParameter(name);
+    if ("".equals(field)) {
+      throw Problems.createInvalidArgument(name + " is empty");
+    }
+    return field;
+  }
+
+  private static StreamMessage createMessage(int streamId, InputRow row) {
+    return new StreamMessage(streamId, row.messageSequence(), row.toMessage());
+  }
+
+  private static boolean haveSequences(List<InputRow> rows) {
+    return rows.stream().allMatch(row -> row.messageSequence() != Sources.NO_SEQUENCE);
   }
 
   private static List<InputRow> readRows(
@@ -157,14 +184,17 @@ final class SendEndpoint {
   static FullHttpResponse createResponse(List<SendResult> results, boolean isIdempotent) {
     ObjectNode counts =
         Responses.createObject()
-            .put("applied", findIndexes(results, SendStatus.APPLIED).size())
-            .put("duplicates", findIndexes(results, SendStatus.DUPLICATE).size());
+            .put("applied", countResults(results, SendStatus.APPLIED))
+            .put("duplicates", countResults(results, SendStatus.DUPLICATE));
     List<Integer> rejectedIndexes = findIndexes(results, SendStatus.REJECTED);
     List<Integer> unknownIndexes = findIndexes(results, SendStatus.UNKNOWN);
     if (rejectedIndexes.isEmpty() && unknownIndexes.isEmpty()) {
       return Responses.createJson(counts);
     }
-    int firstIndex = (unknownIndexes.isEmpty() ? rejectedIndexes : unknownIndexes).getFirst();
+    int firstIndex =
+        unknownIndexes.isEmpty()
+            ? findCauseIndex(results, rejectedIndexes)
+            : unknownIndexes.getFirst();
     Failure cause = requireNonNull(results.get(firstIndex).failure());
     boolean mayHaveEffect = rejectedIndexes.size() < results.size();
     HttpResponseStatus status =
@@ -186,10 +216,29 @@ final class SendEndpoint {
     return Problems.createResponse(problem);
   }
 
+  /** Prefers a temporary cause, so that a permanent one does not keep a client from retrying. */
+  private static int findCauseIndex(List<SendResult> results, List<Integer> rejectedIndexes) {
+    return rejectedIndexes.stream()
+        .filter(
+            index ->
+                Problems.isTemporary(
+                    Problems.getStatus(requireNonNull(results.get(index).failure()).code())))
+        .findFirst()
+        .orElse(rejectedIndexes.getFirst());
+  }
+
   private static List<Integer> findIndexes(List<SendResult> results, SendStatus status) {
     return IntStream.range(0, results.size())
         .filter(index -> results.get(index).status() == status)
         .boxed()
         .toList();
+  }
+
+  private static int countResults(List<SendResult> results, SendStatus status) {
+    int count = 0;
+    for (SendResult result : results) {
+      count += result.status() == status ? 1 : 0;
+    }
+    return count;
   }
 }

@@ -10,6 +10,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.SendStatus;
+import dev.pawl.client.StreamMessage;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
@@ -101,6 +102,53 @@ class ManyStreamsTest extends HttpTestBase {
   }
 
   @Test
+  void aSequenceAppliesOnceInAnyBatchAndOnAnyPath() throws Exception {
+    Caller caller = createTenant("sequences");
+    String template = "{\"stream\":\"sequences/gps\",\"key\":\"7\",\"sequence\":%s,\"payload\":0}";
+    String largest = template.formatted("\"" + Long.MAX_VALUE + "\"");
+
+    assertThat(
+            operator.callSuccessfully(
+                "POST", "/v1/messages", template.formatted(5) + template.formatted(3) + largest))
+        .contains("\"applied\":3,\"duplicates\":0");
+    assertThat(
+            caller.callSuccessfully(
+                "POST",
+                "/messages",
+                template.formatted(4)
+                    + template.formatted(3)
+                    + largest
+                    + template.formatted("null")))
+        .contains("\"applied\":2,\"duplicates\":2");
+    assertThat(
+            caller.callSuccessfully(
+                "POST",
+                "/messages?key_field=a.id&sequence_field=a.n",
+                "{\"a\":{\"n\":5,\"id\":7}} {\"a\":{\"id\":7,\"n\":0}}"))
+        .contains("\"applied\":1,\"duplicates\":1");
+
+    for (String invalid :
+        List.of("-1", "1.0", "1e3", "9223372036854775808", "\"\"", "[1]", "true")) {
+      assertProblem(
+          caller.call("POST", "/messages", template.formatted(invalid)), 400, "INVALID_ARGUMENT");
+    }
+    assertProblem(
+        caller.call("POST", "/messages?key_field=id&sequence_field=n", "{\"id\":7}"),
+        400,
+        "INVALID_ARGUMENT");
+    assertProblem(
+        caller.call("POST", "/messages", template.formatted(9), "Idempotency-Key", "k"),
+        400,
+        "INVALID_ARGUMENT");
+    assertThat(readEventFields(caller, "data", "")).hasSize(6);
+    String missing = template.formatted(1).replace("/gps", "/none");
+    assertProblem(
+        operator.call("POST", "/v1/messages", missing + template.formatted(9)),
+        404,
+        "PARTIALLY_APPLIED");
+  }
+
+  @Test
   void aSendFollowsAStreamThatIsCreatedAgain() throws Exception {
     for (int round = 0; round < 3; round++) {
       Caller caller = createTenant("again");
@@ -148,6 +196,10 @@ class ManyStreamsTest extends HttpTestBase {
 
       client.getAdmin().revokeToken(tokenId);
       var send = producer.delegate(delegation).sendBatch(streamId, messages);
+      var sequenced =
+          producer
+              .delegate(delegation)
+              .sendBatch(List.of(new StreamMessage(streamId, 1, Message.of("other", new byte[1]))));
       var list = view.call(Frames.CATALOG_GROUP, new ListTokens("stale"));
       admin.callSuccessfully("POST", "/messages", createBatch(100));
       Thread.sleep(300);
@@ -155,6 +207,7 @@ class ManyStreamsTest extends HttpTestBase {
 
       assertThat(send.join().getFirst().status()).isEqualTo(SendStatus.REJECTED);
       assertThat(send.join().getFirst().failure().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThat(sequenced.join().getFirst().status()).isEqualTo(SendStatus.REJECTED);
       assertThatThrownBy(poll::join).hasMessageContaining("revoked");
       assertThatThrownBy(list::join).hasMessageContaining("revoked");
       assertThat(readEventFields(admin, "data", "")).hasSize(101);

@@ -21,8 +21,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to a stream's HTTP endpoints on one node. One thread at a time uses it. */
-final class HttpStream implements AutoCloseable {
+/** A client of one node's HTTP API. Each concurrent request has a connection. Thread-safe. */
+final class HttpNodeClient implements AutoCloseable {
   /** The fields of an output's event that the checker needs. */
   record Event(String module, String key, byte[] payloadBase64) {}
 
@@ -34,18 +34,25 @@ final class HttpStream implements AutoCloseable {
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
-  private final String streamUrl;
-  private final String token;
 
-  HttpStream(String nodeUrl, String tenant, String token) {
-    streamUrl = nodeUrl + "/v1/tenants/" + tenant + "/streams/" + Tenants.STREAM;
-    this.token = token;
+  /** A path, and the token for it. */
+  record Endpoint(String path, String token) {
+    static Endpoint ofStream(String tenant, String token) {
+      return new Endpoint("/v1/tenants/" + tenant + "/streams/" + Tenants.STREAM, token);
+    }
+  }
+
+  private final String nodeUrl;
+
+  HttpNodeClient(String nodeUrl) {
+    this.nodeUrl = nodeUrl;
   }
 
   /** Sends a body of messages, and throws unless all were acknowledged. */
-  void sendMessages(byte[] body, @Nullable String idempotencyKey)
+  void sendMessages(Endpoint endpoint, byte[] body, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request = createRequest("/messages").POST(BodyPublishers.ofByteArray(body));
+    HttpRequest.Builder request =
+        createRequest(endpoint, "/messages").POST(BodyPublishers.ofByteArray(body));
     if (idempotencyKey != null) {
       request.header("Idempotency-Key", idempotencyKey);
     }
@@ -56,9 +63,11 @@ final class HttpStream implements AutoCloseable {
   }
 
   /** Reads all retained outputs as server-sent events. */
-  void readOutputs(Consumer<Event> action) throws IOException, InterruptedException {
+  void readOutputs(Endpoint endpoint, Consumer<Event> action)
+      throws IOException, InterruptedException {
     HttpResponse<InputStream> response =
-        client.send(createRequest("/outputs?follow=false").build(), BodyHandlers.ofInputStream());
+        client.send(
+            createRequest(endpoint, "/outputs?follow=false").build(), BodyHandlers.ofInputStream());
     try (var reader = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
       if (response.statusCode() != 200) {
         throw createFailure(requireNonNull(reader.readLine()));
@@ -78,9 +87,9 @@ final class HttpStream implements AutoCloseable {
     client.shutdownNow();
   }
 
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create(streamUrl + path))
-        .header("Authorization", "Bearer " + token);
+  private HttpRequest.Builder createRequest(Endpoint endpoint, String path) {
+    return HttpRequest.newBuilder(URI.create(nodeUrl + endpoint.path() + path))
+        .header("Authorization", "Bearer " + endpoint.token());
   }
 
   private static PawlException createFailure(String problemJson) throws IOException {
