@@ -7,10 +7,10 @@ import java.util.List;
  * The state of a cluster, from a poll of its nodes.
  *
  * @param leaderIdsByGroup 0 for a group with no leader; index 0 is the catalog
- * @param isEveryReplicaNormal whether every assigned replica is open and has caught up, so that a
- *     rolling restart may continue
+ * @param isEveryReplicaNormal whether every assigned replica is open and has caught up
  * @param movingPartitionCount partitions whose replicas are not yet the assigned ones
  * @param problems why the cluster is not healthy, one sentence each
+ * @param demotedReplicaCount replicas that do not vote until they are promoted
  */
 public record ClusterStatus(
     long clusterId,
@@ -19,7 +19,13 @@ public record ClusterStatus(
     boolean isEveryReplicaNormal,
     int movingPartitionCount,
     List<String> problems,
-    List<Blocker> blockers) {
+    List<Blocker> blockers,
+    int demotedReplicaCount) {
+
+  /** Returns whether a rolling restart may continue. */
+  public boolean isEveryReplicaVoting() {
+    return isEveryReplicaNormal && demotedReplicaCount == 0;
+  }
 
   public boolean isHealthy() {
     return problems.isEmpty();

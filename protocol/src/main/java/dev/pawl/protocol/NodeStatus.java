@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param registeredAddress null, unless the node stays out of its cluster because that has this
  *     other address for it
  * @param givenUpNodeIds the nodes whose data an override that reached this node has given up
+ * @param promotionWaits the nodes whose promotion its replicas await, in each group
+ * @param reducedGroups those of its groups that have no leader, and have demoted a voter
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -44,11 +46,16 @@ public record NodeStatus(
     boolean isVolumeFull,
     boolean hasQuarantinedData,
     @Nullable String registeredAddress,
-    List<Integer> givenUpNodeIds) {
+    List<Integer> givenUpNodeIds,
+    List<Wait> promotionWaits,
+    List<ReducedGroup> reducedGroups) {
   public static final long NO_CLUSTER = 0;
 
-  /** A replica that cannot recover because of the node {@code awaitedNodeId}. */
+  /** A replica that waits for the node {@code awaitedNodeId}. */
   public record Wait(int groupId, int awaitedNodeId) {}
+
+  /** A group that stops if half of {@code voterIds} are down, even if its other replicas run. */
+  public record ReducedGroup(int groupId, List<Integer> voterIds, List<Integer> demotedIds) {}
 
   /** The resources of a node's process; the counters start with the process. */
   public record ProcessUsage(long cpuNanos, long residentBytes, long diskBytesWritten) {

@@ -32,7 +32,8 @@ final class DamagedReplicas {
     if (settled != null) {
       host.confirmMembership(groupId, settled);
     }
-    Membership target = damaged.getTargetMembership();
+    host.setSettledVoters(groupId, damaged.demotionRules.getSettledVoters());
+    Membership target = damaged.findTargetMembership();
     if (target != null) {
       host.setTargetMembership(groupId, target.voters(), target.learners(), target.version());
     }

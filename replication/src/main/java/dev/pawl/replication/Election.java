@@ -89,7 +89,7 @@ final class Election {
     if (nodeId == incumbentId && host.getNowNanos() < deadlineNanos && attemptCount == 0) {
       incumbentUntilNanos = 0;
       deadlineNanos = host.getNowNanos();
-      group.clearLeaderId();
+      group.onLeaderLost("has disconnected or stopped leading");
     }
   }
 
@@ -120,9 +120,9 @@ final class Election {
 
   void onVoteRequest(Envelope envelope, VoteRequest request) {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
-    // The vote of a non-voter only says that its log is no newer, for which it needs no poll.
+    // The vote of a learner only says that its log is no newer, for which it needs no poll.
     Electorate electorate = request.electorate();
-    boolean mayVote = !electorate.isVoter(host.nodeId) || group.recovery.mayVote(electorate);
+    boolean mayVote = !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate);
     boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
@@ -169,7 +169,7 @@ final class Election {
       return;
     }
     if (host.getNowNanos() >= getCampaignTimeNanos()) {
-      group.clearLeaderId();
+      group.onLeaderLost("has been silent for the election timeout");
       expectedWinnerId = Replica.NO_NODE;
       scheduleRetry();
       if (mayCampaign()) {
@@ -262,6 +262,9 @@ final class Election {
     incumbentUntilNanos = 0;
     ballot = new Ballot(group);
     requestVotes(VotePhase.VOTE);
+    group.reportEvent(
+        ReplicaEvent.ELECTION_STARTED,
+        epoch == 0 ? "campaigns" : "campaigns under the operator's override");
     attemptCount = Math.max(attemptCount, MAX_BACKOFF_DOUBLINGS - 2);
     scheduleRetry();
   }
@@ -285,7 +288,7 @@ final class Election {
   private void requestVotes(VotePhase phase) {
     Electorate electorate = group.log.getMembership().getElectorate();
     VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
-    for (int nodeId : group.quorumRules.getConsultedNodeIds(electorate)) {
+    for (int nodeId : group.quorumRules.getAskedNodeIds(electorate)) {
       if (nodeId != host.nodeId) {
         group.send(nodeId, Envelope.UNKNOWN_BOOT, request);
       }

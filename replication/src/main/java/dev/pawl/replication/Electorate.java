@@ -6,11 +6,41 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** The two halves of a candidate's or leader's {@link Membership}, and its version. */
-record Electorate(List<Integer> incomingVoters, List<Integer> outgoingVoters, long version) {
+/** A candidate's or leader's {@link Membership}, without its learners. */
+record Electorate(
+    List<Integer> incomingVoters,
+    List<Integer> outgoingVoters,
+    List<Integer> demoted,
+    long version) {
+  /** So many voters commit on four, so any five hold each entry even after two lost disks. */
+  private static final int VOTER_COUNT_WITH_SPARE = 6;
+
   /** Returns the voters of both halves, in order of preference. */
   List<Integer> getVoters() {
     return Stream.concat(incomingVoters.stream(), outgoingVoters.stream()).distinct().toList();
+  }
+
+  /** Returns the voters of both halves, then the demoted replicas. */
+  List<Integer> getReplicas() {
+    return Stream.concat(getVoters().stream(), demoted.stream()).distinct().toList();
+  }
+
+  /**
+   * Returns the voters of each half that a demotion has left with an even size. The loss of half of
+   * them stops the group, although most replicas may be up.
+   */
+  List<Integer> getCriticalVoters() {
+    int replicaCount = getReplicas().size();
+    return getHalves()
+        .filter(half -> half.size() % 2 == 0 && half.size() < replicaCount)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether the vote of {@code nodeId} can count, as a voter's or a demoted replica's. */
+  boolean isReplica(int nodeId) {
+    return isVoter(nodeId) || demoted.contains(nodeId);
   }
 
   boolean isVoter(int nodeId) {
@@ -27,6 +57,20 @@ record Electorate(List<Integer> incomingVoters, List<Integer> outgoingVoters, lo
     return getHalves().noneMatch(half -> Membership.hasMajority(half, predicate.negate()));
   }
 
+  /** Returns whether {@code predicate} holds for every voter of each half, or for five of six. */
+  boolean hasRestartQuorum(IntPredicate predicate) {
+    return getHalves()
+        .allMatch(
+            half ->
+                half.stream().filter(id -> !predicate.test(id)).count()
+                    <= (half.size() == VOTER_COUNT_WITH_SPARE ? 1 : 0));
+  }
+
+  /** Returns the voters of which a restart quorum may lack one. */
+  List<Integer> getSpareVoters() {
+    return getVoters().stream().filter(id -> hasRestartQuorum(other -> other != id)).toList();
+  }
+
   /** Returns the most voters that cannot be a majority of either half. */
   int getMaxMinorityCount() {
     return getHalves().mapToInt(half -> half.size() / 2).min().orElse(0);
@@ -35,12 +79,16 @@ record Electorate(List<Integer> incomingVoters, List<Integer> outgoingVoters, lo
   void writeTo(WireWriter writer) {
     Membership.writeNodeIds(writer, incomingVoters);
     Membership.writeNodeIds(writer, outgoingVoters);
+    Membership.writeNodeIds(writer, demoted);
     writer.writeVarint(version);
   }
 
   static Electorate readFrom(WireReader reader) {
     return new Electorate(
-        Membership.readNodeIds(reader), Membership.readNodeIds(reader), reader.readVarint());
+        Membership.readNodeIds(reader),
+        Membership.readNodeIds(reader),
+        Membership.readNodeIds(reader),
+        reader.readVarint());
   }
 
   private Stream<List<Integer>> getHalves() {

@@ -27,12 +27,13 @@ import java.util.function.Supplier;
 
 /** Decodes what {@link FrameWriter} wrote, all of it before any message is handled. */
 final class FrameReader {
-  /**
-   * A decoded frame, with the sender's wall clock, WAL sync delay and stalls at the time of
-   * sending.
-   */
+  /** A decoded frame, with the sender's wall clock and health at the time of sending. */
   record Frame(
-      long epochMillis, int syncDelayMillis, StallStatus stallStatus, List<Envelope> envelopes) {}
+      long epochMillis,
+      int syncDelayMillis,
+      StallStatus stallStatus,
+      boolean isStopping,
+      List<Envelope> envelopes) {}
 
   private final WireReader fields;
   private final WireReader payloads;
@@ -59,6 +60,7 @@ final class FrameReader {
     long epochMillis = reader.readLong();
     int syncDelayMillis = reader.readInt();
     StallStatus stallStatus = new StallStatus(reader.readInt(), reader.readBoolean());
+    boolean isStopping = reader.readBoolean();
     int fieldOffset = reader.skip(payloadOffset - reader.getPosition());
     WireReader fields = new WireReader(frame, fieldOffset, payloadOffset);
     List<Envelope> envelopes = new FrameReader(fields, reader).readEnvelopes(senderId);
@@ -66,7 +68,7 @@ final class FrameReader {
       throw new MalformedDataException(
           "replication frame has " + reader.getRemaining() + " trailing bytes");
     }
-    return new Frame(epochMillis, syncDelayMillis, stallStatus, envelopes);
+    return new Frame(epochMillis, syncDelayMillis, stallStatus, isStopping, envelopes);
   }
 
   private List<Envelope> readEnvelopes(int senderId) {

@@ -45,6 +45,7 @@ final class Group {
   final SnapshotStore store;
   final ReplicaLog log;
   final QuorumRules quorumRules;
+  final DemotionRules demotionRules;
   final Recovery recovery;
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
@@ -73,6 +74,7 @@ final class Group {
     store = host.storage.openStore(id);
     log = new ReplicaLog(host, host.storage.openLog(id), this::onLogWrite);
     quorumRules = new QuorumRules(this);
+    demotionRules = new DemotionRules(this);
     recovery = new Recovery(this);
     election = new Election(this, host);
     snapshotReceiver = new SnapshotReceiver(this);
@@ -104,8 +106,11 @@ final class Group {
     return applier != null && applier.isLeading();
   }
 
-  @Nullable Membership getTargetMembership() {
-    return targetMembership;
+  /** Returns the target, unless it is older than the one behind the current membership. */
+  @Nullable Membership findTargetMembership() {
+    return targetMembership != null && targetMembership.version() >= log.getMembership().version()
+        ? targetMembership
+        : null;
   }
 
   void setTargetMembership(Membership membership) {
@@ -126,6 +131,10 @@ final class Group {
   void send(int nodeId, long receiverBootId, Message message) {
     host.peers.send(
         nodeId, new Envelope(host.nodeId, id, getTerm(), bootId, receiverBootId, message));
+  }
+
+  void reportEvent(ReplicaEvent event, String description) {
+    host.listener.onEvent(id, getTerm(), event, description);
   }
 
   void reply(Envelope request, Message response) {
@@ -208,6 +217,11 @@ final class Group {
     if (log.getMembership().hasQuorum(leader::isResponsive)) {
       leader.onHeartbeatInterval();
     } else {
+      reportEvent(
+          ReplicaEvent.QUORUM_LOST,
+          "steps down, because a quorum of nodes "
+              + log.getMembership().getAllVoters()
+              + " is silent");
       stepDown();
     }
   }
@@ -258,10 +272,14 @@ final class Group {
   void becomeLeader() {
     leaderId = host.nodeId;
     leader = new Leader(this);
+    reportEvent(ReplicaEvent.ELECTION_WON, "leads");
     recovery.onTarget(createRecoveryTarget());
   }
 
-  void clearLeaderId() {
+  void onLeaderLost(String reason) {
+    if (leaderId != Replica.NO_NODE) {
+      reportEvent(ReplicaEvent.LEADER_LOST, "has lost leader " + leaderId + ", which " + reason);
+    }
     leaderId = Replica.NO_NODE;
   }
 
@@ -296,6 +314,7 @@ final class Group {
     isRunning = false;
     follower = null;
     closeApplier();
+    reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
     sink.commit(() -> load(true, onInstalled));
   }
 
@@ -322,6 +341,7 @@ final class Group {
         leaderId,
         !recovery.isNormal(),
         log.getHardState().hasLostData(),
+        log.getMembership().awaitsPromotion(host.nodeId),
         log.getMembership(),
         log.isMembershipCommitted(),
         applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),

@@ -5,9 +5,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers leadership: on request, and when this node's loop, disk or clock is unfit. Intake
- * pauses until everything is committed and the target holds it, so nothing at the commit gate
- * fails.
+ * Transfers leadership: on request, before a planned stop, and when this node's loop, disk or clock
+ * is unfit. Intake pauses until everything is committed and the target holds it, so nothing at the
+ * commit gate fails.
  */
 final class Handover {
   /** A disk is slow if its syncs take this many times as long as another's. */
@@ -44,20 +44,22 @@ final class Handover {
   }
 
   /** Returns whether a transfer to {@code nodeId} is now in progress. */
-  boolean tryStart(int nodeId) {
+  boolean tryStart(int nodeId, String reason) {
     if (target == null && host.getNowNanos() >= retryNanos && isReadyToLead(nodeId)) {
       target = leader.getReplicator(nodeId);
       hasSentTimeout = false;
       restartTimeout(nodeId);
+      group.reportEvent(
+          ReplicaEvent.HANDOVER_STARTED, "hands over to node " + nodeId + ", because " + reason);
       group.activate();
     }
     return target != null && target.nodeId == nodeId;
   }
 
   /** Starts a transfer to the most preferred voter that is ready and passes {@code filter}. */
-  void startToPreferred(IntPredicate filter) {
+  void startToPreferred(IntPredicate filter, String reason) {
     for (int voterId : group.log.getMembership().voters()) {
-      if (filter.test(voterId) && tryStart(voterId)) {
+      if (filter.test(voterId) && tryStart(voterId, reason)) {
         return;
       }
     }
@@ -89,7 +91,9 @@ final class Handover {
     if (membership.voters().stream().noneMatch(isFitter::test)) {
       markFit();
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
-      startToPreferred(isFitter);
+      startToPreferred(
+          isFitter,
+          isClockTrusted ? "this disk is slow or full" : "this clock differs from the majority's");
     }
   }
 
@@ -101,13 +105,19 @@ final class Handover {
   }
 
   void process() {
+    if (target == null && host.peers.isStopping(host.nodeId)) {
+      startToPreferred(_ -> true, "this node is stopping");
+    }
     if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
-      startToPreferred(this::stallsLess);
+      startToPreferred(this::stallsLess, "this loop stalls repeatedly");
     }
     if (target == null) {
       return;
     }
     if (host.getNowNanos() >= deadlineNanos) {
+      group.reportEvent(
+          ReplicaEvent.HANDOVER_ABANDONED,
+          "abandons the handover to node " + target.nodeId + " after its timeout");
       target = null;
       retryNanos = host.getNowNanos() + host.electionTimeoutNanos;
       return;
@@ -143,7 +153,10 @@ final class Handover {
         && leader.isCaughtUp(nodeId)
         && leader.hasAppliedRecentEntries(nodeId)
         && host.peers.isClockTrusted(nodeId, membership)
-        && (!membership.voters().contains(host.nodeId) || !isLessFit(host.peers.get(nodeId)));
+        && !host.peers.isStopping(nodeId)
+        && (!membership.voters().contains(host.nodeId)
+            || host.peers.isStopping(host.nodeId)
+            || !isLessFit(host.peers.get(nodeId)));
   }
 
   private boolean isLessFit(Peer peer) {

@@ -266,11 +266,11 @@ final class Leader {
   /** It replaces the lost membership with no joint consensus, which would need the lost voters. */
   private Membership createSurvivorMembership() {
     Membership lost = log.getMembership();
-    List<Integer> survivorIds =
-        lost.getAllVoters().stream().filter(id -> !group.quorumRules.isGone(id)).toList();
+    List<Integer> survivorIds = group.quorumRules.getSurvivorIds(lost.getElectorate());
     List<Integer> voterIds = survivorIds.isEmpty() ? List.of(host.nodeId) : survivorIds;
     return new Membership(
         voterIds,
+        List.of(),
         List.of(),
         lost.learners().stream().filter(id -> !voterIds.contains(id)).toList(),
         Math.max(lost.version(), group.recovery.getSettledVersion()));

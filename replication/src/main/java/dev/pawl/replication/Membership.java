@@ -14,17 +14,25 @@ import java.util.stream.Stream;
  *
  * @param voters in the order in which they campaign
  * @param outgoingVoters the previous voters during joint consensus, otherwise empty
- * @param learners nodes that receive the log and do not vote
+ * @param demoted former voters that were absent. They receive the log, and vote again once they
+ *     have caught up
+ * @param learners other nodes that receive the log and do not vote
  * @param version that of the target toward which this is a step
  */
 public record Membership(
-    List<Integer> voters, List<Integer> outgoingVoters, List<Integer> learners, long version) {
+    List<Integer> voters,
+    List<Integer> outgoingVoters,
+    List<Integer> demoted,
+    List<Integer> learners,
+    long version) {
   /** The membership of a replica that has not received one yet. */
-  public static final Membership EMPTY = new Membership(List.of(), List.of(), List.of(), 0);
+  public static final Membership EMPTY =
+      new Membership(List.of(), List.of(), List.of(), List.of(), 0);
 
   public Membership {
     voters = List.copyOf(voters);
     outgoingVoters = List.copyOf(outgoingVoters);
+    demoted = List.copyOf(demoted);
     learners = List.copyOf(learners);
   }
 
@@ -44,13 +52,32 @@ public record Membership(
         : voters;
   }
 
-  /** Returns the voters of both halves, then the learners. */
+  /** Returns the voters of both halves, then the demoted replicas and the learners. */
   public List<Integer> getAllMembers() {
-    return Stream.concat(getAllVoters().stream(), learners.stream()).distinct().toList();
+    return Stream.of(getAllVoters(), demoted, learners).flatMap(List::stream).distinct().toList();
+  }
+
+  /** Returns whether {@code nodeId} is demoted, or its promotion has not ended yet. */
+  public boolean awaitsPromotion(int nodeId) {
+    return demoted.contains(nodeId)
+        || (isJoint() && voters.contains(nodeId) && !outgoingVoters.contains(nodeId));
+  }
+
+  /** See {@link Electorate#getCriticalVoters}. */
+  public List<Integer> getCriticalVoters() {
+    return getElectorate().getCriticalVoters();
+  }
+
+  Membership enterJointConsensus(List<Integer> newVoters, List<Integer> newDemoted) {
+    return new Membership(newVoters, voters, newDemoted, learners, version);
+  }
+
+  Membership leaveJointConsensus() {
+    return new Membership(voters, List.of(), demoted, learners, version);
   }
 
   Electorate getElectorate() {
-    return new Electorate(voters, outgoingVoters, version);
+    return new Electorate(voters, outgoingVoters, demoted, version);
   }
 
   /** Returns the highest value that a majority of each half has reached. */
@@ -77,13 +104,20 @@ public record Membership(
     writeNodeIds(writer, voters);
     writeNodeIds(writer, outgoingVoters);
     writeNodeIds(writer, learners);
-    return writer.writeVarint(version).toByteArray();
+    writer.writeVarint(version);
+    writeNodeIds(writer, demoted);
+    return writer.toByteArray();
   }
 
+  /** Format 1 ends after the version. */
   static Membership decode(byte[] encoded) {
     WireReader reader = new WireReader(encoded);
-    return new Membership(
-        readNodeIds(reader), readNodeIds(reader), readNodeIds(reader), reader.readVarint());
+    List<Integer> voters = readNodeIds(reader);
+    List<Integer> outgoingVoters = readNodeIds(reader);
+    List<Integer> learners = readNodeIds(reader);
+    long version = reader.readVarint();
+    List<Integer> demoted = reader.hasRemaining() ? readNodeIds(reader) : List.of();
+    return new Membership(voters, outgoingVoters, demoted, learners, version);
   }
 
   static void writeNodeIds(WireWriter writer, List<Integer> nodeIds) {

@@ -1,90 +1,170 @@
 package dev.pawl.replication;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a group toward its target membership, one committed entry at a time: add learners, wait
- * until they have caught up, enter joint consensus, leave it. Each step follows from the log alone,
- * so any later leader continues the change.
+ * Changes a group's membership, one committed entry at a time. Each step follows from the log
+ * alone, so any later leader continues the change. In order of priority, a leader:
+ *
+ * <ol>
+ *   <li>leaves joint consensus, through which every change of the voters passes;
+ *   <li>promotes the demoted replicas that have caught up;
+ *   <li>demotes the voters that are silent or stopping;
+ *   <li>moves toward the target: adds learners, and makes them voters once they have caught up.
+ * </ol>
  */
 final class MembershipChange {
+  private static final int DEMOTION_DELAY_IN_ELECTION_TIMEOUTS = 2;
+
   private final Group group;
+  private final HostContext host;
   private final Leader leader;
 
   MembershipChange(Group group, Leader leader) {
     this.group = group;
     this.leader = leader;
+    host = group.host;
   }
 
   /** Returns whether {@link #process} has nothing to do or to wait for. */
   boolean isFinished() {
     Membership current = group.log.getMembership();
+    Membership target = group.findTargetMembership();
     return group.log.isMembershipCommitted()
-        && current.voters().contains(group.host.nodeId)
+        && current.voters().contains(host.nodeId)
         && !current.isJoint()
-        && findPendingTarget(current) == null;
+        && current.demoted().isEmpty()
+        && (target == null || target.equals(current))
+        && !hasAbsentVoter(current);
   }
 
   void process() {
-    if (!group.log.isMembershipCommitted()) {
+    if (!group.log.isMembershipCommitted() || isFinished()) {
       return;
     }
     Membership current = group.log.getMembership();
-    Membership target = findPendingTarget(current);
-    if (!current.voters().contains(group.host.nodeId)) {
-      leader.getHandover().startToPreferred(voterId -> true);
+    if (!current.voters().contains(host.nodeId)) {
+      leader.getHandover().startToPreferred(_ -> true, "this node is no voter");
     } else if (current.isJoint()) {
-      group.proposeMembership(
-          new Membership(current.voters(), List.of(), current.learners(), current.version()));
-    } else if (target != null) {
-      Membership next = findNextStep(current, target);
+      group.proposeMembership(current.leaveJointConsensus());
+    } else if (!tryPromote(current) && !tryDemote(current)) {
+      Membership next = findNextStep(current, group.findTargetMembership());
       if (!next.equals(current)) {
         group.proposeMembership(next);
       }
     }
   }
 
-  private @Nullable Membership findPendingTarget(Membership current) {
-    Membership target = group.getTargetMembership();
-    return target != null && target.version() >= current.version() && !target.equals(current)
-        ? target
-        : null;
+  private boolean tryPromote(Membership current) {
+    List<Integer> readyIds =
+        current.demoted().stream().filter(id -> isReady(id) && !isAbsent(id)).toList();
+    if (readyIds.isEmpty()) {
+      return false;
+    }
+    group.reportEvent(ReplicaEvent.VOTERS_PROMOTED, "promotes nodes " + readyIds);
+    group.proposeMembership(
+        current.enterJointConsensus(
+            concat(current.voters(), readyIds), subtract(current.demoted(), readyIds)));
+    return true;
   }
 
-  private Membership findNextStep(Membership current, Membership target) {
+  /** Silent voters go first, since stopping ones can still confirm the change. */
+  private boolean tryDemote(Membership current) {
+    if (!hasAbsentVoter(current)) {
+      return false;
+    }
+    List<Integer> absentIds =
+        current.voters().stream()
+            .filter(id -> (isSilent(id) || hasBeenStopping(id)) && group.demotionRules.mayDemote(id))
+            .sorted(Comparator.comparing(leader::isResponsive))
+            .limit(DemotionRules.getMaxDemotionCount(current))
+            .toList();
+    List<Integer> remainingIds = subtract(current.voters(), absentIds);
+    if (absentIds.isEmpty() || host.peers.isStopping(host.nodeId) || !canCommit(remainingIds)) {
+      return false;
+    }
+    String reason = isSilent(absentIds.getFirst()) ? "silent" : "stopping";
+    group.reportEvent(ReplicaEvent.VOTERS_DEMOTED, "demotes the " + reason + " nodes " + absentIds);
+    group.proposeMembership(
+        current.enterJointConsensus(remainingIds, concat(current.demoted(), absentIds)));
+    return true;
+  }
+
+  private Membership findNextStep(Membership current, @Nullable Membership target) {
+    if (target == null) {
+      return current;
+    }
     if (Set.copyOf(current.voters()).equals(Set.copyOf(target.voters()))) {
       return target;
     }
-    List<Integer> learners = subtract(target.getAllMembers(), current.voters());
-    if (!learners.equals(current.learners())) {
-      return new Membership(current.voters(), List.of(), learners, target.version());
-    }
     List<Integer> newVoters = subtract(target.voters(), current.voters());
-    if (!newVoters.stream().allMatch(leader::isCaughtUp)) {
+    List<Integer> learners =
+        subtract(target.getAllMembers(), concat(current.voters(), current.demoted()));
+    if (!learners.equals(current.learners())) {
+      return new Membership(
+          current.voters(), List.of(), current.demoted(), learners, target.version());
+    }
+    if (!newVoters.stream().allMatch(id -> leader.isCaughtUp(id) && !isAbsent(id))) {
       return current;
     }
     // A new voter keeps its lost-data flag until it is normal, so one lost disk beside it would
-    // stop
-    // the group. It cannot finish its term poll while a current voter is down, so that one goes
-    // first, unless the remaining voters would tolerate fewer lost disks.
-    List<Integer> remainingVoters =
+    // stop the group. But it cannot finish its term poll while a leaving voter is down, unless
+    // that one can be demoted.
+    long silentLeavingCount =
         current.voters().stream()
-            .filter(id -> target.isVoter(id) || leader.isResponsive(id))
-            .toList();
-    boolean wouldTolerateFewerLosses = remainingVoters.size() / 2 < current.voters().size() / 2;
-    if (canCommit(target.voters())
-        && (wouldTolerateFewerLosses || newVoters.stream().allMatch(leader::isNormal))) {
-      return new Membership(target.voters(), current.voters(), target.learners(), target.version());
-    }
-    return remainingVoters.size() < current.voters().size() && canCommit(remainingVoters)
-        ? new Membership(remainingVoters, current.voters(), learners, target.version())
+            .filter(id -> !target.isVoter(id) && !leader.isResponsive(id))
+            .count();
+    boolean isPollBlocked = silentLeavingCount > DemotionRules.getMaxDemotionCount(current);
+    return canCommit(target.voters())
+            && (isPollBlocked || newVoters.stream().allMatch(leader::isNormal))
+        ? new Membership(
+            target.voters(), current.voters(), List.of(), target.learners(), target.version())
         : current;
   }
 
+  /** Runs in every turn of a leader, so it allocates nothing. */
+  private boolean hasAbsentVoter(Membership current) {
+    List<Integer> voters = current.voters();
+    for (int index = 0; index < voters.size(); index++) {
+      if (isAbsent(voters.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isAbsent(int nodeId) {
+    return host.peers.isStopping(nodeId) || isSilent(nodeId);
+  }
+
+  /** The delay reveals a stop of the whole cluster, after which no voter should be demoted. */
+  private boolean hasBeenStopping(int nodeId) {
+    Peer peer = host.peers.get(nodeId);
+    return peer.isStopping
+        && host.getNowNanos() - peer.stoppingSinceNanos >= host.electionTimeoutNanos / 2;
+  }
+
+  private boolean isSilent(int nodeId) {
+    Replicator replicator = leader.getReplicator(nodeId);
+    return replicator != null
+        && replicator.getSilenceNanos()
+            >= DEMOTION_DELAY_IN_ELECTION_TIMEOUTS * host.electionTimeoutNanos;
+  }
+
+  private boolean isReady(int nodeId) {
+    return leader.isNormal(nodeId) && leader.isCaughtUp(nodeId);
+  }
+
   private boolean canCommit(List<Integer> voters) {
-    return Membership.hasMajority(voters, id -> leader.isNormal(id) && leader.isCaughtUp(id));
+    return Membership.hasMajority(voters, this::isReady);
+  }
+
+  private static List<Integer> concat(List<Integer> nodeIds, List<Integer> addedIds) {
+    return Stream.concat(nodeIds.stream(), addedIds.stream()).toList();
   }
 
   private static List<Integer> subtract(List<Integer> nodeIds, List<Integer> removedIds) {

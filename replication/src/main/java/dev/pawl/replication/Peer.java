@@ -19,6 +19,12 @@ final class Peer {
   /** The node's stalls as of its last frame. */
   StallStatus stallStatus = StallStatus.NONE;
 
+  /** Whether the node had begun a planned stop as of its last frame. */
+  boolean isStopping;
+
+  /** The {@link Scheduler} time of the first frame that set {@link #isStopping}. */
+  long stoppingSinceNanos;
+
   /** The node's wall clock minus the local monotonic clock; null before its first frame. */
   @Nullable Long clockOffsetMillis;
 

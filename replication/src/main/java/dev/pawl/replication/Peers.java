@@ -21,6 +21,7 @@ final class Peers {
   private final long maxClockSkewMillis;
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private final List<Peer> peersWithMessages = new ArrayList<>();
+  private boolean isLocalNodeStopping;
 
   Peers(
       int localNodeId,
@@ -39,6 +40,16 @@ final class Peers {
 
   Peer get(int nodeId) {
     return peersById.computeIfAbsent(nodeId, Peer::new);
+  }
+
+  /** Makes every later frame say that this node has begun a planned stop. */
+  void markStopping() {
+    isLocalNodeStopping = true;
+  }
+
+  /** Returns whether {@code nodeId}, which may be the local node, has begun a planned stop. */
+  boolean isStopping(int nodeId) {
+    return nodeId == localNodeId ? isLocalNodeStopping : get(nodeId).isStopping;
   }
 
   void send(int nodeId, Envelope envelope) {
@@ -63,6 +74,10 @@ final class Peers {
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
+    if (frame.isStopping() && !peer.isStopping) {
+      peer.stoppingSinceNanos = scheduler.getNowNanos();
+    }
+    peer.isStopping = frame.isStopping();
     peer.excludedUntilNanos = 0;
   }
 
@@ -113,6 +128,10 @@ final class Peers {
     int clampedDelayMillis = Math.clamp(delayMillis, 0, Integer.MAX_VALUE);
     transport.send(
         peer.nodeId,
-        peer.outbox.finish(clock.getEpochMillis(), clampedDelayMillis, scheduler.getStallStatus()));
+        peer.outbox.finish(
+            clock.getEpochMillis(),
+            clampedDelayMillis,
+            scheduler.getStallStatus(),
+            isLocalNodeStopping));
   }
 }

@@ -14,14 +14,17 @@ import java.util.stream.Stream;
  * <em>restart quorum</em>:
  *
  * <ol>
- *   <li>Every voter takes part, since one of them may have an old disk without knowing it.
+ *   <li>Every voter takes part, since one of them may have an old disk without knowing it. Of six,
+ *       five suffice.
  *   <li>The voters that are not flagged as having lost data intersect every majority of each half
  *       of the membership. Otherwise, an entry may have been committed on the flagged voters alone.
  *       A group that has never started has no such entry.
+ *   <li>If demotion has left two or four voters, and fewer than half of them are normal, the
+ *       demoted replicas vote too. The voters' disks may be from before their promotion.
  * </ol>
  *
- * <p>An {@link OperatorOverride} waives rule 1 for the nodes that are down, and rule 2 for those
- * whose data it gives up. The group then continues in the override's history epoch.
+ * <p>An {@link OperatorOverride} waives rules 1 and 3 for the nodes that are down, and rule 2 for
+ * those whose data it gives up. The group then continues in the override's history epoch.
  */
 final class QuorumRules {
   /** Whether some voters suffice. */
@@ -59,12 +62,28 @@ final class QuorumRules {
     return electorate.getVoters().stream().filter(id -> !isExcluded(id)).toList();
   }
 
+  /** Returns the nodes that a candidate asks. */
+  List<Integer> getAskedNodeIds(Electorate electorate) {
+    return Stream.concat(getConsultedNodeIds(electorate).stream(), electorate.demoted().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the demoted replicas whose votes rule 3 requires, given the voters' states. */
+  static List<Integer> getRequiredDemotedIds(
+      Electorate electorate, Map<Integer, VoterState> states) {
+    return electorate.getCriticalVoters().isEmpty()
+            || electorate.intersectsEveryMajority(matchState(states, VoterState::isNormal))
+        ? List.of()
+        : electorate.demoted();
+  }
+
   /**
-   * Returns the nodes that a candidate asks. Every node has a replica of the catalog, and may have
-   * acted on it. So before entries of the catalog are given up, each running node must confirm that
-   * its log is no newer than the candidate's.
+   * Returns the nodes that an election under an override needs. Every node has a replica of the
+   * catalog, and may have acted on it. So before entries of the catalog are given up, each running
+   * node must confirm that its log is no newer than the candidate's.
    */
-  List<Integer> getConsultedNodeIds(Electorate electorate) {
+  private List<Integer> getConsultedNodeIds(Electorate electorate) {
     if (group.id != ReplicaHost.CATALOG_GROUP_ID || !isAnyLossAccepted(electorate)) {
       return electorate.getVoters();
     }
@@ -75,7 +94,7 @@ final class QuorumRules {
 
   /** Judges the answers to a term poll, this replica's own among them, by node id. */
   Verdict judgePoll(Electorate electorate, Map<Integer, VoterState> states) {
-    if (states.keySet().containsAll(electorate.getVoters())
+    if (electorate.hasRestartQuorum(states::containsKey)
         && coversCommittedEntries(electorate, states, _ -> false)) {
       return Verdict.SUFFICIENT;
     }
@@ -92,14 +111,17 @@ final class QuorumRules {
       return Verdict.SUFFICIENT;
     }
     Verdict verdict = judgePoll(electorate, states);
-    if (verdict != Verdict.OVERRIDDEN) {
+    List<Integer> demotedIds = getRequiredDemotedIds(electorate, states);
+    if (verdict == Verdict.INSUFFICIENT
+        || (verdict == Verdict.SUFFICIENT && states.keySet().containsAll(demotedIds))) {
       return verdict;
     }
-    boolean isUnanimous =
-        getConsultedNodeIds(electorate).stream()
-            .allMatch(id -> states.containsKey(id) || isExcluded(id));
-    return isUnanimous
-            && (electorate.hasMajority(states::containsKey) || isMajorityGone(electorate))
+    Predicate<Integer> hasVotedOrIsExcluded = id -> states.containsKey(id) || isExcluded(id);
+    return (electorate.hasMajority(states::containsKey) || isMajorityGone(electorate))
+            && isCoveredByOverride(electorate, states)
+            && getConsultedNodeIds(electorate).stream().allMatch(hasVotedOrIsExcluded)
+            && (isMajorityGone(electorate) ? electorate.demoted() : demotedIds)
+                .stream().allMatch(hasVotedOrIsExcluded)
         ? Verdict.OVERRIDDEN
         : Verdict.INSUFFICIENT;
   }
@@ -116,13 +138,22 @@ final class QuorumRules {
     return electorate.getVoters().stream().filter(isFlagged::test).toList();
   }
 
-  /** Returns whether the voters that are not {@linkplain #isGone gone} are too few to commit. */
+  /**
+   * Returns whether the voters that are not {@linkplain #isGone gone} are too few to commit, so
+   * that the survivors replace them. Mere exclusion does not suffice: a replaced voter that is
+   * still running could elect itself with a survivor that later loses its disk.
+   */
   boolean isMajorityGone(Electorate electorate) {
     return !electorate.hasMajority(id -> !isGone(id));
   }
 
+  /** Returns the voters and demoted replicas that are not {@linkplain #isGone gone}. */
+  List<Integer> getSurvivorIds(Electorate electorate) {
+    return electorate.getReplicas().stream().filter(id -> !isGone(id)).toList();
+  }
+
   /** Returns whether the operator has declared that {@code nodeId} is down permanently. */
-  boolean isGone(int nodeId) {
+  private boolean isGone(int nodeId) {
     return isExcluded(nodeId) && isLossAccepted(nodeId);
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class Recovery {
   private final Group group;
   private final ReplicaLog log;
   private final QuorumRules rules;
+  private final long startNanos;
   private final TermPoll poll = new TermPoll();
   private final Set<Electorate> pendingPolls = new LinkedHashSet<>();
   private final Set<Electorate> completedPolls = new HashSet<>();
@@ -49,6 +51,7 @@ final class Recovery {
     this.group = group;
     log = group.log;
     rules = group.quorumRules;
+    startNanos = group.host.getNowNanos();
   }
 
   boolean isNormal() {
@@ -91,7 +94,7 @@ final class Recovery {
   List<Integer> getUnconfirmedVoterIds() {
     return pendingPolls.stream()
         .filter(electorate -> settledMembership == null && !isConfirmed(electorate))
-        .filter(it -> it.isVoter(group.host.nodeId) || rules.isAnyLossAccepted(it))
+        .filter(it -> it.isReplica(group.host.nodeId) || rules.isAnyLossAccepted(it))
         .filter(electorate -> getMissingNodeIds(electorate).isEmpty())
         .flatMap(electorate -> electorate.getVoters().stream())
         .toList();
@@ -151,14 +154,31 @@ final class Recovery {
       log.clearLostDataFlag();
       isNormal = !log.isFlaggedOnDisk();
       pendingPolls.clear();
+      if (isNormal) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(group.host.getNowNanos() - startNanos);
+        group.reportEvent(ReplicaEvent.RECOVERED, "has recovered in " + elapsedMillis + " ms");
+      }
     } else if (isRoundDue) {
       sendRound();
     }
   }
 
-  /** Returns the nodes that have not answered the poll for the current leader, or else any poll. */
+  /**
+   * Returns the nodes that have not answered the poll for the current leader, or else any poll.
+   * With no leader, it adds the demoted replicas that an election needs.
+   */
   List<Integer> getAwaitedNodeIds() {
-    return collectFromPolls(this::getMissingNodeIds);
+    List<Integer> silentIds = collectFromPolls(this::getMissingNodeIds);
+    if (group.getLeaderId() != Replica.NO_NODE) {
+      return silentIds;
+    }
+    Set<Integer> awaitedIds = new LinkedHashSet<>(silentIds);
+    Electorate electorate = log.getMembership().getElectorate();
+    if (!isNormal && completedPolls.contains(electorate)) {
+      awaitedIds.addAll(QuorumRules.getRequiredDemotedIds(electorate, getStates(electorate)));
+    }
+    awaitedIds.remove(group.host.nodeId);
+    return List.copyOf(awaitedIds);
   }
 
   /** Returns the flagged voters that keep those same polls from completing. */
@@ -202,7 +222,8 @@ final class Recovery {
         || !log.getMembership().voters().isEmpty()) {
       return null;
     }
-    return new Electorate(settledMembership.voters(), List.of(), settledMembership.version());
+    return new Electorate(
+        settledMembership.voters(), List.of(), List.of(), settledMembership.version());
   }
 
   private boolean isAwaited(int nodeId) {
@@ -246,10 +267,10 @@ final class Recovery {
     group.election.onPollCompleted();
   }
 
-  /** Returns what the required voters have answered so far, this replica among them. */
+  /** Returns what the poll's participants have answered so far, this replica among them. */
   private Map<Integer, VoterState> getStates(Electorate electorate) {
     Map<Integer, VoterState> states = new HashMap<>();
-    for (int voterId : rules.getRequiredVoterIds(electorate)) {
+    for (int voterId : getParticipantIds(electorate)) {
       VoterState state = voterId == group.host.nodeId ? getVoterState() : poll.findState(voterId);
       if (state != null) {
         states.put(voterId, state);
@@ -272,17 +293,37 @@ final class Recovery {
     return settledMembership != null && settledMembership.supersedes(electorate);
   }
 
-  /** Once all voters have answered, a poll waits for their states to change. */
+  /**
+   * Once all voters have answered, a poll waits for their states to change. A silent spare voter
+   * must not delay the second round.
+   */
   private List<Integer> getPolledNodeIds(Electorate electorate) {
     List<Integer> missingIds = getMissingNodeIds(electorate);
-    return missingIds.isEmpty() ? electorate.getVoters() : missingIds;
+    return missingIds.isEmpty() || !electorate.getSpareVoters().isEmpty()
+        ? electorate.getVoters()
+        : missingIds;
   }
 
   private List<Integer> getMissingNodeIds(Electorate electorate) {
-    return poll.getMissingNodeIds(
-        rules.getRequiredVoterIds(electorate).stream()
-            .filter(id -> id != group.host.nodeId)
-            .toList());
+    return findMissingNodeIds(getParticipantIds(electorate));
+  }
+
+  /** Returns the required voters, less a spare one if only that keeps the poll from completing. */
+  private List<Integer> getParticipantIds(Electorate electorate) {
+    List<Integer> requiredIds = rules.getRequiredVoterIds(electorate);
+    if (findMissingNodeIds(requiredIds).isEmpty()) {
+      return requiredIds;
+    }
+    return electorate.getSpareVoters().stream()
+        .map(spareId -> requiredIds.stream().filter(id -> !id.equals(spareId)).toList())
+        .filter(
+            ids -> electorate.hasRestartQuorum(ids::contains) && findMissingNodeIds(ids).isEmpty())
+        .findFirst()
+        .orElse(requiredIds);
+  }
+
+  private List<Integer> findMissingNodeIds(List<Integer> voterIds) {
+    return poll.getMissingNodeIds(voterIds.stream().filter(id -> id != group.host.nodeId).toList());
   }
 
   private void sendRound() {

@@ -160,7 +160,28 @@ public final class ReplicaHost {
     List<Integer> sortedLearners =
         learners.stream().filter(id -> !voters.contains(id)).distinct().sorted().toList();
     getGroup(groupId)
-        .setTargetMembership(new Membership(voters, List.of(), sortedLearners, version));
+        .setTargetMembership(new Membership(voters, List.of(), List.of(), sortedLearners, version));
+  }
+
+  /**
+   * Names the voters with which the group's last move has settled. A leader demotes an absent voter
+   * only while its replicas are these, or if the target removes that voter.
+   */
+  public void setSettledVoters(int groupId, List<Integer> voters) {
+    getGroup(groupId).demotionRules.setSettledVoters(voters);
+  }
+
+  /**
+   * Begins a planned stop, which lasts until the process exits: the replicas hand over their
+   * leaderships, and their leaders demote them. Idempotent.
+   *
+   * @return whether no more of those steps are to be expected
+   */
+  public boolean prepareStop() {
+    beginEvent();
+    context.peers.markStopping();
+    groupsById.values().forEach(Group::activate);
+    return groupsById.values().stream().allMatch(PlannedStop::isPrepared);
   }
 
   /**
@@ -171,7 +192,7 @@ public final class ReplicaHost {
   public boolean transferLeadership(int groupId, int targetNodeId) {
     beginEvent();
     Leader leader = getGroup(groupId).getLeader();
-    return leader != null && leader.getHandover().tryStart(targetNodeId);
+    return leader != null && leader.getHandover().tryStart(targetNodeId, "that node is preferred");
   }
 
   /**

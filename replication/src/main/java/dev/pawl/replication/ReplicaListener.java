@@ -7,4 +7,11 @@ public interface ReplicaListener {
 
   /** This replica is normal, and its latest membership, which may be a joint one, is committed. */
   default void onMembershipCommitted(int groupId, Membership membership) {}
+
+  /**
+   * Unlike the other calls, this one may come from any method of the host, and must not use it.
+   *
+   * @param description what the replica does, as a sentence without its subject
+   */
+  default void onEvent(int groupId, long term, ReplicaEvent event, String description) {}
 }

@@ -299,7 +299,8 @@ final class ReplicaLog {
     latestMembership = findMembershipEntry(Long.MAX_VALUE);
     if (latestMembership.position().index() == 0) {
       Membership initial =
-          new Membership(hardState.initialVoters(), List.of(), List.of(), hardState.joinVersion());
+          new Membership(
+              hardState.initialVoters(), List.of(), List.of(), List.of(), hardState.joinVersion());
       latestMembership = new MembershipEntry(LogPosition.ZERO, initial);
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param isRecovering whether the replica has not yet caught up since it was opened
  * @param hasLostData whether it opened empty, and has not caught up since
+ * @param awaitsPromotion see {@link Membership#awaitsPromotion}
  * @param membership the latest in the log, which is the one in effect
  * @param followers every other member if this replica leads, otherwise empty
  * @param awaitedNodeIds the silent voters without which this replica cannot recover
@@ -20,6 +21,7 @@ public record ReplicaStatus(
     int leaderId,
     boolean isRecovering,
     boolean hasLostData,
+    boolean awaitsPromotion,
     Membership membership,
     boolean isMembershipCommitted,
     long appliedIndex,

@@ -86,8 +86,12 @@ final class Replicator {
     return isNormal;
   }
 
+  long getSilenceNanos() {
+    return host.getNowNanos() - lastResponseNanos;
+  }
+
   boolean isResponsive() {
-    return host.getNowNanos() - lastResponseNanos < host.electionTimeoutNanos;
+    return getSilenceNanos() < host.electionTimeoutNanos;
   }
 
   boolean isStreaming() {
@@ -120,7 +124,7 @@ final class Replicator {
         && sentCommitIndex == matchIndex
         && unappliedCount == 0
         && confirmedRound == confirmationRound
-        && host.getNowNanos() - lastResponseNanos < host.electionTimeoutNanos / 2;
+        && getSilenceNanos() < host.electionTimeoutNanos / 2;
   }
 
   void sendKeepAlive() {

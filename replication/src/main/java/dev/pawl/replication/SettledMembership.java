@@ -12,9 +12,9 @@ public record SettledMembership(List<Integer> voters, long version) {
   /** That of a group that has never moved, which no membership predates. */
   public static final SettledMembership INITIAL = new SettledMembership(List.of(), 0);
 
-  /** Returns whether {@code electorate} belongs to an earlier membership with other voters. */
+  /** Returns whether {@code electorate} belongs to an earlier membership with other replicas. */
   boolean supersedes(Electorate electorate) {
     return electorate.version() < version
-        && !Set.copyOf(electorate.getVoters()).equals(Set.copyOf(voters));
+        && !Set.copyOf(electorate.getReplicas()).equals(Set.copyOf(voters));
   }
 }

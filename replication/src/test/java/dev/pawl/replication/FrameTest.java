@@ -33,7 +33,8 @@ import org.junit.jupiter.api.Test;
 class FrameTest {
   private static final int SENDER_ID = 2;
   private static final LogPosition POSITION = new LogPosition(3, 1L << 40);
-  private static final Electorate ELECTORATE = new Electorate(List.of(1, 2, 300), List.of(4), 9);
+  private static final Electorate ELECTORATE =
+      new Electorate(List.of(1, 2, 300), List.of(4), List.of(5), 9);
   private static final List<Message> MESSAGES =
       List.of(
           new PollRequest(1, 2),
@@ -70,7 +71,7 @@ class FrameTest {
   void everyMessageSurvivesEncoding() {
     assertThat(FrameReader.decode(SENDER_ID, encodeFrame()))
         .usingRecursiveComparison()
-        .isEqualTo(new FrameReader.Frame(1234, 56, new StallStatus(78, true), ENVELOPES));
+        .isEqualTo(new FrameReader.Frame(1234, 56, new StallStatus(78, true), true, ENVELOPES));
   }
 
   @Test
@@ -102,6 +103,6 @@ class FrameTest {
   private static byte[] encodeFrame() {
     FrameWriter writer = new FrameWriter();
     ENVELOPES.forEach(writer::add);
-    return writer.finish(1234, 56, new StallStatus(78, true));
+    return writer.finish(1234, 56, new StallStatus(78, true), true);
   }
 }

@@ -11,7 +11,8 @@ class HardStateTest {
   private static final List<MembershipEntry> ENTRIES =
       List.of(
           new MembershipEntry(
-              new LogPosition(2, 9), new Membership(List.of(1, 2), List.of(), List.of(3), 4)));
+              new LogPosition(2, 9),
+              new Membership(List.of(1, 2), List.of(), List.of(), List.of(3), 4)));
 
   @Test
   void everyFieldSurvivesEncoding() {

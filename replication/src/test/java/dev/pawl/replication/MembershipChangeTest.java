@@ -49,7 +49,7 @@ class MembershipChangeTest {
     cluster.runFor(5_000);
 
     assertThat(cluster.getNode(1).getStatus(GROUP).membership())
-        .isEqualTo(new Membership(List.of(1, 2, 3), List.of(), List.of(4), 1));
+        .isEqualTo(new Membership(List.of(1, 2, 3), List.of(), List.of(), List.of(4), 1));
     cluster.move(getNodes(1, 2, 5), 2);
     cluster.healAndConverge(getNodes(1, 2, 5));
   }

@@ -60,6 +60,7 @@ final class Simulation {
         List.of(
             this::stopNode,
             this::stopAllNodes,
+            this::stopNodeAsPlanned,
             this::loseData,
             this::loseData,
             this::pauseNode,
@@ -106,7 +107,8 @@ final class Simulation {
 
   private void demandProgress() {
     cluster.network.heal();
-    stepUntil("every move completes and every replica is normal", true, this::isSettled);
+    stepUntil(
+        "every move completes and every replica is normal and promoted", true, this::isSettled);
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       GroupChecker checker = cluster.getChecker(groupId);
       long writeCount = checker.getAcknowledgementCount();
@@ -201,7 +203,13 @@ final class Simulation {
 
   private boolean isSettled() {
     return placements.stream().noneMatch(TestPlacement::isMoving)
-        && cluster.getNodes().stream().allMatch(this::isRecovered);
+        && cluster.getNodes().stream().allMatch(node -> isRecovered(node) && !isDemoted(node));
+  }
+
+  private boolean isDemoted(TestNode node) {
+    return placements.stream()
+        .filter(it -> it.includes(node.id))
+        .anyMatch(it -> node.getStatus(it.groupId()).awaitsPromotion());
   }
 
   private boolean isRecovered(TestNode node) {
@@ -228,6 +236,14 @@ final class Simulation {
       node.powerOff();
     }
     scheduleRepair(node::start);
+  }
+
+  /** The process exits at any point of its preparation. */
+  private void stopNodeAsPlanned(TestNode node) {
+    if (node.isRunning()) {
+      node.getHost().prepareStop();
+      scheduleRepair(() -> stopNode(node));
+    }
   }
 
   private void stopAllNodes(TestNode ignored) {

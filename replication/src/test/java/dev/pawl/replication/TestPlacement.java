@@ -37,6 +37,7 @@ record TestPlacement(int groupId, List<Integer> voters, List<Integer> targetVote
     } else {
       host.joinGroup(groupId, version);
     }
+    host.setSettledVoters(groupId, voters);
     host.setTargetMembership(groupId, targetVoters, isCatalog() ? allNodeIds : List.of(), version);
   }
 

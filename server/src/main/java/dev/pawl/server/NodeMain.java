@@ -31,7 +31,7 @@ public final class NodeMain {
     HeapManager.startThreads();
     NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "pawl-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(server::stopGracefully, "pawl-shutdown"));
     while (true) {
       LockSupport.park();
     }

@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,8 @@ import org.slf4j.LoggerFactory;
 final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private static final long STOP_PREPARATION_TIMEOUT_SECONDS = 5;
 
   /** Holds the largest peer frame. */
   private static final long MIN_QUEUED_BYTES = 80 * Resources.MIB;
@@ -141,6 +144,19 @@ final class NodeServer implements AutoCloseable {
         loops.size(),
         config.resources().memoryBytes() / Resources.MIB,
         config.dataDirectory());
+  }
+
+  /** Closes the server once its groups are prepared for that, or after a timeout. */
+  void stopGracefully() {
+    LOG.info("Node {} hands over its leaderships, and then stops", config.nodeId());
+    try {
+      node.prepareStop().orTimeout(STOP_PREPARATION_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    } catch (CompletionException _) {
+      LOG.warn(
+          "Some groups have not completed their handover or demotion within {} s",
+          STOP_PREPARATION_TIMEOUT_SECONDS);
+    }
+    close();
   }
 
   @Override

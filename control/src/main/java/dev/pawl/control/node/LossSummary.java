@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import java.util.stream.Collectors;
 
 import static java.util.stream.Collectors.joining;
 
@@ -36,6 +37,12 @@ final class LossSummary {
     this.statusesByNode = statusesByNode;
     statusesByNode.values().forEach(this::addReportedWaits);
     leaderlessAssignments.forEach(this::addExpectedWait);
+    Set<Integer> leaderlessIds =
+        leaderlessAssignments.stream().map(Assignment::groupId).collect(Collectors.toSet());
+    statusesByNode.values().stream()
+        .flatMap(status -> status.reducedGroups().stream())
+        .filter(group -> leaderlessIds.contains(group.groupId()))
+        .forEach(this::addReducedGroupWait);
   }
 
   boolean isWaiting(int groupId) {
@@ -115,6 +122,19 @@ final class LossSummary {
         && lostIds.stream().anyMatch(statusesByNode::containsKey)) {
       addWait(assignment.groupId(), lostIds);
     }
+  }
+
+  /** Only an accepted loss lets demoted replicas replace the voters that are down. */
+  private void addReducedGroupWait(NodeStatus.ReducedGroup group) {
+    List<Integer> downVoterIds = getDownNodeIds(group.voterIds());
+    if (2 * downVoterIds.size() >= group.voterIds().size()) {
+      addWait(group.groupId(), downVoterIds);
+      addWait(group.groupId(), getDownNodeIds(group.demotedIds()));
+    }
+  }
+
+  private List<Integer> getDownNodeIds(List<Integer> nodeIds) {
+    return nodeIds.stream().filter(id -> !statusesByNode.containsKey(id)).toList();
   }
 
   /** The catalog never starts again empty, so no override helps without a copy of it. */

@@ -110,6 +110,11 @@ public final class Reconciler {
     return host.getGroupIds().stream().map(host::getStatus).toList();
   }
 
+  /** See {@link ReplicaHost#prepareStop}. */
+  public boolean prepareStop() {
+    return host.prepareStop();
+  }
+
   void applyOverride(OperatorOverride override) {
     host.applyOverride(override);
   }
@@ -142,7 +147,8 @@ public final class Reconciler {
         loads.add(new ControlMessage.Load(assignment.groupId(), hosted.intakeBytes));
       }
       if (status.role() == Role.LEADER
-          && status.membership().voters().size() < assignment.settled().size()) {
+          && status.membership().voters().size() + status.membership().demoted().size()
+              < assignment.settled().size()) {
         reducedPartitions.add(assignment.groupId());
       }
       hosted.intakeBytes = 0;
@@ -185,10 +191,13 @@ public final class Reconciler {
 
   private static boolean isPreferredLeaderReady(Assignment assignment, ReplicaStatus status) {
     int preferredId = assignment.target().getFirst();
-    return status.followers().stream()
-        .anyMatch(
-            follower ->
-                follower.nodeId() == preferredId && follower.isNormal() && follower.isResponsive());
+    return status.membership().isVoter(preferredId)
+        && status.followers().stream()
+            .anyMatch(
+                follower ->
+                    follower.nodeId() == preferredId
+                        && follower.isNormal()
+                        && follower.isResponsive());
   }
 
   private void reconcile(Assignment assignment) {
@@ -206,6 +215,7 @@ public final class Reconciler {
       openReplica(assignment);
     }
     host.confirmMembership(partition, assignment.getSettledMembership());
+    host.setSettledVoters(partition, assignment.settled());
     host.setTargetMembership(partition, assignment.target(), List.of(), assignment.version());
     Hosted hosted = hostedByPartition.computeIfAbsent(partition, _ -> new Hosted(assignment));
     if (!hosted.assignment.target().getFirst().equals(assignment.target().getFirst())) {

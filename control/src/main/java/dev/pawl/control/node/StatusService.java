@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Answers the operator's status requests, on the control loop. */
 public final class StatusService {
@@ -182,7 +183,31 @@ public final class StatusService {
         !hasFreeSpace.getAsBoolean(),
         hasQuarantinedData,
         identities.findRegisteredAddress(),
-        overrides.getGivenUpNodeIds());
+        overrides.getGivenUpNodeIds(),
+        replicas.stream().flatMap(StatusService::getPromotionWaits).toList(),
+        getReducedGroups(replicas));
+  }
+
+  /** A demoted replica's membership may be outdated, so only the voters report. */
+  private List<NodeStatus.ReducedGroup> getReducedGroups(List<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.leaderId() == Replica.NO_NODE)
+        .filter(replica -> replica.membership().isVoter(self.id()))
+        .map(
+            replica ->
+                new NodeStatus.ReducedGroup(
+                    replica.groupId(),
+                    replica.membership().getCriticalVoters(),
+                    replica.membership().demoted()))
+        .filter(group -> !group.voterIds().isEmpty())
+        .toList();
+  }
+
+  /** A replica may not have learned of its own demotion yet, so the others report it too. */
+  private static Stream<NodeStatus.Wait> getPromotionWaits(ReplicaStatus replica) {
+    return replica.membership().getAllMembers().stream()
+        .filter(replica.membership()::awaitsPromotion)
+        .map(nodeId -> new NodeStatus.Wait(replica.groupId(), nodeId));
   }
 
   private List<Integer> getNodeIds() {

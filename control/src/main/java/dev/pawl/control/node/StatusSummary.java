@@ -17,17 +17,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Compares the nodes' answers with the catalog. */
 final class StatusSummary {
   private final Catalog catalog;
   private final Map<Integer, NodeStatus> statusesByNode;
+  private final Map<Integer, Integer> demotedCountsByNode;
   private final List<String> problems = new ArrayList<>();
   private boolean isEveryReplicaNormal;
 
   private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
     this.catalog = catalog;
     this.statusesByNode = statusesByNode;
+    demotedCountsByNode =
+        statusesByNode.values().stream()
+            .flatMap(status -> status.promotionWaits().stream())
+            .distinct()
+            .collect(Collectors.toMap(NodeStatus.Wait::awaitedNodeId, _ -> 1, Integer::sum));
     // Until the catalog has recorded that a partition has started, a loss of all its replicas is
     // silent.
     isEveryReplicaNormal =
@@ -57,7 +64,7 @@ final class StatusSummary {
     summary.findMissingMajorities(
         leaderless.stream().filter(it -> !losses.isWaiting(it.groupId())).toList());
     List<ClusterStatus.Blocker> blockers = new ArrayList<>(losses.getBlockers());
-    blockers.addAll(summary.findBlockers(losses));
+    blockers.addAll(summary.findBlockers(losses, leaderless));
     return new ClusterStatus(
         catalog.getCluster().clusterId(),
         members,
@@ -65,7 +72,8 @@ final class StatusSummary {
         summary.isEveryReplicaNormal,
         catalog.countMovingPartitions(),
         summary.problems,
-        blockers);
+        blockers,
+        summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -102,6 +110,10 @@ final class StatusSummary {
     } else if (!abnormalIds.isEmpty()) {
       problems.add(
           "Node %d has %d replicas that have not caught up.".formatted(nodeId, abnormalIds.size()));
+    } else if (demotedCountsByNode.containsKey(nodeId)) {
+      problems.add(
+          "Node %d has %d replicas that do not vote yet."
+              .formatted(nodeId, demotedCountsByNode.get(nodeId)));
     }
     isEveryReplicaNormal &= status.isCatalogCurrent() && abnormalIds.isEmpty();
     return new ClusterStatus.Member(
@@ -159,7 +171,8 @@ final class StatusSummary {
         && 2 * voterIds.stream().filter(statusesByNode::containsKey).count() <= voterIds.size();
   }
 
-  private List<ClusterStatus.Blocker> findBlockers(LossSummary losses) {
+  private List<ClusterStatus.Blocker> findBlockers(
+      LossSummary losses, List<Assignment> leaderless) {
     Map<Integer, Set<Integer>> groupIdsByNode = new TreeMap<>();
     for (NodeStatus status : statusesByNode.values()) {
       for (NodeStatus.Wait wait : status.waits()) {
@@ -171,9 +184,15 @@ final class StatusSummary {
         }
       }
     }
+    boolean hasCurrentCatalog =
+        statusesByNode.values().stream().anyMatch(NodeStatus::isCatalogCurrent);
     List<ClusterStatus.Blocker> blockers = new ArrayList<>();
     groupIdsByNode.forEach(
         (nodeId, groupIds) -> {
+          if (groupIds.contains(Frames.CATALOG_GROUP) && !hasCurrentCatalog) {
+            // After a full restart, every partition waits for the catalog.
+            leaderless.forEach(assignment -> groupIds.add(assignment.groupId()));
+          }
           problems.add(
               "%d groups cannot recover until node %d returns.".formatted(groupIds.size(), nodeId));
           blockers.add(

@@ -20,8 +20,10 @@ import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.OverrideStore;
+import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.node.Reporter;
 import dev.pawl.control.node.StatusService;
+import dev.pawl.control.node.StopCoordinator;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
@@ -42,6 +44,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.Replica;
+import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
@@ -64,6 +67,7 @@ final class ControlLoop implements NodeLoop {
   private final RandomGenerator random;
   private final PartitionLoopSet partitionLoops;
   private final ModuleCache modules;
+  private final ReplicaEventLog eventLog;
   private final Timers timers;
   private final PeerMessenger peers;
   private final ReplicaHost host;
@@ -88,7 +92,9 @@ final class ControlLoop implements NodeLoop {
       NodeEnvironment environment,
       LoopResources resources,
       PartitionLoopSet partitionLoops,
-      ModuleCache modules) {
+      ModuleCache modules,
+      ReplicaEventLog eventLog) {
+    this.eventLog = eventLog;
     this.settings = settings;
     this.environment = environment;
     this.random = resources.random();
@@ -177,6 +183,10 @@ final class ControlLoop implements NodeLoop {
             environment::hasQuarantinedData,
             this::onRecovered)
         .schedulePoll();
+  }
+
+  void prepareStop(Runnable onPrepared) {
+    new StopCoordinator(host, partitionLoops, timers).prepareStop(onPrepared);
   }
 
   /** Thread-safe. */
@@ -307,6 +317,7 @@ final class ControlLoop implements NodeLoop {
       membershipRevision = catalog.getCounters().routingRevision();
       Assignment assignment = catalog.getAssignment(Frames.CATALOG_GROUP);
       List<Integer> nodeIds = catalog.getNodes().stream().map(NodeRow::getId).toList();
+      host.setSettledVoters(Frames.CATALOG_GROUP, assignment.settled());
       host.setTargetMembership(
           Frames.CATALOG_GROUP, assignment.target(), nodeIds, assignment.version());
     }
@@ -334,6 +345,11 @@ final class ControlLoop implements NodeLoop {
     @Override
     public void onLeaderChanged(int groupId, int leaderId, long term) {
       catalogCopy.onLeaderChanged(leaderId);
+    }
+
+    @Override
+    public void onEvent(int groupId, long term, ReplicaEvent event, String description) {
+      eventLog.onEvent(groupId, term, event, description);
     }
 
     @Override

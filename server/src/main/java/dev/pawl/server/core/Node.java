@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.service.Checks;
 import dev.pawl.engine.Engine;
@@ -35,6 +36,8 @@ public final class Node {
   private final ControlLoop controlLoop;
   private final PartitionLoopSet partitionLoops;
   private final Authenticator authenticator;
+  private final ReplicaEventLog eventLog = new ReplicaEventLog();
+  private volatile boolean isStopping;
 
   /**
    * Creates a node, and queues its start on loop 0.
@@ -69,12 +72,13 @@ public final class Node {
               resources,
               engine,
               new IntakeQueue(clock, tick, resources.executor()),
-              stageLatencies));
+              stageLatencies, eventLog));
     }
     controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);
     controlLoop =
-        new ControlLoop(settings, bootId, environment, loops.getFirst(), partitionLoops, modules);
+        new ControlLoop(
+            settings, bootId, environment, loops.getFirst(), partitionLoops, modules, eventLog);
     authenticator =
         new Authenticator(settings.operatorToken(), controlLoop.getCatalogCopy(), controlExecutor);
     controlExecutor.execute(controlLoop::start);
@@ -82,6 +86,25 @@ public final class Node {
 
   public NodeLoop getLoop(int loopIndex) {
     return loopIndex == Loops.CONTROL_LOOP_INDEX ? controlLoop : partitionLoops.getLoop(loopIndex);
+  }
+
+  public ReplicaEventLog getEventLog() {
+    return eventLog;
+  }
+
+  /**
+   * Hands over this node's leaderships, and has its replicas demoted. The result completes when the
+   * process can exit without a stall. Under other faults it may never, so wait with a timeout.
+   */
+  public CompletableFuture<@Nullable Void> prepareStop() {
+    isStopping = true;
+    CompletableFuture<@Nullable Void> prepared = new CompletableFuture<>();
+    controlExecutor.execute(() -> controlLoop.prepareStop(() -> prepared.complete(null)));
+    return prepared;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
   }
 
   /** Returns {@link NodeStatus#NO_CLUSTER} until the node has joined one. */

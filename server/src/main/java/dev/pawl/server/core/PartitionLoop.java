@@ -36,7 +36,7 @@ final class PartitionLoop implements NodeLoop {
       LoopResources resources,
       Engine engine,
       IntakeQueue intake,
-      StageLatencies stageLatencies) {
+      StageLatencies stageLatencies, ReplicaListener listener) {
     int nodeId = settings.spec().id();
     this.resources = resources;
     this.engine = engine;
@@ -51,7 +51,7 @@ final class PartitionLoop implements NodeLoop {
             resources.storage(),
             resources.transport(),
             engine,
-            new ReplicaListener() {});
+            listener);
     reconciler =
         new Reconciler(
             nodeId,

@@ -271,6 +271,9 @@ final class Api {
   }
 
   private void checkReadiness(Exchange exchange) throws IOException {
+    if (node.isStopping()) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "the node is stopping");
+    }
     if (node.findDefinitions() == null) {
       throw new PawlException(ErrorCode.NOT_INITIALIZED, "the node has no catalog yet");
     }
@@ -282,11 +285,14 @@ final class Api {
     }
     long unreadyCount =
         sampler.getStatuses().stream()
-            .filter(status -> status.isRecovering() || status.leaderId() == 0)
+            .filter(
+                status ->
+                    status.isRecovering() || status.awaitsPromotion() || status.leaderId() == 0)
             .count();
     if (unreadyCount > 0) {
       throw new PawlException(
-          ErrorCode.UNAVAILABLE, unreadyCount + " replicas are recovering or have no leader");
+          ErrorCode.UNAVAILABLE,
+          unreadyCount + " replicas are recovering, are demoted or have no leader");
     }
     exchange.respond(Responses.createJson(Responses.createObject().put("status", "ready")));
   }

@@ -1,17 +1,20 @@
 package dev.pawl.server.http;
 
+import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.metrics.TenantMetrics;
 import dev.pawl.protocol.DurationBuckets;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Pool;
+import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageMetrics;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -36,6 +39,7 @@ final class Metrics {
   private final ReplicaSampler sampler;
   private final NodeStorage storage;
   private final Pools pools;
+  private final ReplicaEventLog eventLog;
 
   Metrics(Node node, int loopCount, ReplicaSampler sampler, NodeStorage storage, Pools pools) {
     engines =
@@ -47,6 +51,7 @@ final class Metrics {
     this.sampler = sampler;
     this.storage = storage;
     this.pools = pools;
+    eventLog = node.getEventLog();
   }
 
   String formatSample() {
@@ -71,6 +76,7 @@ final class Metrics {
         "Messages that wait for execution",
         sumEngines(EngineMetrics::getQueuedBytes));
     writeReplicas(text, sampler.getStatuses());
+    writeReplicaEvents(text);
     writeStorage(text, storage.getMetrics());
     writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
     writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
@@ -175,6 +181,11 @@ final class Metrics {
         replicas.stream().filter(ReplicaStatus::isRecovering).count());
     writeMetric(
         text,
+        "replicas_demoted",
+        "Replicas that do not vote until they are promoted",
+        replicas.stream().filter(ReplicaStatus::awaitsPromotion).count());
+    writeMetric(
+        text,
         "replicas_leaderless",
         "Replicas that know no leader",
         replicas.stream().filter(replica -> replica.leaderId() == 0).count());
@@ -192,6 +203,15 @@ final class Metrics {
 
   boolean isVolumeFull() {
     return !storage.hasFreeSpace();
+  }
+
+  private void writeReplicaEvents(StringBuilder text) {
+    String name = "replica_events_total";
+    writeHeader(text, name, "counter", "Elections, handovers, demotions and recoveries");
+    for (ReplicaEvent event : ReplicaEvent.values()) {
+      String label = event.name().toLowerCase(Locale.ROOT);
+      writeValue(text, name + "{event=\"" + label + "\"}", eventLog.getCount(event));
+    }
   }
 
   private static void writeStorage(StringBuilder text, StorageMetrics sample) {

@@ -134,7 +134,7 @@ public final class ClusterOperator {
   }
 
   private static boolean isReady(ClusterStatus status) {
-    return status.isEveryReplicaNormal()
+    return status.isEveryReplicaVoting()
         && status.getCatalogLeaderId() != 0
         && status.hasEveryPartitionLeader()
         && status.members().stream().allMatch(ClusterStatus.Member::isUp);

@@ -1,4 +1,5 @@
 package dev.pawl.server.local;
+import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -256,10 +257,30 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Deletes the data of a node that is down. */
   public void wipe(int nodeId) throws IOException {
+    LocalPlatform.deleteRecursively(getIdleDataDirectory(nodeId));
+  }
+
+  /** Copies the data of a node that is down to {@code copyDirectory}, which must not exist. */
+  public void copyData(int nodeId, Path copyDirectory) throws IOException {
+    Path dataDirectory = getIdleDataDirectory(nodeId);
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copyDirectory.resolve(dataDirectory.relativize(path)));
+      }
+    }
+  }
+
+  /** Replaces the data of a node that is down, by moving {@code copyDirectory} into its place. */
+  public void restoreData(int nodeId, Path copyDirectory) throws IOException {
+    wipe(nodeId);
+    Files.move(copyDirectory, getDataDirectory(nodeId));
+  }
+
+  private Path getIdleDataDirectory(int nodeId) {
     if (findProcess(nodeId).isPresent()) {
       throw new IllegalStateException("node " + nodeId + " is running");
     }
-    LocalPlatform.deleteRecursively(getDataDirectory(nodeId));
+    return getDataDirectory(nodeId);
   }
 
   /** Kills and deletes a temporary cluster. Any other keeps running. */

@@ -1,4 +1,7 @@
 package dev.pawl.server.local;
+import org.junit.jupiter.api.io.TempDir;
+import dev.pawl.protocol.ClusterStatus;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +30,10 @@ import org.junit.jupiter.api.Timeout;
 class LocalClusterTest {
   /** Follows a WAL segment's header block and its first frame's header. */
   private static final int FIRST_RECORD_OFFSET = 4096 + 16;
+
+  private interface DiskChange {
+    void apply() throws IOException;
+  }
 
   private static LocalCluster cluster;
   private static PawlClient client;
@@ -77,6 +84,22 @@ class LocalClusterTest {
       healCluster();
     }
     load.stopAndVerify();
+  }
+
+  @Test
+  void eachSurvivorRestartsBesideADeadNodeWithAnIntactAnOldAndAnEmptyDisk() throws Exception {
+    CounterLoad load = new CounterLoad(client, "demotion");
+    load.waitForProgress();
+    cluster.kill(3);
+    waitUntilOnlyNode3IsAbsent();
+    for (int nodeId : List.of(1, 2)) {
+      Path oldDisk = cluster.getDirectory().resolve("old-disk");
+      restartUnderLoad(load, nodeId, () -> cluster.copyData(nodeId, oldDisk));
+      restartUnderLoad(load, nodeId, () -> cluster.restoreData(nodeId, oldDisk));
+      restartUnderLoad(load, nodeId, () -> cluster.wipe(nodeId));
+    }
+    load.stopAndVerify();
+    assertThat(cluster.getLogFile(1)).content().contains("has recovered in");
   }
 
   @Test
@@ -160,6 +183,28 @@ class LocalClusterTest {
         cluster.getClientOptions().withCaCertificate(null).withTimeout(Duration.ofSeconds(1));
 
     assertThatThrownBy(() -> PawlClient.connect(options).close()).isInstanceOf(PawlException.class);
+  }
+
+  private static void restartUnderLoad(CounterLoad load, int nodeId, DiskChange diskChange)
+      throws IOException {
+    cluster.kill(nodeId);
+    diskChange.apply();
+    cluster.start(nodeId);
+    load.waitForProgress();
+    waitUntilOnlyNode3IsAbsent();
+  }
+
+  /** Waits until every group has demoted node 3, and no other replica is recovering. */
+  private static void waitUntilOnlyNode3IsAbsent() throws IOException {
+    Polling.Condition isSettled =
+        () -> {
+          ClusterStatus status = cluster.getStatus();
+          return status.problems().size() == 1
+              && status.demotedReplicaCount() == status.getPartitionCount() + 1;
+        };
+    assertThat(Polling.waitUntil(Duration.ofMinutes(1), isSettled))
+        .as(() -> cluster.getStatus().toString())
+        .isTrue();
   }
 
   private static void flipBit(Path path, long offset) throws IOException {

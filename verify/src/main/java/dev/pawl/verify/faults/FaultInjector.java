@@ -196,19 +196,13 @@ final class FaultInjector {
   }
 
   private void restoreOldDisk(int nodeId) throws IOException, InterruptedException {
-    Path dataDirectory = cluster.getDataDirectory(nodeId);
     Path copyDirectory = cluster.getDirectory().resolve("old-disk");
     cluster.kill(nodeId);
-    try (Stream<Path> paths = Files.walk(dataDirectory)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copyDirectory.resolve(dataDirectory.relativize(path)));
-      }
-    }
+    cluster.copyData(nodeId, copyDirectory);
     startAndWait(nodeId);
     sleepUpTo(2_000);
     cluster.kill(nodeId);
-    cluster.wipe(nodeId);
-    Files.move(copyDirectory, dataDirectory);
+    cluster.restoreData(nodeId, copyDirectory);
     startAndWait(nodeId);
   }
 

@@ -8,6 +8,8 @@ enum Fault {
   CRASH_ONE,
   CRASH_MAJORITY,
   CRASH_ALL,
+  /** A node hands over and is demoted before it exits, unless its timeout expires first. */
+  PLANNED_STOP,
   /** Cuts a node off, so that it misses entries, and then restarts the others. */
   ISOLATE_THEN_CRASH_OTHERS,
   EMPTY_DISK,

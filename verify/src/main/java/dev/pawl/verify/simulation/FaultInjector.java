@@ -100,6 +100,7 @@ final class FaultInjector {
     diskCopies.computeIfAbsent(target, _ -> new ArrayList<>()).add(target.getDisk().copy());
     switch (fault) {
       case CRASH_ONE -> crash(target);
+      case PLANNED_STOP -> stopAsPlanned(target);
       case CRASH_MAJORITY -> machines.subList(0, machines.size() / 2 + 1).forEach(this::crash);
       case CRASH_ALL -> machines.forEach(this::crash);
       case ISOLATE_THEN_CRASH_OTHERS ->
@@ -173,6 +174,26 @@ final class FaultInjector {
   private void crash(Machine machine) {
     machine.crash();
     addFault("stop " + machine, machine::start);
+  }
+
+  private void stopAsPlanned(Machine machine) {
+    NodeProcess process = machine.findProcess();
+    if (process == null) {
+      return;
+    }
+    Runnable exit =
+        () -> {
+          if (process.isRunning()) {
+            machine.crash();
+          }
+        };
+    var _ = process.getNode().prepareStop().thenRun(() -> environment.schedule(0, exit));
+    addFault(
+        "stop " + machine + " as planned",
+        () -> {
+          exit.run();
+          machine.start();
+        });
   }
 
   private void pause(Machine machine, boolean stopsClock) {

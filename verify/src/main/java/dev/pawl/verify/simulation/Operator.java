@@ -224,6 +224,7 @@ final class Operator {
       normalAtNanos = startNanos;
       if (status.hasEveryPartitionLeader()
           && status.movingPartitionCount() == 0
+          && status.demotedReplicaCount() == 0
           && status.members().stream().noneMatch(m -> removedNodeIds.contains(m.spec().id()))) {
         settledAtNanos = startNanos;
       }
