@@ -15,6 +15,11 @@ final class ClockFaults {
     return () -> environment.setCommonClockErrorMillis(0);
   }
 
+  /** A partition keeps appending entries while its recorded time is ahead of the wall clocks. */
+  static void overtakeRecordedTime(Environment environment) {
+    environment.skipWallTime(environment.getMaxRecordedLeadMillis(environment.getNowNanos()));
+  }
+
   /** Lets about the retention of a mark pass at once, for wall clocks and monotonic ones. */
   static void skipMarkRetention(Environment environment, Cluster cluster) {
     long millis =

@@ -143,6 +143,7 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
+    ClockFaults.overtakeRecordedTime(environment);
     environment.runFor(scenario.replication().flushIntervalMillis());
     workload
         .topology
