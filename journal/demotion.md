@@ -30,6 +30,7 @@ With two voters, W is 2, so R is 2: the restarted replica and the other one.
   status; now the step needs `--accept-data-loss`, whose contract already is that the node has stopped.
 - **Stopping the whole cluster** demoted whichever node got SIGTERM first, which made a later start without one machine need that option too. A stopping voter is now demoted after half a second, and
   not at all if its leader is stopping by then. Its handovers do not wait.
+- **An emptied demoted node was never invited back** while the catalog had no leader, since only voters were. Two restarted voters then waited for its vote for ever (seed 536, the one real failure in 850 whole-cluster seeds).
 
 ## What it costs
 

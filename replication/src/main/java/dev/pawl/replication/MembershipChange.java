@@ -79,7 +79,8 @@ final class MembershipChange {
     }
     List<Integer> absentIds =
         current.voters().stream()
-            .filter(id -> (isSilent(id) || hasBeenStopping(id)) && group.demotionRules.mayDemote(id))
+            .filter(
+                id -> (isSilent(id) || hasBeenStopping(id)) && group.demotionRules.mayDemote(id))
             .sorted(Comparator.comparing(leader::isResponsive))
             .limit(DemotionRules.getMaxDemotionCount(current))
             .toList();

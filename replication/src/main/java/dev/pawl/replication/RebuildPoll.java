@@ -59,7 +59,10 @@ final class RebuildPoll {
                 group.send(
                     id, Envelope.UNKNOWN_BOOT, new PollRequest(ROUND, membership.version())));
         if (leader != null && otherIds.stream().anyMatch(this::isDamaged)) {
-          leader.getHandover().startToPreferred(id -> normalNodeIds.contains(id) && !isDamaged(id), "this replica is damaged");
+          leader
+              .getHandover()
+              .startToPreferred(
+                  id -> normalNodeIds.contains(id) && !isDamaged(id), "this replica is damaged");
         }
       }
     }

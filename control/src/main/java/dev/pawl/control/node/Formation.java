@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -255,8 +257,8 @@ public final class Formation {
   }
 
   /**
-   * A voter with an empty disk may be needed to elect a leader, or for the recovery without which
-   * that leader commits nothing and starts no controller.
+   * A voter or demoted replica with an empty disk may be needed to elect a leader, or for the
+   * recovery without which that leader commits nothing and starts no controller.
    */
   private void inviteVoters() {
     ReplicaStatus status = host.getStatus(Frames.CATALOG_GROUP);
@@ -272,11 +274,11 @@ public final class Formation {
     ClusterIdentity.Genesis genesis = identities.getIdentity().genesis();
     List<Integer> voterIds =
         genesis != null ? genesis.voterIds() : status.membership().getAllVoters();
+    Set<Integer> invitedIds = new TreeSet<>(status.awaitedNodeIds());
     if (status.leaderId() == Replica.NO_NODE && voterIds.contains(nodeId)) {
-      voterIds.forEach(this::invite);
-    } else {
-      status.awaitedNodeIds().forEach(this::invite);
+      invitedIds.addAll(voterIds);
     }
+    invitedIds.forEach(this::invite);
   }
 
   private void finishInit(PendingInit init, Consumer<Responder> answer) {

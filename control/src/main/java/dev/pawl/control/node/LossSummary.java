@@ -1,5 +1,4 @@
 package dev.pawl.control.node;
-import java.util.stream.Collectors;
 
 import static java.util.stream.Collectors.joining;
 
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Finds the groups that cannot continue until an operator accepts a loss of data, and the one

@@ -72,7 +72,8 @@ public final class Node {
               resources,
               engine,
               new IntakeQueue(clock, tick, resources.executor()),
-              stageLatencies, eventLog));
+              stageLatencies,
+              eventLog));
     }
     controlExecutor = loops.getFirst().executor();
     partitionLoops = new PartitionLoopSet(hostingLoops, controlExecutor, stageLatencies);

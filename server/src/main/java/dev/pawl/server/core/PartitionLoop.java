@@ -36,7 +36,8 @@ final class PartitionLoop implements NodeLoop {
       LoopResources resources,
       Engine engine,
       IntakeQueue intake,
-      StageLatencies stageLatencies, ReplicaListener listener) {
+      StageLatencies stageLatencies,
+      ReplicaListener listener) {
     int nodeId = settings.spec().id();
     this.resources = resources;
     this.engine = engine;

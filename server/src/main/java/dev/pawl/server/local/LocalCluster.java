@@ -1,5 +1,4 @@
 package dev.pawl.server.local;
-import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster of background processes on loopback ports. Thread-safe. Its directory is a {@link

@@ -38,6 +38,18 @@ class AvailabilityTest {
     cluster.waitUntilHealthy();
   }
 
+  @Test
+  void restartedVotersInviteTheDemotedNodeBackAfterItHasLostItsDisk() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    cluster.wipe(3);
+    cluster.waitUntil(status -> status.demotedReplicaCount() == PARTITION_COUNT + 1);
+    List.of(1, 2).forEach(cluster::kill);
+
+    List.of(1, 2, 3).forEach(cluster::start);
+
+    assertThat(cluster.waitUntilHealthy().demotedReplicaCount()).isZero();
+  }
+
   private static List<Blocker> waitForBlockers(TestCluster cluster) {
     cluster.events.runFor(5_000);
     ClusterStatus status = cluster.waitUntil(it -> !it.blockers().isEmpty());
