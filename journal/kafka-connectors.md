@@ -114,3 +114,20 @@ here; at most 64 sources per thread open at once.
   zero timeout.
 - The first end-to-end test still passed when the sink ignored its stored cursor, because a kill rarely falls between the two commits. The
   restarted sink now reads a subscription that has committed nothing, and that mutation fails, as does a new source name for each open.
+
+## Marks for 3,000 tenants
+
+Each pair of a Kafka partition and a stream opened a named source, which created a mark in every Pawl partition: 24 x 3,000 x 240 = 17 million marks, and as many requests at each start.
+
+| Option | Verdict |
+|---|---|
+| One mark per Kafka partition, shared by all streams | Rejected: one refused tenant would stop the others' records behind it |
+| Kafka offsets as per-key message sequences | Rejected: offsets are sparse within a key, so its 64 ranges would cover only its last messages, and a restart reads further back |
+| Marks with no fencing, which the first message creates | Rejected: after an unclean election, a record that is older than a mark from a lost epoch must become a dead letter. That needs the marks as they are when the record is sent |
+| A fence row per source and partition, for all streams | Not built: a new kind of row that belongs to no stream, and so to no quota |
+| The first message creates the mark, with its epoch, and one request raises the epochs of all existing marks | Chosen |
+
+A mark accepts only its own epoch. So if an earlier producer creates one after the open, the new producer is refused there, and opens that stream again. The connector's checks of
+truncation, topic ids and history epochs therefore see the same marks as before. A key has one Kafka partition, stream and Pawl partition, so marks are at most as many as keys.
+
+Left: after an outage beyond the delivery timeout, each pair with pending records opens again by itself, with one request to every partition.

@@ -2,14 +2,18 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.Utf8;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * Sends messages asynchronously, through any number of sources that share its batches, buffer and
@@ -71,10 +75,27 @@ public final class Producer implements AutoCloseable {
 
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
-    Utf8.requireWellFormed(name, "the source name");
-    return client
-        .call(EPOCH_PARTITION, new GetSourceEpoch())
-        .thenCompose(issued -> openWithEpoch(streamId, name, issued.elapsedMillis(), 1));
+    long sourceId = Sources.getNamedId(name);
+    return open(
+            name,
+            epoch -> client.callPartitions(new OpenSource(streamId, sourceId, epoch)),
+            SourceMark::epoch)
+        .thenApply(
+            marks -> new NamedSource(sender, streamId, sourceId, marks.get(0).epoch(), marks));
+  }
+
+  /**
+   * Opens a name in one stream or, with {@link PartitionRequest#ALL_STREAMS}, in all that the token
+   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark.
+   */
+  public CompletableFuture<SourceGroup> openSourceGroup(int streamId, String name) {
+    long sourceId = Sources.getNamedId(name);
+    return open(
+            name,
+            epoch -> client.callPartitions(new OpenMarks(streamId, sourceId, epoch)),
+            OpenedMarks::highestEpoch)
+        .thenApply(
+            replies -> new SourceGroup(sender, sourceId, replies.get(0).highestEpoch(), replies));
   }
 
   /**
@@ -143,25 +164,35 @@ public final class Producer implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<NamedSource> openWithEpoch(
-      int streamId, String name, long issuedAtMillis, int attemptNumber) {
-    long sourceId = Sources.getNamedId(name);
-    long epoch = Sources.createNamedEpoch(issuedAtMillis, (int) RandomIds.createLong());
+  /** Returns the partitions' replies to an open whose epoch none of them exceeds. */
+  private <R> CompletableFuture<List<R>> open(
+      String name, LongFunction<CompletableFuture<List<R>>> request, ToLongFunction<R> replyEpoch) {
     return client
-        .callPartitions(new OpenSource(streamId, sourceId, epoch))
+        .call(EPOCH_PARTITION, new GetSourceEpoch())
+        .thenCompose(issued -> openWithEpoch(name, request, replyEpoch, issued.elapsedMillis(), 1));
+  }
+
+  private static <R> CompletableFuture<List<R>> openWithEpoch(
+      String name,
+      LongFunction<CompletableFuture<List<R>>> request,
+      ToLongFunction<R> replyEpoch,
+      long issuedAtMillis,
+      int attemptNumber) {
+    long epoch = Sources.createNamedEpoch(issuedAtMillis, (int) RandomIds.createLong());
+    return request
+        .apply(epoch)
         .thenCompose(
-            marks -> {
-              long highestEpoch = marks.stream().mapToLong(SourceMark::epoch).max().orElseThrow();
+            replies -> {
+              long highestEpoch = replies.stream().mapToLong(replyEpoch).max().orElseThrow();
               if (highestEpoch == epoch) {
-                return CompletableFuture.completedFuture(
-                    new NamedSource(sender, streamId, sourceId, epoch, marks));
+                return CompletableFuture.completedFuture(replies);
               }
               if (attemptNumber == MAX_OPEN_ATTEMPTS) {
                 throw new PawlException(
                     ErrorCode.SOURCE_FENCED, "other producers keep opening source '" + name + "'");
               }
               long laterMillis = Sources.getIssueTimeMillis(highestEpoch) + 1;
-              return openWithEpoch(streamId, name, laterMillis, attemptNumber + 1);
+              return openWithEpoch(name, request, replyEpoch, laterMillis, attemptNumber + 1);
             });
   }
 }

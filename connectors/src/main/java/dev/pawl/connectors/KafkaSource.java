@@ -36,7 +36,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_CONCURRENT_OPENS = 64;
+  private static final int MAX_CONCURRENT_REQUESTS = 24;
 
   record Options(
       String name, String topic, String deadLetterTopic, RecordRouter router, long bufferBytes) {}
@@ -79,7 +79,12 @@ final class KafkaSource implements ConsumerRebalanceListener {
       KafkaCluster.fetchTopicId(admin, options.deadLetterTopic());
       SourceContext context =
           new SourceContext(
-              client, producer, deadLetters, options.router(), new Semaphore(MAX_CONCURRENT_OPENS));
+              client,
+              producer,
+              deadLetters,
+              options.router(),
+              new Semaphore(MAX_CONCURRENT_REQUESTS),
+              new HashMap<>());
       new KafkaSource(options, context, kafka, consumer, rereadConsumer, checkpoints)
           .consumeUntil(isStopping);
     } finally {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBuffer {
   private final SourceContext context;
   private final PartitionProgress progress;
+  private final SourceOpener opener;
   private final Map<String, StreamSender> sendersByStreamName = new HashMap<>();
 
   /** The senders that have records or lag. */
@@ -27,6 +28,7 @@ final class PartitionBuffer {
   PartitionBuffer(SourceContext context, PartitionProgress progress) {
     this.context = context;
     this.progress = progress;
+    opener = new SourceOpener(context, progress.getSourceName());
   }
 
   PartitionProgress getProgress() {
@@ -124,6 +126,6 @@ final class PartitionBuffer {
   }
 
   private StreamSender createSender(String streamName) {
-    return new StreamSender(context, Route.parse(streamName), progress);
+    return new StreamSender(context, Route.parse(streamName), progress, opener);
   }
 }

@@ -2,17 +2,19 @@ package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 
 /**
  * What the parts of one source thread share.
  *
- * @param openPermits bounds the named sources that are being opened, each of which has a request in
- *     flight to every Pawl partition
+ * @param requestPermits bounds the lookups and opens in flight
+ * @param streamIdsByRoute the streams that were found, until a send to one fails
  */
 record SourceContext(
     PawlClient client,
     Producer producer,
     DeadLetterWriter deadLetters,
     RecordRouter router,
-    Semaphore openPermits) {}
+    Semaphore requestPermits,
+    Map<Route, Integer> streamIdsByRoute) {}

@@ -48,6 +48,8 @@ final class StreamSender {
   private record Resolving(CompletableFuture<StreamDefinition> stream, long lastPosition)
       implements State {}
 
+  private record Resolved(int streamId) implements State {}
+
   private record Opening(int streamId, CompletableFuture<NamedSource> source) implements State {}
 
   private record Sending(
@@ -60,13 +62,16 @@ final class StreamSender {
   private final SourceContext context;
   private final Route route;
   private final PartitionProgress progress;
+  private final SourceOpener opener;
   private final RecordQueue queue = new RecordQueue();
 
   private State state = new Closed(System.nanoTime());
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean hasUnflushedDeadLetters;
 
-  StreamSender(SourceContext context, Route route, PartitionProgress progress) {
+  StreamSender(
+      SourceContext context, Route route, PartitionProgress progress, SourceOpener opener) {
+    this.opener = opener;
     this.context = context;
     this.route = route;
     this.progress = progress;
@@ -105,9 +110,10 @@ final class StreamSender {
       state =
           switch (state) {
             case Closed closed ->
-                System.nanoTime() - closed.reopenAtNanos() >= 0 ? resolveStream() : closed;
+                System.nanoTime() - closed.reopenAtNanos() >= 0 ? resolveStream(closed) : closed;
             case Resolving resolving ->
-                resolving.stream().isDone() ? openSource(resolving) : resolving;
+                resolving.stream().isDone() ? checkStream(resolving) : resolving;
+            case Resolved resolved -> openSource(resolved);
             case Opening opening -> opening.source().isDone() ? checkMarks(opening) : opening;
             case Sending sending -> sendRecords(sending, maxSentBytes);
           };
@@ -119,13 +125,22 @@ final class StreamSender {
     }
   }
 
-  private State resolveStream() {
-    DescribeStream request = new DescribeStream(route.tenant(), route.stream());
+  private State resolveStream(Closed closed) {
+    Integer knownId = context.streamIdsByRoute().get(route);
+    if (knownId != null) {
+      return new Resolved(knownId);
+    } else if (!context.requestPermits().tryAcquire()) {
+      return closed;
+    }
     return new Resolving(
-        context.client().call(Frames.CATALOG_GROUP, request), queue.getLastUnsentPosition());
+        context
+            .client()
+            .call(Frames.CATALOG_GROUP, new DescribeStream(route.tenant(), route.stream()))
+            .whenComplete((_, _) -> context.requestPermits().release()),
+        queue.getLastUnsentPosition());
   }
 
-  private State openSource(Resolving resolving) {
+  private State checkStream(Resolving resolving) {
     int streamId;
     try {
       streamId = PawlClient.await(resolving.stream()).id();
@@ -143,15 +158,13 @@ final class StreamSender {
       }
       return new Closed(System.nanoTime());
     }
-    if (!context.openPermits().tryAcquire()) {
-      return resolving;
-    }
-    return new Opening(
-        streamId,
-        context
-            .producer()
-            .openSourceAsync(streamId, progress.getSourceName())
-            .whenComplete((_, _) -> context.openPermits().release()));
+    context.streamIdsByRoute().put(route, streamId);
+    return new Resolved(streamId);
+  }
+
+  private State openSource(Resolved resolved) {
+    CompletableFuture<NamedSource> source = opener.tryOpen(resolved.streamId());
+    return source == null ? resolved : new Opening(resolved.streamId(), source);
   }
 
   private State checkMarks(Opening opening) {
@@ -234,6 +247,7 @@ final class StreamSender {
         cause.getCode(),
         cause.getMessage());
     queue.rewind();
+    context.streamIdsByRoute().remove(route);
     long reopenAtNanos = System.nanoTime() + Duration.ofMillis(backoffMillis).toNanos();
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     return new Closed(reopenAtNanos);

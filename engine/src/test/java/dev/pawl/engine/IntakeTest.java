@@ -1,15 +1,18 @@
 package dev.pawl.engine;
 
+import static dev.pawl.protocol.PartitionRequest.ALL_STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,6 +89,25 @@ class IntakeTest {
     assertThat(fixture.call(new OpenSource(1, source, 6)))
         .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
+  }
+
+  @Test
+  void opensMarksOnDemandAndNeverAppliesUnderTwoEpochs() {
+    long source = Sources.getNamedId("log");
+    long older = 5 | Sources.OPEN_ON_DEMAND;
+    long newer = 6 | Sources.OPEN_ON_DEMAND;
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6)).marks()).isEmpty();
+    assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_EXPIRED");
+    assertThat(send(source, older, 0, "append a")).isEqualTo("APPLIED");
+    assertThat(send(source, newer, 0, "append a")).startsWith("SOURCE_EXPIRED");
+    fixture.restart();
+
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 4)).highestEpoch()).isEqualTo(5);
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6)).marks())
+        .containsExactly(new StreamMark(1, 0, "append a".hashCode()));
+    assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_FENCED");
+    assertThat(send(source, newer, 1, "append b")).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo("ab");
   }
 
   @Test

@@ -34,6 +34,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    */
   record SourceMark(long epoch, long sequence, int checksum, long historyEpoch) {}
 
+  /**
+   * Like {@link OpenSource}, only where the source has a mark already: in one stream or, with
+   * {@link #ALL_STREAMS}, in each that the token reaches. See {@link Sources#OPEN_ON_DEMAND}.
+   */
+  @Operation(roles = SEND, effect = IDEMPOTENT)
+  record OpenMarks(int streamId, long sourceId, long epoch)
+      implements PartitionRequest<OpenedMarks> {}
+
+  /** {@code highestEpoch} is the request's, unless a mark has a higher one. */
+  record OpenedMarks(List<StreamMark> marks, long highestEpoch, long historyEpoch) {}
+
+  record StreamMark(int streamId, long sequence, int checksum) {}
+
   @Operation(roles = SEND, effect = NONE)
   record GetHistoryEpoch() implements PartitionRequest<HistoryEpoch> {}
 

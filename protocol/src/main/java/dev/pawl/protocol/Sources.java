@@ -22,6 +22,9 @@ public final class Sources {
   /** The epoch of an ephemeral source's later messages, which apply only if there is a mark. */
   public static final long NO_EPOCH = -1;
 
+  /** A bit in the epoch of a named source's message: a partition without a mark may open one. */
+  public static final long OPEN_ON_DEMAND = Long.MIN_VALUE;
+
   /** For how long after its first attempt a message or an idempotent batch may be repeated. */
   public static final long EPHEMERAL_RETENTION_MILLIS = 10 * 60_000;
 

@@ -181,7 +181,7 @@ final class Intake {
       isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
       rejection = isDuplicate ? null : sequenceCheck.checkMessage(message);
     } else {
-      int mark = marks.find(stream.id(), message.getSourceId());
+      int mark = sourceCheck.findOrOpenMark(message, tenant);
       rejection = sourceCheck.checkMessage(message, tenant, mark);
       isDuplicate =
           rejection == null

@@ -20,6 +20,7 @@ import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
@@ -99,6 +100,12 @@ final class RequestRouter {
       case GetSourceEpoch _ -> sources.issueEpoch(call);
       case OpenSource request ->
           sources.openSource(call, authorize(call, request.streamId()), request);
+      case OpenMarks request -> {
+        if (request.streamId() != PartitionRequest.ALL_STREAMS) {
+          authorize(call, request.streamId());
+        }
+        sources.openMarks(call, request);
+      }
       case GetHistoryEpoch _ ->
           call.replyAfterCommit(new HistoryEpoch(leader.replica().getHistoryEpoch()));
       case ClaimIdempotencyKey request ->

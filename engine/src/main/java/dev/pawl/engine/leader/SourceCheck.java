@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.protocol.ErrorCode;
@@ -35,20 +36,50 @@ final class SourceCheck {
     marks = leader.state().getMarks();
   }
 
+  /** Returns the slot of the message's mark, after opening one if the message may. */
+  int findOrOpenMark(MessageCursor message, Tenant tenant) {
+    int mark = marks.find(message.getStreamId(), message.getSourceId());
+    if (mark != SourceMarks.NO_SLOT
+        || !opensOnDemand(message)
+        || quotas.checkNewSource(tenant) != null) {
+      return mark;
+    }
+    leader
+        .log()
+        .append(
+            RecordType.OPEN_SOURCE,
+            tenant.getId(),
+            message.getStreamId(),
+            message.getSourceId(),
+            getNamedEpoch(message));
+    return marks.find(message.getStreamId(), message.getSourceId());
+  }
+
+  private static boolean opensOnDemand(MessageCursor message) {
+    return Sources.isNamed(message.getSourceId())
+        && (message.getEpoch() & Sources.OPEN_ON_DEMAND) != 0
+        && message.getPreviousSequence() == Sources.NO_SEQUENCE;
+  }
+
+  private static long getNamedEpoch(MessageCursor message) {
+    return message.getEpoch() & ~Sources.OPEN_ON_DEMAND;
+  }
+
   /** Returns why the message is neither the next of its source nor a duplicate, or null. */
   @Nullable Failure checkMessage(MessageCursor message, Tenant tenant, int mark) {
     boolean isNamed = Sources.isNamed(message.getSourceId());
     if (mark == SourceMarks.NO_SLOT) {
       if (isNamed) {
-        return NOT_OPEN;
+        Failure refusal = opensOnDemand(message) ? quotas.checkNewSource(tenant) : null;
+        return refusal == null ? NOT_OPEN : refusal;
       }
       if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {
         return OUT_OF_ORDER;
       }
       return isEpochValid(message.getEpoch()) ? quotas.checkNewSource(tenant) : EXPIRED;
     }
-    if (isNamed && message.getEpoch() != marks.getEpoch(mark)) {
-      return message.getEpoch() < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
+    if (isNamed && getNamedEpoch(message) != marks.getEpoch(mark)) {
+      return getNamedEpoch(message) < marks.getEpoch(mark) ? FENCED : NOT_OPEN;
     }
     long lastSequence = marks.getSequence(mark);
     if (message.getSequence() == lastSequence && message.getChecksum() != marks.getChecksum(mark)) {

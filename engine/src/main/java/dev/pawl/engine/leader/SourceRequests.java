@@ -2,18 +2,26 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Issues epochs, opens named sources, and claims idempotency keys. */
 final class SourceRequests {
+  private static final int STREAM_MARK_BYTES = 32;
+
   private final LeaderContext leader;
   private final StorageQuotas quotas;
 
@@ -31,10 +39,7 @@ final class SourceRequests {
 
   /** Fences the source's older producers, and answers with the mark to resume from. */
   void openSource(Call call, ActiveStream stream, OpenSource request) {
-    if (!Sources.isNamed(request.sourceId()) || request.epoch() <= 0) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT, "only a named source is opened, with a positive epoch");
-    }
+    requireNamedSource(request.sourceId(), request.epoch());
     SourceMarks marks = leader.state().getMarks();
     int mark = findMarkWithinQuota(stream, request.sourceId());
     // Logged even if the epoch stays, so that the commit confirms this leader.
@@ -57,6 +62,36 @@ final class SourceRequests {
             marks.getSequence(mark),
             marks.getChecksum(mark),
             leader.replica().getHistoryEpoch()));
+  }
+
+  void openMarks(Call call, OpenMarks request) {
+    requireNamedSource(request.sourceId(), request.epoch());
+    SourceMarks marks = leader.state().getMarks();
+    List<StreamState> streams =
+        leader.state().getStreams().select(request.streamId()).stream()
+            .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
+            .filter(stream -> marks.find(stream.getId(), request.sourceId()) != SourceMarks.NO_SLOT)
+            .toList();
+    call.reserveReply((long) STREAM_MARK_BYTES * streams.size());
+    List<StreamMark> opened = new ArrayList<>();
+    long highestEpoch = request.epoch();
+    for (StreamState stream : streams) {
+      int mark = marks.find(stream.getId(), request.sourceId());
+      opened.add(new StreamMark(stream.getId(), marks.getSequence(mark), marks.getChecksum(mark)));
+      highestEpoch = Math.max(highestEpoch, marks.getEpoch(mark));
+      if (marks.getEpoch(mark) < request.epoch()) {
+        leader.log().append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
+      }
+    }
+    call.replyAfterConfirmation(
+        new OpenedMarks(opened, highestEpoch, leader.replica().getHistoryEpoch()));
+  }
+
+  private static void requireNamedSource(long sourceId, long epoch) {
+    if (!Sources.isNamed(sourceId) || epoch <= 0) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "only a named source is opened, with a positive epoch");
+    }
   }
 
   void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
