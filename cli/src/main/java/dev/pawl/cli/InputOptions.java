@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pawl.input.Advice;
 import dev.pawl.input.CsvOptions;
 import dev.pawl.input.CsvRowReader;
+import dev.pawl.input.ExtraFields;
 import dev.pawl.input.InputText;
 import dev.pawl.input.JsonRowReader;
 import dev.pawl.input.KeySource;
@@ -53,6 +54,9 @@ final class InputOptions {
       paramLabel = "KEY",
       description = "Sends each whole row as a JSON object, with this key.")
   private @Nullable String key;
+
+  /** Only a send has this option, because nothing else recognizes a repeated sequence. */
+  private @Nullable String sequenceField;
 
   @Option(
       names = "--format",
@@ -112,6 +116,14 @@ final class InputOptions {
     }
   }
 
+  void setSequenceField(String name) {
+    sequenceField = name;
+  }
+
+  boolean hasSequences() {
+    return sequenceField != null;
+  }
+
   static boolean isStandardInput(Path file) {
     return file.toString().equals("-");
   }
@@ -127,14 +139,19 @@ final class InputOptions {
     KeySource keySource = getKeySource();
     BufferedReader reader = new BufferedReader(InputText.decode(input, encoding), BUFFER_SIZE);
     if ((format == null ? detectFormat(reader) : format) == Format.JSONL) {
-      return new JsonRowReader(reader, keySource, ADVICE);
+      return new JsonRowReader(
+          reader,
+          keySource,
+          sequenceField == null ? ExtraFields.NONE : ExtraFields.ofSequence(sequenceField),
+          ADVICE);
     } else if (keySource instanceof KeySource.Envelope) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
           "the input is not JSON, whose line 1 would start with '{' or '['; CSV needs --key-field"
               + " or --key");
     }
-    CsvOptions options = new CsvOptions(delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim);
+    CsvOptions options =
+        new CsvOptions(delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim, sequenceField);
     return new CsvRowReader(reader, keySource, options, ADVICE);
   }
 

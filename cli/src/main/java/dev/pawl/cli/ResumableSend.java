@@ -40,15 +40,15 @@ final class ResumableSend {
   private final int streamId;
   private final Partitioner partitioner;
   private final NamedSource source;
-  private final SendTracker tracker;
+  private final PacedBuffer buffer;
   private final CRC32C runningChecksum = new CRC32C();
   private boolean isAtEnd;
 
   ResumableSend(
-      PawlClient client, Producer producer, int streamId, String sourceName, SendTracker tracker) {
+      PawlClient client, Producer producer, int streamId, String sourceName, PacedBuffer buffer) {
     this.sourceName = sourceName;
     this.streamId = streamId;
-    this.tracker = tracker;
+    this.buffer = buffer;
     partitioner = client.getRouting().partitioner();
     source = producer.openSource(streamId, sourceName);
   }
@@ -98,7 +98,7 @@ final class ResumableSend {
         throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
       }
     }
-    tracker.addSkipped(appliedCount);
+    buffer.getTracker().addSkipped(appliedCount);
     return heldRows;
   }
 
@@ -122,14 +122,12 @@ final class ResumableSend {
   }
 
   private boolean sendRow(CheckedRow checked) {
-    if (checked.row().isHeader()) {
-      return true;
-    } else if (!tracker.acquirePermit()) {
-      return false;
-    }
-    InputRow row = checked.row();
-    source.send(row.sequence(), checked.checksum(), row.toMessage(), tracker, row.lineNumber());
-    return true;
+    return checked.row().isHeader()
+        || buffer.tryAdd(
+            checked.row(),
+            (target, row) ->
+                target.add(
+                    source, row.sequence(), checked.checksum(), row.toMessage(), row.lineNumber()));
   }
 
   private PawlException createMismatch(String relation) {

@@ -4,6 +4,8 @@ import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.client.SendBuffer;
+import dev.pawl.client.SequencedSource;
 import dev.pawl.input.IncompleteRowException;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.PrefetchingRowReader;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +63,17 @@ final class SendCommand extends OneStreamCommand {
   @Option(names = "--rate", paramLabel = "N", description = "Sends at most N messages per second.")
   private double messagesPerSecond = Double.POSITIVE_INFINITY;
 
-  @Mixin private InputOptions input;
+  @Mixin private InputOptions input = new InputOptions();
+
+  @Option(
+      names = "--sequence-field",
+      paramLabel = "NAME",
+      description =
+          "The column, field or path of fields that numbers each key's messages. A key applies each"
+              + " number once, in whatever input it comes again.")
+  void setSequenceField(String name) {
+    input.setSequenceField(name);
+  }
 
   @Override
   void validateArguments() {
@@ -68,6 +81,9 @@ final class SendCommand extends OneStreamCommand {
       throw createUsageError("--rate must be positive, but is " + messagesPerSecond);
     } else if (sourceName != null && sourceName.isEmpty()) {
       throw createUsageError("--source must not be empty");
+    } else if (sourceName != null && input.hasSequences()) {
+      throw createUsageError(
+          "Pass only one of --source and --sequence-field, each of which makes a repeat safe");
     }
   }
 
@@ -78,13 +94,14 @@ final class SendCommand extends OneStreamCommand {
     long rowCount = isRereadable ? validateFile() : UNKNOWN_ROW_COUNT;
     String total = rowCount == UNKNOWN_ROW_COUNT ? "" : " of %,d".formatted(rowCount);
     SendTracker tracker = new SendTracker(messagesPerSecond);
+    boolean isResumable = sourceName != null || input.hasSequences();
     ProducerOptions options =
         ProducerOptions.DEFAULT
             .withBufferBytes(BUFFER_BYTES)
             .withDeliveryTimeout(getTimeout())
             .withQuotaRetries(true);
     Thread signalHook =
-        new Thread(() -> getErr().println(tracker.describeInterruption(sourceName != null)));
+        new Thread(() -> getErr().println(tracker.describeInterruption(isResumable)));
     Runtime.getRuntime().addShutdownHook(signalHook);
     IncompleteRowException incompleteRow = null;
     try (var _ =
@@ -94,11 +111,22 @@ final class SendCommand extends OneStreamCommand {
                     "%,d%s messages acknowledged"
                         .formatted(tracker.getAcknowledgedCount(), total));
         Producer producer = client.createProducer(options);
-        RowReader reader = openForSending(isRereadable)) {
-      if (sourceName == null) {
-        sendEphemeral(reader, producer.createSource(streamId), tracker);
+        RowReader reader = openForSending(isRereadable);
+        PacedBuffer buffer = new PacedBuffer(producer, tracker, /* mayHoldRows= */ isRereadable)) {
+      if (input.hasSequences()) {
+        SequencedSource source = producer.createSequencedSource();
+        sendRows(
+            reader,
+            buffer,
+            (target, row) ->
+                target.add(
+                    source, streamId, row.messageSequence(), row.toMessage(), row.lineNumber()));
+      } else if (sourceName == null) {
+        EphemeralSource source = producer.createSource(streamId);
+        sendRows(
+            reader, buffer, (target, row) -> target.add(source, row.toMessage(), row.lineNumber()));
       } else {
-        ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, tracker);
+        ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, buffer);
         try {
           send.sendAll(reader);
         } catch (PawlException e) {
@@ -116,7 +144,7 @@ final class SendCommand extends OneStreamCommand {
         tracker.printSummary(printer);
       }
     }
-    tracker.requireSuccess(sourceName != null);
+    tracker.requireSuccess(isResumable);
     if (!tracker.hasStarted()) {
       tracker.printSummary(printer);
     }
@@ -181,10 +209,12 @@ final class SendCommand extends OneStreamCommand {
     return rowCount.get();
   }
 
-  private static void sendEphemeral(RowReader reader, EphemeralSource source, SendTracker tracker)
+  private static void sendRows(
+      RowReader reader, PacedBuffer buffer, BiConsumer<SendBuffer, InputRow> adder)
       throws IOException {
-    for (InputRow row; (row = reader.readRow()) != null && tracker.acquirePermit(); ) {
-      source.send(row.toMessage(), tracker, row.lineNumber());
+    InputRow row = reader.readRow();
+    while (row != null && buffer.tryAdd(row, adder)) {
+      row = reader.readRow();
     }
   }
 }

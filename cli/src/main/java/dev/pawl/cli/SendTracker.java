@@ -33,6 +33,9 @@ final class SendTracker implements SendCallback {
   private final AtomicLongArray countsByStatus = new AtomicLongArray(SendStatus.values().length);
   private volatile @Nullable LineFailure firstFailure;
 
+  /** An expired sequence does not stop the sending, since every repeat would stop there too. */
+  private volatile @Nullable LineFailure firstExpiry;
+
   // Used by the command's thread only.
   private long permitCount;
   private long permitLimit;
@@ -47,15 +50,17 @@ final class SendTracker implements SendCallback {
   }
 
   /** Waits until the next message may be sent. Returns false once an earlier one has failed. */
-  boolean acquirePermit() {
+  boolean acquirePermit(Runnable beforeWait) {
     if (intervalNanos > 0) {
       nextPermitNanos = Math.max(nextPermitNanos, (double) (getElapsedNanos() - MAX_BURST_NANOS));
       while (nextPermitNanos > (double) getElapsedNanos()) {
+        beforeWait.run();
         LockSupport.parkNanos((long) nextPermitNanos - getElapsedNanos());
       }
       nextPermitNanos += intervalNanos;
     }
     while (firstFailure == null && permitCount >= permitLimit && !extendWindow()) {
+      beforeWait.run();
       LockSupport.parkNanos(WINDOW_POLL_NANOS);
     }
     permitCount++;
@@ -71,10 +76,15 @@ final class SendTracker implements SendCallback {
   @Override
   public void onComplete(long lineNumber, SendStatus status, @Nullable Failure failure) {
     countsByStatus.incrementAndGet(status.ordinal());
-    LineFailure earlier = firstFailure;
-    if (failure != null && (earlier == null || lineNumber < earlier.lineNumber())) {
-      firstFailure = new LineFailure(lineNumber, failure);
+    if (failure != null && failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
+      firstExpiry = keepEarlier(firstExpiry, new LineFailure(lineNumber, failure));
+    } else if (failure != null) {
+      firstFailure = keepEarlier(firstFailure, new LineFailure(lineNumber, failure));
     }
+  }
+
+  private static LineFailure keepEarlier(@Nullable LineFailure known, LineFailure other) {
+    return known == null || other.lineNumber() < known.lineNumber() ? other : known;
   }
 
   boolean hasStarted() {
@@ -113,6 +123,14 @@ final class SendTracker implements SendCallback {
                   getCount(SendStatus.UNKNOWN),
                   describeResumption(isResumable)));
     }
+    LineFailure expiry = firstExpiry;
+    if (expiry != null) {
+      throw new PawlException(
+          expiry.failure().code(),
+          "line %d: %s\n%,d messages were rejected for this reason, and all others are acknowledged."
+              .formatted(
+                  expiry.lineNumber(), expiry.failure().message(), getCount(SendStatus.REJECTED)));
+    }
   }
 
   /** Any thread may call this. */
@@ -133,16 +151,16 @@ final class SendTracker implements SendCallback {
    * so that a slow module or a low quota does not let queued messages time out.
    */
   private boolean extendWindow() {
-    long acknowledgedCount = getAcknowledgedCount() - skippedCount;
+    long endedCount = getAcknowledgedCount() + getCount(SendStatus.REJECTED) - skippedCount;
     if (getElapsedNanos() - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
       long elapsedNanos = getElapsedNanos() - sampleStartNanos;
       previousSampleCount =
-          (acknowledgedCount - sampleStartCount) / (elapsedNanos / SAMPLE_INTERVAL_NANOS);
-      sampleStartCount = acknowledgedCount;
+          (endedCount - sampleStartCount) / (elapsedNanos / SAMPLE_INTERVAL_NANOS);
+      sampleStartCount = endedCount;
       sampleStartNanos += elapsedNanos;
     }
-    long window = MIN_WINDOW + Math.max(previousSampleCount, acknowledgedCount - sampleStartCount);
-    permitLimit = acknowledgedCount + window;
+    long window = MIN_WINDOW + Math.max(previousSampleCount, endedCount - sampleStartCount);
+    permitLimit = endedCount + window;
     return permitCount < permitLimit;
   }
 

@@ -54,6 +54,33 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void aSequenceFieldAppliesEachRowOnceAcrossOverlappingFiles() throws IOException {
+    String first = writeFile("first.csv", "id,Report\nbus,2\nbus,1\nvan,1\n").toString();
+    String second =
+        writeFile("second.jsonl", "{\"id\":\"bus\",\"report\":1}\n{\"id\":\"bus\",\"report\":3}\n")
+            .toString();
+    String[] send = {"send", stream, "--key-field", "id", "--json", "--sequence-field"};
+
+    assertThat(run(concatenate(send, "absent", "--file", first)).err())
+        .contains("no column \"absent\"");
+    assertThat(run(concatenate(send, "id", "--file", first)).err())
+        .contains("line 2", "must be an integer");
+    assertThat(
+            run(concatenate(send, "report", "--file", first))
+                .parseRecord()
+                .get("applied_count")
+                .asInt())
+        .isEqualTo(3);
+    assertThat(
+            run(concatenate(send, "report", "--file", second))
+                .parseRecord()
+                .get("duplicate_count")
+                .asInt())
+        .isEqualTo(1);
+    assertThat(getState("bus").replaceAll("[^0-9]", "")).isEqualTo("213");
+  }
+
+  @Test
   void badLineLeavesNothingSent() throws IOException {
     Path file = writeFile("bad.jsonl", "{\"key\": \"a\", \"payload\": 1}\n{\"key\": \"b\"}\n");
 

@@ -3,6 +3,7 @@ package dev.pawl.input;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,10 +29,13 @@ final class CsvColumns {
   private final int anchorIndex;
 
   private final String anchorName;
+  private final @Nullable String sequenceName;
+  private final int sequenceIndex;
   private int rowFieldCount;
   private long rowCount;
 
-  CsvColumns(List<String> header, KeySource keySource, RowBuilder builder) {
+  CsvColumns(
+      List<String> header, KeySource keySource, @Nullable String sequenceName, RowBuilder builder) {
     this.keySource = keySource;
     this.builder = builder;
     for (String name : header) {
@@ -45,15 +49,24 @@ final class CsvColumns {
     }
     anchorName = findAnchorName(header, keySource);
     anchorIndex = header.indexOf(anchorName);
+    this.sequenceName = sequenceName == null ? null : findColumn(header, sequenceName);
+    sequenceIndex = header.indexOf(this.sequenceName);
   }
 
-  private static String findAnchorName(List<String> header, KeySource keySource) {
+  private String findAnchorName(List<String> header, KeySource keySource) {
     if (!(keySource instanceof KeySource.Field field)) {
       return header.stream().filter(name -> !name.isEmpty()).findFirst().orElseThrow();
     }
-    return header.contains(field.name())
-        ? field.name()
-        : header.stream().filter(field.name()::equalsIgnoreCase).findFirst().orElseThrow();
+    return findColumn(header, field.name());
+  }
+
+  private String findColumn(List<String> header, String name) {
+    return header.contains(name)
+        ? name
+        : header.stream()
+            .filter(name::equalsIgnoreCase)
+            .findFirst()
+            .orElseThrow(() -> builder.createError("the header has no column \"" + name + "\""));
   }
 
   /** Returns the fields of a header. One that was joined on may start with a byte order mark. */
@@ -109,7 +122,11 @@ final class CsvColumns {
     }
     generator.writeEndObject();
     rowCount++;
-    return builder.finishRow(key, builder.takeJson());
+    long sequence =
+        sequenceName == null
+            ? Sources.NO_SEQUENCE
+            : builder.parseSequence(sequenceName, record.getField(sequenceIndex));
+    return builder.finishRow(key, builder.takeJson(), sequence, null);
   }
 
   /**

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param mayGrow whether a last row with no line break may be incomplete
  * @param isVerbatim whether values keep their spaces and a repeated header is a row, as in the
  *     checksums of a source that release 0.1.0 started
+ * @param sequenceColumn the column with each message's sequence within its key, or null
  */
 public record CsvOptions(
     @Nullable Character delimiter,
     @Nullable Integer headerLine,
     boolean allowsTotalRow,
     boolean mayGrow,
-    boolean isVerbatim) {}
+    boolean isVerbatim,
+    @Nullable String sequenceColumn) {}

@@ -83,7 +83,7 @@ public final class CsvRowReader implements RowReader {
   private void readHeader(CsvRecord header) {
     builder.startRow(header.getStartingLineNumber());
     headerNames = CsvColumns.getNames(header);
-    columns = new CsvColumns(headerNames, keySource, builder);
+    columns = new CsvColumns(headerNames, keySource, options.sequenceColumn(), builder);
   }
 
   /** A spreadsheet pads a title with delimiters, so that of a joined export reads as a row. */

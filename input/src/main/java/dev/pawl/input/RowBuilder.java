@@ -11,7 +11,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Sources;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +67,6 @@ final class RowBuilder implements Closeable {
     byte[] json = buffer.toByteArray();
     buffer.reset();
     return json;
-  }
-
-  InputRow finishRow(String key, byte[] payload) {
-    return finishRow(key, payload, Sources.NO_SEQUENCE, null);
   }
 
   InputRow finishRow(String key, byte[] payload, long messageSequence, @Nullable String stream) {
