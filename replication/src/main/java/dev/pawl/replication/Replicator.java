@@ -153,7 +153,10 @@ final class Replicator {
   }
 
   void onResponse(Envelope envelope) {
-    lastResponseNanos = host.getNowNanos();
+    // A volume's status is unsolicited, so it does not show that the follower hears this leader.
+    if (!(envelope.message() instanceof VolumeStatus)) {
+      lastResponseNanos = host.getNowNanos();
+    }
     if (envelope.senderBootId() != bootId) {
       onNewBoot(envelope.senderBootId());
     }

@@ -1,4 +1,6 @@
 package dev.pawl.storage;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.storage.disk.FileSystem;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,5 +18,24 @@ class NodeDirectoryTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("data"))))
         .isEqualTo("rwx------");
+  }
+
+  /** Otherwise release 0.1.0 could open files of format 2, and would treat them as damaged. */
+  @Test
+  void raisedFormatVersionSurvivesAPowerLoss() throws IOException {
+    Path dataPath = SimulatedDisk.DIRECTORY.resolve("data");
+    for (int seed = 0; seed < 30; seed++) {
+      SimulatedDisk disk = new SimulatedNode(seed).getDisk();
+      disk.getStorage();
+      disk.kill();
+      FileSystem files = disk.createPlatform().files();
+      files.rename(dataPath.resolve("format-2"), dataPath.resolve("format-1"));
+      files.syncDirectory(dataPath);
+
+      disk.getStorage();
+      disk.crash();
+
+      assertThat(disk.listFiles(dataPath)).contains(dataPath.resolve("format-2"));
+    }
   }
 }
