@@ -37,6 +37,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   long lostInputsIndex = -1;
   long writtenBytes;
   boolean hasCapacity = true;
+  boolean isOutOfSpace;
   boolean isHandingOver;
   boolean isFlushRequested;
 
@@ -85,6 +86,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public boolean hasCapacity() {
     return hasCapacity;
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return isOutOfSpace;
   }
 
   @Override

@@ -125,6 +125,16 @@ class IntakeTest {
   }
 
   @Test
+  void refusesAtOnceWhileVolumesAreFull() {
+    fixture.replica.hasCapacity = false;
+    fixture.replica.isOutOfSpace = true;
+    long request = fixture.submit(1, "k", "append a");
+    fixture.advanceMillis(1);
+    assertThat(fixture.getOutcome(request)).startsWith("UNAVAILABLE");
+    assertThat(fixture.getError(new GetInstance(1, "m", "k"))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
   void waitsWithoutCapacityAndThenRefuses() {
     fixture.replica.hasCapacity = false;
     long request = fixture.submit(1, "k", "append a");

@@ -121,6 +121,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public boolean isOutOfSpace() {
+    return leader != null && !leader.hasSpace();
+  }
+
+  @Override
   public boolean isHandingOver() {
     return leader != null && leader.getHandover().isInProgress();
   }
@@ -163,6 +168,12 @@ final class Applier implements Replica {
   public void requestFlush() {
     flusher.requestFlush();
     group.activate();
+  }
+
+  @Override
+  public void requestDeletionFlush() {
+    group.store.expectDeletion();
+    requestFlush();
   }
 
   @Override

@@ -121,6 +121,7 @@ final class FrameReader {
               readNonNegative(),
               readPosition(),
               fields.readBoolean(),
+              fields.readBoolean(),
               readList(() -> new KeyValue(readPayload(), readPayload())));
       case FrameWriter.SNAPSHOT_RESPONSE ->
           new SnapshotResponse(readNonNegative(), readNonNegative(), fields.readBoolean());

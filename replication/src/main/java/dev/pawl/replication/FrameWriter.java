@@ -187,7 +187,10 @@ final class FrameWriter {
   private void writeSnapshotChunk(SnapshotChunk chunk) {
     fields.writeByte(SNAPSHOT_CHUNK).writeVarint(chunk.transferId()).writeVarint(chunk.sequence());
     chunk.position().writeTo(fields);
-    fields.writeBoolean(chunk.isForced()).writeVarint(chunk.rows().size());
+    fields
+        .writeBoolean(chunk.isForced())
+        .writeBoolean(chunk.isShrinking())
+        .writeVarint(chunk.rows().size());
     for (KeyValue row : chunk.rows()) {
       writePayload(row.key());
       writePayload(row.value());

@@ -73,8 +73,11 @@ final class Leader {
     return uncommittedBytes < host.config.windowBytes()
         && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
-        && host.storage.hasFreeSpace()
-        && hasQuorumWithSpace;
+        && hasSpace();
+  }
+
+  boolean hasSpace() {
+    return hasQuorumWithSpace && host.storage.hasFreeSpace();
   }
 
   /** Returns whether entries commit without the followers that pass {@code isExcluded}. */

@@ -124,9 +124,16 @@ sealed interface Message {
    *
    * @param isForced whether to replace entries that the receiver regards as committed, which an
    *     operator's override has discarded
+   * @param isShrinking whether it is sent to free space, since it is smaller than the receiver's
+   *     rows
    */
   record SnapshotChunk(
-      long transferId, long sequence, LogPosition position, boolean isForced, List<KeyValue> rows)
+      long transferId,
+      long sequence,
+      LogPosition position,
+      boolean isForced,
+      boolean isShrinking,
+      List<KeyValue> rows)
       implements Message {}
 
   /** Chunk {@code sequence} is stored, or the receiver needs no more chunks of this transfer. */

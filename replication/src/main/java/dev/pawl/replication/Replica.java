@@ -19,6 +19,11 @@ public interface Replica {
    */
   boolean hasCapacity();
 
+  /** Returns whether the leader lacks capacity because too many of the group's volumes are full. */
+  default boolean isOutOfSpace() {
+    return false;
+  }
+
   /**
    * Returns whether leadership is being transferred. An entry that is proposed meanwhile may miss
    * the target, which then loses its election.
@@ -56,6 +61,13 @@ public interface Replica {
 
   /** Asks for a flush soon, even if no entry was applied since the last one. */
   void requestFlush();
+
+  /**
+   * Like {@link #requestFlush}, for changes that free space, which a full volume must not block.
+   */
+  default void requestDeletionFlush() {
+    requestFlush();
+  }
 
   StoreReader getStore();
 

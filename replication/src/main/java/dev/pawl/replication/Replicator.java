@@ -305,7 +305,7 @@ final class Replicator {
     cancelInFlight();
     isProbing = false;
     log.startRetention(nodeId);
-    snapshotSender = new SnapshotSender(group, this::send, isForced);
+    snapshotSender = new SnapshotSender(group, this::send, isForced, isPaused && !isForced);
     group.activate();
   }
 

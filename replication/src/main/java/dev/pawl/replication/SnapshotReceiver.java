@@ -25,6 +25,9 @@ final class SnapshotReceiver {
       transferId = chunk.transferId();
       nextSequence = 0;
       sink = isNeeded && chunk.sequence() == 0 ? group.store.beginInstall() : null;
+      if (sink != null && chunk.isShrinking()) {
+        group.store.expectDeletion();
+      }
     } else if (chunk.transferId() == transferId && !isNeeded) {
       abort();
     }

@@ -18,6 +18,7 @@ final class SnapshotSender {
   private final Consumer<Message> follower;
   private final long transferId;
   private final boolean isForced;
+  private final boolean isShrinking;
   private SnapshotStore.@Nullable SnapshotSource source;
   private LogPosition position = LogPosition.ZERO;
   private @Nullable SnapshotChunk unacknowledgedChunk;
@@ -27,11 +28,11 @@ final class SnapshotSender {
   private boolean isReading;
   private boolean isFinished;
 
-  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced) {
+  SnapshotSender(Group group, Consumer<Message> follower, boolean isForced, boolean isShrinking) {
     this.group = group;
     this.follower = follower;
-
     this.isForced = isForced;
+    this.isShrinking = isShrinking;
     host = group.host;
     transferId = ++host.lastTransferId;
   }
@@ -82,7 +83,8 @@ final class SnapshotSender {
         rows.stream().mapToLong(row -> row.key().length + (long) row.value().length).sum();
     host.catchUpThrottle.releaseBytes(host.chunkBytes - readBytes);
     isReading = false;
-    unacknowledgedChunk = new SnapshotChunk(transferId, nextSequence++, position, isForced, rows);
+    unacknowledgedChunk =
+        new SnapshotChunk(transferId, nextSequence++, position, isForced, isShrinking, rows);
     resendNanos = 0;
     resendCount = 0;
     group.activate();

@@ -60,7 +60,12 @@ class FrameTest {
           new FetchRequest(List.of(POSITION)),
           new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),
           new SnapshotChunk(
-              12, 13, POSITION, true, List.of(new KeyValue(new byte[] {4}, new byte[] {5, 6}))),
+              12,
+              13,
+              POSITION,
+              true,
+              false,
+              List.of(new KeyValue(new byte[] {4}, new byte[] {5, 6}))),
           new SnapshotResponse(14, 15, true));
   private static final List<Envelope> ENVELOPES =
       IntStream.range(0, MESSAGES.size())

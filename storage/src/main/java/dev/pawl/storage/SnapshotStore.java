@@ -16,6 +16,12 @@ public interface SnapshotStore extends StoreReader {
   /** Makes earlier writes durable soon, instead of when the store would choose to. */
   void requestSync();
 
+  /**
+   * Announces that one of the next two batches, or the next snapshot, deletes rows. They may then
+   * use the part of a full volume that other writes leave free.
+   */
+  void expectDeletion();
+
   /** Returns the size of the stored rows, with the garbage that no merge has removed yet. */
   long getSizeBytes();
 
@@ -50,6 +56,7 @@ public interface SnapshotStore extends StoreReader {
     /** Replaces the whole key space with the staged rows, atomically. */
     void commit(Runnable onDurable);
 
+    /** Discards the staged rows. Pending callbacks of {@link #writeChunk} may never run. */
     void abort();
   }
 }

@@ -74,8 +74,12 @@ class DiskSpaceTest {
     node.restart();
 
     // Sealed segments fill the budget to within one segment, and two are active or prepared.
-    node.waitUntil(() -> node.getFileBytes("wal", ".wal") <= 3 * MIB + 2 * (64 << 10));
-    assertThat(node.getFileBytes("wal", ".wal")).isGreaterThan(3 * MIB + (64 << 10));
+    // The prepared one appears in the background, so both bounds are awaited.
+    node.waitUntil(
+        () -> {
+          long sizeBytes = node.getFileBytes("wal", ".wal");
+          return sizeBytes > 3 * MIB + (64 << 10) && sizeBytes <= 3 * MIB + 2 * (64 << 10);
+        });
     List<LogEntry> history = node.readHistory(1, 8000);
     // Headers and padding take up to a quarter of these 64 KiB segments.
     assertThat(history.size() * 1020).isBetween(3 * MIB * 3 / 4, 3 * MIB + (64 << 10));

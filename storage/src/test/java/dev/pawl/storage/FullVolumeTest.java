@@ -62,6 +62,50 @@ class FullVolumeTest {
     assertThat(node.readRows(3)).hasSize(800);
   }
 
+  /** Each step is too large for an ordinary write: the waiting flush, then the merge's output. */
+  @Test
+  void deletionBehindAWaitingFlushFreesItsSpace() {
+    node.writeDurably(1, createBatch("deleted", "x".repeat(20 * MIB), "kept", "x".repeat(MIB)));
+    node.getDisk().setFreeBytes(16 * MIB);
+    write(1, createBatch("waiting", "x".repeat(MIB)));
+    node.runFor(SECOND);
+    assertThat(durableGroupIds).isEmpty();
+
+    node.getStore(1).expectDeletion();
+    WriteBatch deletion = new WriteBatch();
+    deletion.deleteRange(KeyRange.ofPrefix(encodeText("deleted")));
+    write(1, deletion);
+
+    node.waitUntil(() -> node.getDisk().getFreeBytes() > 32 * MIB);
+    assertThat(node.readRows(1)).containsOnlyKeys("kept", "waiting");
+  }
+
+  @Test
+  void smallerSnapshotBehindAWaitingFlushFreesItsSpace() {
+    node.writeDurably(1, createBatch("old", "x".repeat(20 * MIB)));
+    node.getDisk().setFreeBytes(16 * MIB);
+    write(1, createBatch("waiting", "x".repeat(MIB)));
+
+    node.getStore(1).expectDeletion();
+    SnapshotStore.SnapshotSink sink = node.getStore(1).beginInstall();
+    sink.writeChunk(List.of(new KeyValue(encodeText("new"), new byte[MIB])), () -> {});
+    node.awaitCallback(sink::commit);
+
+    node.waitUntil(() -> node.getDisk().getFreeBytes() > 32 * MIB);
+    assertThat(node.readRows(1)).containsOnlyKeys("new");
+  }
+
+  @Test
+  void abortEndsASnapshotsWaitForSpace() {
+    node.getDisk().setFreeBytes(16 * MIB);
+    SnapshotStore.SnapshotSink sink = node.getStore(1).beginInstall();
+    sink.writeChunk(List.of(new KeyValue(encodeText("new"), new byte[MIB])), () -> {});
+    node.runFor(SECOND);
+
+    sink.abort();
+    assertThat(node.readRows(1)).isEmpty();
+  }
+
   @Test
   void groupsThatWaitForMergesHoldNoWriteThread() {
     node.getDisk().setFreeBytes(16 * MIB);

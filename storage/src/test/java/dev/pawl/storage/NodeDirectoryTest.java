@@ -1,9 +1,9 @@
 package dev.pawl.storage;
-import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.storage.disk.FileSystem;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.simulated.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

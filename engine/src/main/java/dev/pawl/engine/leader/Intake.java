@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
  */
 final class Intake {
+  private static final Failure VOLUME_FULL =
+      Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "a volume that the partition needs is full; 'pawl cluster status' names the node");
+
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
@@ -167,6 +172,10 @@ final class Intake {
   private Task.Progress decideOutcome(
       ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     if (!leader.canRunCallbacks(stream)) {
+      if (leader.replica().isOutOfSpace()) {
+        reject(stream.tenant(), batch, ordinal, VOLUME_FULL);
+        return Task.Progress.DONE;
+      }
       return Task.Progress.BLOCKED;
     }
     Tenant tenant = stream.tenant();

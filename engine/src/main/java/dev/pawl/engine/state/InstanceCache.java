@@ -253,7 +253,7 @@ public final class InstanceCache implements RowKind {
   public void dropModule(StreamState stream, int moduleId) {
     droppedModuleIds.add(moduleId);
     droppedInstanceCount += countRows(streams.getModuleUsage(stream, moduleId));
-    replica.requestFlush();
+    replica.requestDeletionFlush();
   }
 
   @Override

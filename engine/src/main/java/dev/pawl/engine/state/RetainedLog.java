@@ -155,7 +155,7 @@ public final class RetainedLog implements RowKind {
       outputsByStreamId.remove(stream.getId());
       deadLettersByStreamId.remove(stream.getId());
       streams.remove(stream);
-      replica.requestFlush();
+      replica.requestDeletionFlush();
     }
   }
 

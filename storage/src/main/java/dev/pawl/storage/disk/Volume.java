@@ -41,6 +41,11 @@ public final class Volume {
     return freeBytes - getReserveBytes() / 4;
   }
 
+  /** Returns what a write may take if more is freed after it. */
+  public long getReclaimWriteBytes() {
+    return freeBytes - getReserveBytes() / 16;
+  }
+
   /** Returns whether intake may continue. The reserve is for replication and merges. */
   public boolean hasFreeSpace() {
     return getFreeBytesAfterFlushes() > getReserveBytes();

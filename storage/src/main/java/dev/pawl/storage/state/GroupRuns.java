@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one generation of a group, newest first, and their merging. Thread-safe. */
@@ -29,6 +30,9 @@ final class GroupRuns {
   private volatile boolean isDeletionPending;
   private volatile @Nullable LatentDamage latentDamage;
   private long unflushedBytes;
+
+  /** How many of the next writes may use the space that is kept for deletions. */
+  private final AtomicInteger reclaimWriteCount = new AtomicInteger();
 
   // Guarded by this. The committer holds the references to the runs.
   private List<Run> runs;
@@ -93,8 +97,17 @@ final class GroupRuns {
 
   /** Returns whether a batch need not wait for a merge or for space. */
   boolean canWrite(long batchBytes) throws IOException {
-    return isAbandoned()
-        || (getRuns().size() < MAX_RUN_COUNT && batchBytes <= files.getMaxRunBytes());
+    long maxBytes = isDeletionExpected() ? files.getMaxReclaimRunBytes() : files.getMaxRunBytes();
+    return isAbandoned() || (getRuns().size() < MAX_RUN_COUNT && batchBytes <= maxBytes);
+  }
+
+  /** A flush may be waiting already, and the deletion follows it. */
+  void expectDeletion() {
+    reclaimWriteCount.set(2);
+  }
+
+  boolean isDeletionExpected() {
+    return reclaimWriteCount.get() > 0;
   }
 
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
@@ -102,6 +115,7 @@ final class GroupRuns {
     if (isAbandoned()) {
       return;
     }
+    reclaimWriteCount.updateAndGet(count -> Math.max(0, count - 1));
     List<Run> written;
     try (RunWriter writer = new RunWriter(files, batch.getSizeBytes())) {
       new SortedBatch(batch).writeTo(writer);
@@ -115,6 +129,7 @@ final class GroupRuns {
 
   /** Replaces all runs with {@code staged}, and takes over its references. */
   synchronized void install(List<Run> staged) {
+    reclaimWriteCount.set(0);
     replaceRuns(0, runs.size(), staged);
   }
 
@@ -225,7 +240,8 @@ final class GroupRuns {
     long maxBytes = files.getMaxRunBytes() / 2;
     boolean lacksSpace = merge.isPresent() && merge.get().expectedBytes() > maxBytes;
     if (lacksSpace || (merge.isEmpty() && files.isSpaceLow())) {
-      merge = MergePolicy.chooseMergeForSpace(intactRuns, maxBytes);
+      merge =
+          MergePolicy.chooseMergeForSpace(intactRuns, maxBytes, files.getMaxReclaimRunBytes() / 2);
     }
     if (merge.isPresent()) {
       try {

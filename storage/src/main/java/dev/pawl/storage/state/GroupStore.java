@@ -77,6 +77,11 @@ final class GroupStore implements SnapshotStore {
   }
 
   @Override
+  public void expectDeletion() {
+    group.expectDeletion();
+  }
+
+  @Override
   public long getSizeBytes() {
     return group.getRuns().stream().mapToLong(Run::getSizeBytes).sum();
   }
@@ -161,6 +166,9 @@ final class GroupStore implements SnapshotStore {
     private long stagedBytes;
     private boolean isFinished;
 
+    /** Ends a chunk's wait for space, which would block the abort and all else of the group. */
+    private volatile boolean isAborted;
+
     @Override
     public void writeChunk(List<KeyValue> chunk, Runnable onWritten) {
       checkNotFinished();
@@ -170,8 +178,14 @@ final class GroupStore implements SnapshotStore {
       long runBytes = stagedBytes;
       executor.submitWhenReady(
           Pool.WRITE,
-          () -> group.isAbandoned() || files.canExtendRun(runBytes),
+          () ->
+              isAborted
+                  || group.isAbandoned()
+                  || files.canExtendRun(runBytes, group.isDeletionExpected()),
           () -> {
+            if (isAborted) {
+              return;
+            }
             for (KeyValue next : ownedChunk) {
               addRow(next.key(), next.value());
             }
@@ -197,6 +211,9 @@ final class GroupStore implements SnapshotStore {
     /** Has no effect after {@link #commit}. */
     @Override
     public void abort() {
+      if (!isFinished) {
+        isAborted = true;
+      }
       isFinished = true;
       executor.submit(Pool.READ, writer::close);
     }

@@ -55,12 +55,15 @@ final class MergePolicy {
         : Optional.empty();
   }
 
-  /** Returns a merge for a nearly full volume, whose output is at most {@code maxBytes}. */
-  static Optional<Merge> chooseMergeForSpace(List<Run> runs, long maxBytes) {
+  /**
+   * Returns a merge for a nearly full volume. Its output is at most {@code maxReclaimBytes} if it
+   * frees space, and otherwise at most {@code maxBytes}.
+   */
+  static Optional<Merge> chooseMergeForSpace(List<Run> runs, long maxBytes, long maxReclaimBytes) {
     MergePolicy policy = new MergePolicy(runs);
     Optional<Merge> merge =
         policy
-            .chooseWindow(1, maxBytes, policy::getNetCostWhenFull)
+            .chooseWindow(1, maxReclaimBytes, policy::getNetCostWhenFull)
             .filter(it -> policy.getNetCostWhenFull(it.start(), it.end()) < -MIN_GARBAGE_BYTES);
     return merge.isEmpty() && runs.size() > TARGET_RUN_COUNT
         ? policy.chooseWindow(2, maxBytes, policy::getSkew)

@@ -205,9 +205,16 @@ final class RunFiles {
     return Math.max(SMALL_RUN_BYTES, volume.getBulkWriteBytes());
   }
 
+  /** Like {@link #getMaxRunBytes}, for a run that lets a larger amount be freed. */
+  long getMaxReclaimRunBytes() throws IOException {
+    volume.refresh();
+    return Math.max(SMALL_RUN_BYTES, volume.getReclaimWriteBytes());
+  }
+
   /** Returns whether a run whose final size is unknown may grow to {@code runBytes}. */
-  boolean canExtendRun(long runBytes) throws IOException {
-    return runBytes <= SMALL_RUN_BYTES || getMaxRunBytes() > SMALL_RUN_BYTES;
+  boolean canExtendRun(long runBytes, boolean isReclaiming) throws IOException {
+    long maxBytes = isReclaiming ? getMaxReclaimRunBytes() : getMaxRunBytes();
+    return runBytes <= SMALL_RUN_BYTES || maxBytes > SMALL_RUN_BYTES;
   }
 
   boolean isSpaceLow() {
