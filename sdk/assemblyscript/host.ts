@@ -24,6 +24,9 @@ export declare function state_write(offset: i32, source: usize, length: i32): vo
 @external("pawl", "emit")
 export declare function emit(source: usize, length: i32): void;
 
+@external("pawl", "send")
+export declare function send(stream: usize, streamLength: i32, key: usize, keyLength: i32, source: usize, length: i32): void;
+
 @external("pawl", "now_millis")
 export declare function now_millis(): i64;
 

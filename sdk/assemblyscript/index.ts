@@ -78,6 +78,20 @@ export function emitText(text: string): void {
   emit(String.UTF8.encode(text));
 }
 
+/** Sends a message to `key` of the tenant's stream `stream`, after the callback's checkpoint commits. */
+export function send(stream: string, key: string, payload: ArrayBuffer): void {
+  const streamBytes = String.UTF8.encode(stream);
+  const keyBytes = String.UTF8.encode(key);
+  host.send(
+    changetype<usize>(streamBytes),
+    streamBytes.byteLength,
+    changetype<usize>(keyBytes),
+    keyBytes.byteLength,
+    changetype<usize>(payload),
+    payload.byteLength,
+  );
+}
+
 /** Returns milliseconds since the Unix epoch. The value is constant within a callback. */
 export function getNowMillis(): i64 {
   return host.now_millis();

@@ -52,6 +52,11 @@ PAWL_IMPORT("state_write") void pawl_state_write(int32_t offset, const void *sou
 /* Adds an output, which consumers receive after the callback's checkpoint commits. */
 PAWL_IMPORT("emit") void pawl_emit(const void *source, int32_t length);
 
+/* Sends a message to a key of one of the tenant's streams, after the callback's checkpoint commits. */
+PAWL_IMPORT("send")
+void pawl_send(const char *stream, int32_t stream_length, const char *key, int32_t key_length,
+               const void *source, int32_t length);
+
 /* Time and randomness. Both are recorded, so a replay sees the same values. */
 
 /* Returns milliseconds since the Unix epoch. The value is constant within a callback. */

@@ -23,4 +23,5 @@ extern "C" fn count_steps() {
 fn check_steps() {
     assert_eq!(STEP_COUNT.load(Relaxed), 3_000_000);
     pawl::emit("initialized once");
+    pawl::send("sink", "total", "sent");
 }

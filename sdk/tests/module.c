@@ -9,4 +9,5 @@ __attribute__((constructor)) static void count_steps(void) {
 
 void on_message(void) {
   if (step_count == 3000000) pawl_emit("initialized once", 16);
+  pawl_send("sink", 4, "total", 5, "sent", 4);
 }

@@ -8,4 +8,5 @@ for (let index = 0; index < 3_000_000; index++) stepCounts[0]++;
 export function on_message(): void {
   assert(stepCounts[0] == 3_000_000);
   pawl.emitText("initialized once");
+  pawl.send("sink", "total", String.UTF8.encode("sent"));
 }

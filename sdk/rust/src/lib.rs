@@ -18,6 +18,14 @@ mod host {
         pub fn state_read(destination: *mut u8, offset: usize, length: usize);
         pub fn state_write(offset: usize, source: *const u8, length: usize);
         pub fn emit(source: *const u8, length: usize);
+        pub fn send(
+            stream: *const u8,
+            stream_length: usize,
+            key: *const u8,
+            key_length: usize,
+            source: *const u8,
+            length: usize,
+        );
         pub fn now_millis() -> i64;
         pub fn random_u64() -> u64;
         pub fn timer_set(id: i32, deadline_millis: i64);
@@ -128,6 +136,21 @@ pub mod state {
 pub fn emit(payload: impl AsRef<[u8]>) {
     let payload = payload.as_ref();
     unsafe { host::emit(payload.as_ptr(), payload.len()) }
+}
+
+/// Sends a message to `key` of the tenant's stream `stream`, after the callback's checkpoint commits.
+pub fn send(stream: &str, key: &str, payload: impl AsRef<[u8]>) {
+    let payload = payload.as_ref();
+    unsafe {
+        host::send(
+            stream.as_ptr(),
+            stream.len(),
+            key.as_ptr(),
+            key.len(),
+            payload.as_ptr(),
+            payload.len(),
+        )
+    }
 }
 
 /// Returns milliseconds since the Unix epoch. The value is constant within a callback.

@@ -8,6 +8,7 @@ import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Prints the events of {@code pawl module run}, one per line, and counts them. */
@@ -23,6 +24,7 @@ final class ModuleRunReport {
   private final Printer printer;
   private long callbackCount;
   private long outputCount;
+  private long sendCount;
   private long trapCount;
   private long totalFuel;
   private long maxFuel;
@@ -48,6 +50,18 @@ final class ModuleRunReport {
       trapCount++;
       printEvent("trap", cause, result.trap(), "reason", result.trap());
     }
+  }
+
+  void addSend(Cause cause, String stream, DetachedInstance.Send send) {
+    sendCount++;
+    printEvent(
+        "send",
+        cause,
+        "to %s of %s: %s".formatted(send.key(), stream, TerminalText.formatBytes(send.payload())),
+        row ->
+            row.add("destination_stream", stream)
+                .add("destination_key", send.key())
+                .add("payload", send.payload()));
   }
 
   void printInstance(String key, DetachedInstance instance) {
@@ -83,6 +97,7 @@ final class ModuleRunReport {
             .add("type", "summary")
             .add("callback_count", callbackCount)
             .add("output_count", outputCount)
+            .add("send_count", sendCount)
             .add("trap_count", trapCount)
             .add("total_fuel", totalFuel)
             .add("max_fuel", maxFuel));
@@ -93,13 +108,17 @@ final class ModuleRunReport {
   }
 
   private void printEvent(String type, Cause cause, String text, String field, Object value) {
+    printEvent(type, cause, text, row -> row.add(field, value));
+  }
+
+  private void printEvent(String type, Cause cause, String text, Function<Row, Row> addFields) {
     printer.printOutcome(
         "%-6s %s (%s %d): %s".formatted(type, cause.key(), cause.kind(), cause.number(), text),
-        new Row()
-            .add("type", type)
-            .add("key", cause.key())
-            .add(cause.kind(), cause.number())
-            .addTime("time", cause.timeMillis())
-            .add(field, value));
+        addFields.apply(
+            new Row()
+                .add("type", type)
+                .add("key", cause.key())
+                .add(cause.kind(), cause.number())
+                .addTime("time", cause.timeMillis())));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.input.InputRow;
 import dev.pawl.protocol.Bytes;
@@ -12,6 +13,7 @@ import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.GuestExecutor;
 import dev.pawl.sandbox.GuestModule;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -80,10 +82,19 @@ final class ModuleRunner {
 
   private void runCallback(Invocation invocation, ModuleRunReport.Cause cause) {
     DetachedInstance instance = getInstance(cause.key());
+    List<String> streamNames = new ArrayList<>();
     invocation.setRecordedValues(1, nowMillis, seeds.nextLong());
+    invocation.setRouter(
+        (streamName, _) -> {
+          streamNames.add(streamName);
+          return new Route(streamNames.size() - 1, 0, 1);
+        });
     DetachedInstance.Result result =
         instance.run(context, module, "", invocation, line -> report.addLog(cause, line));
     report.addResult(cause, result);
+    result
+        .sends()
+        .forEach(send -> report.addSend(cause, streamNames.get(send.route().streamId()), send));
     List<Timer> timers = instance.getTimers();
     scheduleWakeup(cause.key(), timers);
     if (timers.isEmpty() && instance.getState().length == 0) {

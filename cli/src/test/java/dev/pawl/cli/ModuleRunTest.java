@@ -55,6 +55,25 @@ class ModuleRunTest {
   @TempDir Path directory;
 
   @Test
+  void showsForwardedMessagesWithoutDeliveringThem() throws IOException {
+    String relay =
+        """
+        (module
+          (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+          (memory (export "memory") 1)
+          (data (i32.const 0) "depotsnorthin")
+          (func (export "on_message")
+            (call $send (i32.const 0) (i32.const 6) (i32.const 6) (i32.const 5) (i32.const 11) (i32.const 2))))
+        """;
+
+    assertThat(runModule(relay, createInput("a", "x")).assertSuccess().out())
+        .startsWith("send   a (line 1): to north of depots: in\ncallbacks: 1,");
+    assertThat(runModule(relay, createInput("a", "x"), "--json").assertSuccess().out())
+        .contains("\"destination_stream\":\"depots\",\"destination_key\":\"north\"")
+        .contains("\"send_count\":1");
+  }
+
+  @Test
   void firesDueTimersBetweenMessages() throws IOException {
     CommandResult result =
         runModule(ECHO_MODULE, createInput("a", "x", "b", "y", "a", "z"), "--interval", "1s");

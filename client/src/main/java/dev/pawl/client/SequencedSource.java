@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * come in any order. Thread-safe.
  *
  * <p>A source can serve any number of streams. Partitions store nothing for it, so one for each
- * request is cheap. It applies a key's messages in the order of sending; only a message that
- * follows a duplicate and is below a pending sequence can overtake another.
+ * request is cheap. It applies a key's messages in the order of sending, except that one which
+ * follows a duplicate can overtake a pending one, unless the key's sequences were first sent in
+ * rising order.
  *
  * <p>When a message fails, so does every later one of its key through this source, and no other.
  * Send them again through a new source, which is safe also after {@link SendStatus#UNKNOWN}. The

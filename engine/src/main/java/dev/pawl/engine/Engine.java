@@ -38,8 +38,10 @@ public final class Engine implements StateMachine.Factory {
       Clock clock,
       RandomGenerator random,
       GuestRuntime runtime,
-      ModuleProvider modules) {
-    loop = LoopServices.create(clock, random, runtime, modules, config.memoryBudgetBytes());
+      ModuleProvider modules,
+      ForwardTransport transport) {
+    loop =
+        LoopServices.create(clock, random, runtime, modules, transport, config.memoryBudgetBytes());
   }
 
   @Override
@@ -62,13 +64,22 @@ public final class Engine implements StateMachine.Factory {
     forEachLeader(Leader::onDefinitionsChanged);
   }
 
-  /** Handles a SEND frame, or a CALL of a {@link PartitionRequest}, and answers it in any case. */
+  /**
+   * Handles a SEND frame, or a CALL of a {@link PartitionRequest}, and answers it in any case. From
+   * a {@link ForwardSession}, it handles {@link ForwardFrames}.
+   */
   public void onClientFrame(ClientSession session, byte[] frame) {
     loop.scheduler().readClock();
     int partitionId = Frames.getGroupId(frame);
     Partition partition = partitionsById.get(partitionId);
     // A client resends a refused frame as it is, but queued messages would fail one by one.
     Leader leader = partition == null || partition.isHandingOver() ? null : partition.getLeader();
+    if (session instanceof ForwardSession peer && Frames.getType(frame) == ForwardFrames.ANSWER) {
+      if (leader != null) {
+        leader.onForwardAnswer(peer.nodeId(), frame);
+      }
+      return;
+    }
     if (leader == null) {
       int leaderId = partition == null ? Replica.NO_NODE : partition.getLeaderId();
       refuse(

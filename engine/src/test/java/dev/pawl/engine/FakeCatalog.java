@@ -14,6 +14,9 @@ import java.util.function.IntFunction;
 
 /** Streams 1 and 2, of tenants 1 and 2, each with a module {@code m}, in a single partition. */
 final class FakeCatalog implements Definitions {
+  /** The stream {@code next} of tenant 1, which exists once a test resets its module. */
+  static final int NEXT_STREAM_ID = 3;
+
   private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
   private List<Subscription> clusterSubscriptions = List.of();
   private long revision;
@@ -103,8 +106,11 @@ final class FakeCatalog implements Definitions {
 
   private void define(
       int id, boolean isHeld, List<ModuleDefinition> modules, List<Subscription> subscriptions) {
+    int tenantId = id == NEXT_STREAM_ID ? 1 : id;
+    String name = id == NEXT_STREAM_ID ? "next" : "s";
     streamsById.put(
-        id, new StreamDefinition(id, id, "t" + id, "s", isHeld, modules, subscriptions));
+        id,
+        new StreamDefinition(id, tenantId, "t" + tenantId, name, isHeld, modules, subscriptions));
     revision++;
   }
 
@@ -128,8 +134,16 @@ final class FakeCatalog implements Definitions {
   }
 
   @Override
+  public StreamDefinition findStream(String tenant, String name) {
+    return streamsById.values().stream()
+        .filter(stream -> stream.tenant().equals(tenant) && stream.name().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
   public int getLastStreamId() {
-    return 2;
+    return NEXT_STREAM_ID;
   }
 
   @Override

@@ -27,17 +27,20 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One partition's leader, with a client. Unless a test steps itself, everything commits at once.
  */
-final class PartitionFixture implements Clock, ClientSession {
+final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   static final long SOURCE_ID = Sources.getEphemeralId(2);
 
   private static final long IDLE_TURN_INTERVAL_MILLIS = 400;
@@ -46,6 +49,8 @@ final class PartitionFixture implements Clock, ClientSession {
   final FakeReplica replica = new FakeReplica();
   private final Map<Long, byte[]> repliesByRequestId = new HashMap<>();
   private final Map<Integer, Long> lastSequencesByStreamId = new HashMap<>();
+  final Deque<byte[]> forwardFrames = new ArrayDeque<>();
+  Predicate<byte[]> isForwardFrameLost = _ -> false;
   private final long memoryBudgetBytes;
   Principal principal = Principal.OPERATOR;
   long epochMillis = 1_800_000_000_000L;
@@ -73,7 +78,8 @@ final class PartitionFixture implements Clock, ClientSession {
             this,
             new SplittableRandom(lastRequestId),
             guests,
-            guests);
+            guests,
+            this);
     engine.setDefinitions(catalog);
     partition = engine.create(1, replica);
     replica.runStoreCallbacks();
@@ -114,6 +120,9 @@ final class PartitionFixture implements Clock, ClientSession {
 
   void runTurns(int count) {
     for (int turn = 0; turn < count; turn++) {
+      for (int remaining = forwardFrames.size(); remaining > 0; remaining--) {
+        engine.onClientFrame(new ForwardSession(1, this), forwardFrames.remove());
+      }
       engine.endTurn();
       replica.commit();
       replica.runStoreCallbacks();
@@ -274,6 +283,18 @@ final class PartitionFixture implements Clock, ClientSession {
   @Override
   public void send(byte[] frame) {
     repliesByRequestId.put(Frames.getRequestId(frame), frame);
+  }
+
+  @Override
+  public void send(int nodeId, byte[] frame) {
+    if (!isForwardFrameLost.test(frame)) {
+      forwardFrames.add(frame);
+    }
+  }
+
+  @Override
+  public List<Integer> getHostIds(int partitionId) {
+    return List.of(1);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.pawl.sandbox.GuestHost;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.Trap;
+import java.util.List;
 
 /**
  * Guests that interpret their input as commands separated by semicolons, such as {@code size 8;
@@ -109,6 +110,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       case "emit" -> host.emit(text, 0, text.length);
       case "zeros" ->
           host.emit(new byte[Integer.parseInt(words[1])], 0, Integer.parseInt(words[1]));
+      case "send" -> send(host, words);
       case "log" -> host.log(text, 0, text.length);
       case "timer" ->
           host.setTimer(Integer.parseInt(words[1]), host.getNowMillis() + Long.parseLong(words[2]));
@@ -117,6 +119,16 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
       case "trap" -> throw new Trap(words[1]);
       default -> throw new IllegalArgumentException("unknown command " + words[0]);
     }
+  }
+
+  /** {@code send STREAM KEY SCRIPT...}, where a comma in the script stands for a semicolon. */
+  private static void send(GuestHost host, String[] words) {
+    String script = String.join(" ", List.of(words).subList(3, words.length)).replace(',', ';');
+    byte[] memory = (words[1] + words[2] + script).getBytes(UTF_8);
+    int keyStart = words[1].length();
+    int scriptStart = keyStart + words[2].length();
+    host.send(
+        memory, 0, keyStart, keyStart, words[2].length(), scriptStart, memory.length - scriptStart);
   }
 
   private static void append(GuestHost host, byte[] text) {

@@ -12,6 +12,8 @@ public interface Definitions {
 
   @Nullable StreamDefinition findStream(int streamId);
 
+  @Nullable StreamDefinition findStream(String tenant, String name);
+
   /** Returns the highest stream id ever assigned; a missing stream at or below it was removed. */
   int getLastStreamId();
 

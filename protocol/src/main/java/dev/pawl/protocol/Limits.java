@@ -7,6 +7,7 @@ public final class Limits {
   public static final int MAX_OUTPUT_BYTES = 1 << 20;
   public static final int MAX_OUTPUTS_PER_CALLBACK = 256;
   public static final int MAX_OUTPUT_BYTES_PER_CALLBACK = 2 << 20;
+  public static final int MAX_HOP_COUNT = 16;
   public static final int MAX_STATE_BYTES = 1 << 16;
   public static final int MAX_TIMERS_PER_INSTANCE = 64;
   public static final int MAX_SEQUENCE_RANGES_PER_KEY = 64;

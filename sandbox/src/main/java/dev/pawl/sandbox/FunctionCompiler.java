@@ -223,6 +223,9 @@ final class FunctionCompiler {
     int ordinal = module.imports.get(callee).ordinal();
     if (calleeType.results().isEmpty()) {
       code.emit(encode(Op.CALL_HOST, a, b, c, ordinal));
+      if (module.imports.get(callee) == HostFunction.SEND) {
+        code.appendOperandWord(encode(0, arguments[3], arguments[4], arguments[5], 0));
+      }
     } else {
       int result = stack.push(calleeType.results().getFirst());
       code.emitProducer(encode(Op.CALL_HOST, result, b, c, ordinal));

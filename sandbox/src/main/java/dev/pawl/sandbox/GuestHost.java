@@ -24,6 +24,10 @@ public interface GuestHost {
 
   void emit(byte[] memory, int source, int length);
 
+  /** Sends a message to a key of a stream. All three are ranges of {@code memory}. */
+  void send(
+      byte[] memory, int stream, int streamLength, int key, int keyLength, int source, int length);
+
   long getNowMillis();
 
   long nextRandom();

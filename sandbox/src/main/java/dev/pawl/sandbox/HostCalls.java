@@ -60,12 +60,24 @@ final class HostCalls {
         machine.charge(EFFECT_WORDS);
         switch (function) {
           case EMIT -> host.emit(machine.accessMemory(first, second), first, second);
+          case SEND -> send(machine, host, first, second, third);
           case TIMER_SET -> host.setTimer(first, wideSecond);
           case TIMER_CANCEL -> host.cancelTimer(first);
           default -> host.log(machine.accessMemory(first, second), first, second);
         }
       }
     }
+  }
+
+  private static void send(Machine machine, GuestHost host, int stream, int streamLength, int key) {
+    long operands = machine.code[machine.pc++];
+    int keyLength = (int) machine.getRegister(Instruction.getA(operands));
+    int source = (int) machine.getRegister(Instruction.getB(operands));
+    int length = (int) machine.getRegister(Instruction.getC(operands));
+    machine.accessMemory(stream, streamLength);
+    machine.accessMemory(key, keyLength);
+    host.send(
+        machine.accessMemory(source, length), stream, streamLength, key, keyLength, source, length);
   }
 
   private static Trap createAbortTrap(Machine machine, int address, int length) {

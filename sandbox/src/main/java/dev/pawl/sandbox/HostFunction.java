@@ -21,6 +21,8 @@ enum HostFunction {
   RANDOM_U64("pawl.random_u64", List.of(), List.of(I64)),
   TIMER_SET("pawl.timer_set", List.of(I32, I64), List.of()),
   TIMER_CANCEL("pawl.timer_cancel", List.of(I32), List.of()),
+  /** Its last three arguments are in the word after the call. */
+  SEND("pawl.send", List.of(I32, I32, I32, I32, I32, I32), List.of()),
   LOG("pawl.log", List.of(I32, I32), List.of()),
   ABORT("pawl.abort", List.of(I32, I32), List.of()),
   /** AssemblyScript's {@code abort(message, fileName, line, column)}. */

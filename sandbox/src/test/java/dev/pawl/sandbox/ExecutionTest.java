@@ -48,11 +48,14 @@ class ExecutionTest {
             (call $log (i32.const 0) (call $key_read (i32.const 0) (i32.const 3)))
             (call $timer_set (i32.const -7) (i64.add (call $now_millis) (call $random_u64)))
             (call $timer_cancel (i32.const 9))
+            (call $send (i32.const 0) (i32.const 1) (i32.const 1) (i32.const 2)
+              (i32.const 0) (call $key_read (i32.const 0) (i32.const 6)))
             """);
     assertThat(runForOutput(module)).asString(UTF_8).isEqualTo("load");
     assertThat(host.state).asString(UTF_8).isEqualTo("\0load");
     long deadlineMillis = RecordingHost.NOW_MILLIS + RecordingHost.RANDOM_VALUE;
-    assertThat(host.events).containsExactly("log bus", "set -7 " + deadlineMillis, "cancel 9");
+    assertThat(host.events)
+        .containsExactly("log bus", "set -7 " + deadlineMillis, "cancel 9", "send b us bus-14");
   }
 
   @Test

@@ -16,6 +16,7 @@ final class Guests {
       (import "pawl" "random_u64" (func $random_u64 (result i64)))
       (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
       (import "pawl" "timer_cancel" (func $timer_cancel (param i32)))
+      (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
       (import "pawl" "log" (func $log (param i32 i32)))
       (import "pawl" "abort" (func $abort (param i32 i32)))
       (import "env" "abort" (func $env_abort (param i32 i32 i32 i32)))

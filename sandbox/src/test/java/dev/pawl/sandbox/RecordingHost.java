@@ -64,6 +64,17 @@ final class RecordingHost implements GuestHost {
   }
 
   @Override
+  public void send(
+      byte[] memory, int stream, int streamLength, int key, int keyLength, int source, int length) {
+    events.add(
+        "send %s %s %s"
+            .formatted(
+                new String(memory, stream, streamLength, UTF_8),
+                new String(memory, key, keyLength, UTF_8),
+                new String(memory, source, length, UTF_8)));
+  }
+
+  @Override
   public long getNowMillis() {
     return NOW_MILLIS;
   }

@@ -137,6 +137,16 @@ public final class SandboxBenchmark implements GuestHost {
   public void emit(byte[] memory, int source, int length) {}
 
   @Override
+  public void send(
+      byte[] memory,
+      int stream,
+      int streamLength,
+      int key,
+      int keyLength,
+      int source,
+      int length) {}
+
+  @Override
   public long getNowMillis() {
     return 0;
   }

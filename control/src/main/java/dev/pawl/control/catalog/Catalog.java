@@ -242,6 +242,12 @@ public final class Catalog implements Definitions {
   }
 
   @Override
+  public @Nullable StreamDefinition findStream(String tenant, String name) {
+    StreamRow stream = findStreamRow(tenant, name);
+    return stream == null ? null : stream.definition();
+  }
+
+  @Override
   public int getLastStreamId() {
     return counters.lastStreamId();
   }

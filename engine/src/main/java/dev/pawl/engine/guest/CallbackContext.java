@@ -1,8 +1,11 @@
 package dev.pawl.engine.guest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.engine.log.Timers;
@@ -29,6 +32,7 @@ public final class CallbackContext implements GuestHost {
   public static final long SLICE_FUEL = 125_000;
 
   private static final int MAX_LOG_LINE_BYTES = 512;
+  private static final int MAX_STREAM_NAME_BYTES = 256;
 
   // What the host's own work costs, in fuel, besides one per byte.
   private static final long CHECKPOINT_FUEL = 300;
@@ -227,17 +231,47 @@ public final class CallbackContext implements GuestHost {
 
   @Override
   public void emit(byte[] memory, int source, int length) {
+    countOutput("emit", length);
+    EffectCursor.writeOutput(typedEffects, memory, source, length);
+  }
+
+  @Override
+  public void send(
+      byte[] memory, int stream, int streamLength, int key, int keyLength, int source, int length) {
+    checkLength("send: the stream name's", streamLength, MAX_STREAM_NAME_BYTES);
+    checkLength("send: the key's", keyLength, Limits.MAX_KEY_BYTES);
+    Slice keyBytes = new Slice().wrap(memory, key, keyLength);
+    if (!keyBytes.isUtf8()) {
+      throw new Trap("send: the key is not valid UTF-8");
+    }
+    countOutput("send", length);
+    String streamName = new String(memory, stream, streamLength, UTF_8);
+    Route route = invocation.getRouter().resolveRoute(streamName, keyBytes);
+    EffectCursor.writeSend(typedEffects, route, keyBytes, new Slice().wrap(memory, source, length));
+  }
+
+  private static void checkLength(String prefix, int length, int maxLength) {
+    if (length > maxLength) {
+      throw new Trap(prefix + " length " + length + " exceeds " + maxLength + " bytes");
+    }
+  }
+
+  /** Counts an output or a forwarded message toward the limits that they share. */
+  private void countOutput(String hostCall, int length) {
     if (length > Limits.MAX_OUTPUT_BYTES) {
-      throw new Trap("emit: length " + length + " exceeds " + Limits.MAX_OUTPUT_BYTES + " bytes");
+      throw new Trap(
+          hostCall + ": length " + length + " exceeds " + Limits.MAX_OUTPUT_BYTES + " bytes");
     }
     if (typedEffectCount == Limits.MAX_OUTPUTS_PER_CALLBACK) {
-      throw new Trap("emit: more than " + typedEffectCount + " outputs in one callback");
+      throw new Trap(hostCall + ": more than " + typedEffectCount + " outputs in one callback");
     }
     if (outputBytes + length > Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
       throw new Trap(
-          "emit: more than " + Limits.MAX_OUTPUT_BYTES_PER_CALLBACK + " bytes in one callback");
+          hostCall
+              + ": more than "
+              + Limits.MAX_OUTPUT_BYTES_PER_CALLBACK
+              + " bytes in one callback");
     }
-    EffectCursor.writeOutput(typedEffects, memory, source, length);
     outputBytes += length;
     typedEffectCount++;
   }

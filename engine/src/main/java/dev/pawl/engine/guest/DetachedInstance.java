@@ -3,6 +3,7 @@ package dev.pawl.engine.guest;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.protocol.PartitionRequest.Timer;
@@ -23,7 +24,14 @@ public final class DetachedInstance {
    * @param effects in the form of a checkpoint
    */
   public record Result(
-      List<byte[]> outputs, @Nullable String trap, long fuelUsed, byte[] effects) {}
+      List<byte[]> outputs,
+      List<Send> sends,
+      @Nullable String trap,
+      long fuelUsed,
+      byte[] effects) {}
+
+  /** A message that a callback forwarded. */
+  public record Send(Route route, String key, byte[] payload) {}
 
   private byte[] state;
   private byte[] timers;
@@ -66,13 +74,17 @@ public final class DetachedInstance {
     state = Delta.redo(reader, state);
     timers = Delta.redo(reader, timers);
     List<byte[]> outputs = new ArrayList<>();
+    List<Send> sends = new ArrayList<>();
     for (EffectCursor effect = new EffectCursor().open(reader); effect.advance(); ) {
       if (effect.getType() == EffectCursor.Type.OUTPUT) {
         outputs.add(effect.copyPayload());
+      } else if (effect.getType() == EffectCursor.Type.SEND) {
+        sends.add(new Send(effect.getRoute(), effect.getKey().decodeText(), effect.copyPayload()));
       }
     }
     return new Result(
         outputs,
+        sends,
         trap == null ? null : trap.getMessage(),
         context.getFuelUsed(),
         effects.toByteArray());

@@ -118,8 +118,8 @@ final class Callbacks {
    * Runs the first slice of the message that {@link #prepareMessage} has just finished with. The
    * caller logs the execution if it is finished, and otherwise calls {@link #suspend}.
    */
-  Execution startMessage(ActiveStream stream, Slice key, Slice payload) {
-    Execution execution = leader.loop().executions().getCurrent().clear();
+  Execution startMessage(ActiveStream stream, Slice key, Slice payload, int hopCount) {
+    Execution execution = leader.loop().executions().getCurrent().reset(stream.id(), hopCount);
     execution.getInvocation().setMessage(key, payload);
     for (int index = 0; index < stream.modules().length; index++) {
       int slot = preparedSlots[index];
@@ -154,7 +154,8 @@ final class Callbacks {
       Invocation invocation,
       Consumer<Execution> onFinished) {
     leader.log().proposeIfFull();
-    Execution execution = leader.loop().executions().getCurrent().clear();
+    Execution execution =
+        leader.loop().executions().getCurrent().reset(stream.id(), ExecutionRouter.NO_HOPS);
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
     execution.addStep(Arrays.asList(stream.modules()).indexOf(module), version, slot);

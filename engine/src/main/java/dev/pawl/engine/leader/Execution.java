@@ -32,15 +32,22 @@ final class Execution {
   private final Step[] steps = new Step[CAPACITY];
   private final Invocation invocation = new Invocation();
   private final CallbackContext context;
+  private final ExecutionRouter router;
   private int stepCount;
   private int finishedCount;
 
-  Execution(CallbackContext context) {
+  Execution(CallbackContext context, ExecutionRouter router) {
+    this.router = router;
+    invocation.setRouter(router);
     this.context = context;
     Arrays.setAll(steps, _ -> new Step());
   }
 
-  Execution clear() {
+  /**
+   * Starts over, for a message or event of a stream. See {@link ExecutionRouter} for hop counts.
+   */
+  Execution reset(int streamId, int hopCount) {
+    router.setCause(streamId, hopCount);
     stepCount = finishedCount = 0;
     return this;
   }

@@ -18,9 +18,11 @@ public final class ExecutionPool {
 
   private final GuestRuntime runtime;
   private final Scheduler scheduler;
+  private final StreamDirectory directory;
   private final List<Execution> available = new ArrayList<>();
 
-  ExecutionPool(GuestRuntime runtime, Scheduler scheduler) {
+  ExecutionPool(GuestRuntime runtime, Scheduler scheduler, StreamDirectory directory) {
+    this.directory = directory;
     this.runtime = runtime;
     this.scheduler = scheduler;
   }
@@ -33,7 +35,9 @@ public final class ExecutionPool {
   /** Returns the execution for a callback of a tenant for which {@link Scheduler#canRun} holds. */
   Execution getCurrent() {
     if (available.isEmpty()) {
-      available.add(new Execution(new CallbackContext(runtime.createExecutor())));
+      available.add(
+          new Execution(
+              new CallbackContext(runtime.createExecutor()), new ExecutionRouter(directory)));
     }
     return available.getLast();
   }

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.ForwardSession;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Task;
@@ -37,6 +39,7 @@ final class Intake {
   private final StorageQuotas quotas;
   private final SourceCheck sourceCheck;
   private final SequenceCheck sequenceCheck;
+  private final OutboxWaits outboxWaits;
   private final SourceMarks marks;
   private final StreamDirectory directory;
   private final Scheduler scheduler;
@@ -50,10 +53,11 @@ final class Intake {
   private final List<SendBatch> batchesWithOutcomes = new ArrayList<>();
   private long keyHash;
 
-  Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
+  Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas, Forwarder forwarder) {
     this.leader = leader;
     this.callbacks = callbacks;
     this.quotas = quotas;
+    outboxWaits = forwarder.getWaits();
     sourceCheck = new SourceCheck(leader, quotas);
     marks = leader.state().getMarks();
     directory = leader.loop().directory();
@@ -76,7 +80,10 @@ final class Intake {
     while (arriving.advance()) {
       checkRouting(partitioner, arriving);
     }
-    SendBatch batch = new SendBatch(session, principal, Frames.getRequestId(frame), leader);
+    SendBatch batch =
+        session instanceof ForwardSession
+            ? new ForwardBatch(session, frame, leader, outboxWaits)
+            : new SendBatch(session, principal, Frames.getRequestId(frame), leader);
     arriving.wrap(frame, Frames.HEADER_BYTES, frame.length);
     for (int ordinal = 0; arriving.advance(); ordinal++) {
       chunk.add(batch, ordinal, arriving);
@@ -189,6 +196,10 @@ final class Intake {
       }
       isDuplicate = sequenceCheck.isDuplicate(message, sequenceRow);
       rejection = isDuplicate ? null : sequenceCheck.checkMessage(message);
+    } else if (batch.isForwarded()) {
+      long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
+      isDuplicate = message.getSequence() <= markedSequence;
+      rejection = SourceCheck.checkForwarded(message, markedSequence);
     } else {
       int mark = sourceCheck.findOrOpenMark(message, tenant);
       rejection = sourceCheck.checkMessage(message, tenant, mark);
@@ -211,13 +222,30 @@ final class Intake {
       if (progress != Task.Progress.DONE) {
         return progress;
       }
-      rejection = quotas.checkMessage(tenant, stream.modules(), key);
+      rejection =
+          batch.isForwarded()
+              ? checkForwardedQuotas(stream)
+              : quotas.checkMessage(tenant, stream.modules(), key);
     }
     if (rejection != null) {
       reject(tenant, batch, ordinal, rejection);
       return Task.Progress.DONE;
     }
     return runCallbacks(stream, batch, ordinal, sequenceRow, task);
+  }
+
+  private @Nullable Failure checkForwardedQuotas(ActiveStream stream) {
+    Failure refusal = quotas.checkForwarded(stream.tenant(), stream.modules(), key);
+    boolean mustWait =
+        message.getChecksum() != ForwardFrames.IN_CYCLE && quotas.isOutboxFull(stream);
+    return refusal == null && mustWait ? ForwardBatch.OUTBOX_FULL : refusal;
+  }
+
+  private int getHopCount(ActiveStream stream, SendBatch batch) {
+    if (!batch.isForwarded()) {
+      return ExecutionRouter.NO_HOPS;
+    }
+    return quotas.isOutboxFull(stream) ? ExecutionRouter.IN_FULL_CYCLE : (int) message.getEpoch();
   }
 
   private static Failure describeMissingModule(ActiveStream stream) {
@@ -236,7 +264,7 @@ final class Intake {
       byte @Nullable [] sequenceRow,
       @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
-    Execution execution = callbacks.startMessage(stream, key, payload);
+    Execution execution = callbacks.startMessage(stream, key, payload, getHopCount(stream, batch));
     if (execution.isFinished()) {
       logMessage(stream, batch, ordinal, sequenceRow, execution);
       return Task.Progress.DONE;
@@ -255,7 +283,9 @@ final class Intake {
       byte @Nullable [] sequenceRow,
       Execution execution) {
     stream.tenant().chargeMessage(scheduler.getNowNanos());
-    if (sequenceRow == null) {
+    if (batch.isForwarded()) {
+      leader.log().appendForwardedMessage(stream, message, execution);
+    } else if (sequenceRow == null) {
       leader.log().appendMessage(stream, message, execution);
     } else {
       boolean isFirst = !Instances.exists(sequenceRow);
@@ -319,7 +349,8 @@ final class Intake {
 
     /**
      * While it was suspended, the message may have timed out, or its source may have been fenced.
-     * Its key's sequences may have left memory, but only the tenant's own work changes them.
+     * Its key's sequences may have left memory. Only the tenant's own work, which has waited,
+     * changes those or a mark of forwarded messages.
      */
     void onExecutionFinished(
         ActiveStream stream, byte @Nullable [] sequenceRow, Execution execution) {
@@ -328,12 +359,12 @@ final class Intake {
       }
       makeCurrent();
       Failure rejection = null;
-      if (sequenceRow == null) {
-        int mark = marks.find(stream.id(), message.getSourceId());
-        rejection = sourceCheck.checkMessage(message, tenant, mark);
-      } else {
+      if (sequenceRow != null) {
         leader.state().getInstances().restore(sequenceRow);
         sequenceCheck.computeDigest(message);
+      } else if (!batch.isForwarded()) {
+        int mark = marks.find(stream.id(), message.getSourceId());
+        rejection = sourceCheck.checkMessage(message, tenant, mark);
       }
       if (rejection == null) {
         hasOutcome = true;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.ForwardSession;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
@@ -22,6 +23,7 @@ public final class Leader {
   private final LeaderLog log;
   private final WaitingWork waiting;
   private final Intake intake;
+  private final Forwarder forwarder;
   private final TimerDispatch timers;
   private final OutputReads outputs;
   private final Housekeeping housekeeping;
@@ -45,7 +47,8 @@ public final class Leader {
     GuestLogs logs = new GuestLogs(loop);
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
-    intake = new Intake(context, callbacks, quotas);
+    forwarder = new Forwarder(context);
+    intake = new Intake(context, callbacks, quotas, forwarder);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas);
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions);
@@ -57,7 +60,7 @@ public final class Leader {
 
   /** Handles a SEND, CALL or CHANGE frame. If it throws, the frame had no effect. */
   public void onClientFrame(ClientSession session, byte[] frame) {
-    if (Frames.getType(frame) == Frames.SEND) {
+    if (Frames.getType(frame) == Frames.SEND || session instanceof ForwardSession) {
       // The missing revision may revoke the session's token, so its messages must not wait for it.
       context.loop().directory().requireRevision(context.state().getRevision());
       intake.onSend(session, frame);
@@ -70,6 +73,11 @@ public final class Leader {
     } else {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the request is not one for a partition");
     }
+  }
+
+  /** Handles a node's answer to forwarded messages. */
+  public void onForwardAnswer(int nodeId, byte[] frame) {
+    forwarder.onAnswer(nodeId, frame);
   }
 
   /** Runs the messages that have arrived and are waiting for more to share a chunk with. */
@@ -103,6 +111,7 @@ public final class Leader {
     outputs.answerReadyPolls();
     outputs.expirePolls();
     housekeeping.endTurn();
+    forwarder.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
     proposePending();
   }
@@ -117,6 +126,7 @@ public final class Leader {
 
   public void proposePending() {
     intake.releaseOutcomes();
+    forwarder.gateNewMessages();
     log.propose();
   }
 
@@ -125,7 +135,7 @@ public final class Leader {
       return context.loop().scheduler().getNowNanos();
     }
     return Math.min(
-        waiting.getNextPollNanos(),
+        Math.min(waiting.getNextPollNanos(), forwarder.getNextDeadlineNanos()),
         Math.min(timers.getNextDeadlineNanos(), outputs.getNextExpiryNanos()));
   }
 
@@ -140,6 +150,7 @@ public final class Leader {
     intake.failChunk(Reply.OUTCOME_UNKNOWN);
     requests.failOpenCalls(Reply.OUTCOME_UNKNOWN);
     intake.releaseOutcomes();
+    forwarder.close();
     log.close();
   }
 }

@@ -136,6 +136,19 @@ final class LeaderLog {
     appendCheckpoints(stream, execution);
   }
 
+  /** Like {@link #appendMessage}, for a message from an outbox. */
+  void appendForwardedMessage(ActiveStream stream, MessageCursor message, Execution execution) {
+    apply(
+        openEntry()
+            .writeStreamRecord(
+                RecordType.FORWARD_MARK,
+                stream.tenant().getId(),
+                stream.id(),
+                message.getSourceId(),
+                message.getSequence()));
+    appendCheckpoints(stream, execution);
+  }
+
   /** Appends a change of an existing instance that runs no callback. */
   void appendInstanceChange(
       RecordType type, ActiveStream stream, int moduleId, Slice key, long generation, int version) {

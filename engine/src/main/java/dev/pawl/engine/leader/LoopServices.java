@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.ForwardTransport;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
@@ -18,23 +19,27 @@ public record LoopServices(
     StreamDirectory directory,
     MemoryBudget budget,
     QueueBudget queueBudget,
-    EngineMetrics metrics) {
+    EngineMetrics metrics,
+    ForwardTransport transport) {
   public static LoopServices create(
       Clock clock,
       RandomGenerator random,
       GuestRuntime runtime,
       ModuleProvider modules,
+      ForwardTransport transport,
       long memoryBudgetBytes) {
     Scheduler scheduler = new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes));
     EngineMetrics metrics = new EngineMetrics();
+    StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     return new LoopServices(
         clock,
         random,
-        new ExecutionPool(runtime, scheduler),
+        new ExecutionPool(runtime, scheduler, directory),
         scheduler,
-        new StreamDirectory(modules, metrics, scheduler),
+        directory,
         new MemoryBudget(memoryBudgetBytes),
         new QueueBudget(memoryBudgetBytes),
-        metrics);
+        metrics,
+        transport);
   }
 }

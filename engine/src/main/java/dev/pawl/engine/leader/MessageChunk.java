@@ -67,7 +67,7 @@ final class MessageChunk {
           SequenceRows.getOwnerId(streamIds[count]));
     } else if (startsStream(count) || message.getSourceId() != lastSourceId) {
       lastSourceId = message.getSourceId();
-      prefetcher.addMark(streamIds[count], lastSourceId);
+      prefetcher.addMark(batch.isForwarded() ? -streamIds[count] : streamIds[count], lastSourceId);
     }
     sizeBytes += message.getEnd() - message.getStart();
     count++;

@@ -1,9 +1,6 @@
 package dev.pawl.engine.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.engine.log.Slice;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
@@ -12,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of a message that do not depend on any state. */
 final class MessageLimits {
-  private static final long NON_ASCII_BITS = 0x8080808080808080L;
-
   private MessageLimits() {}
 
   /** Returns the limit that a message breaks, or null. */
@@ -28,7 +23,7 @@ final class MessageLimits {
       return Failure.of(
           ErrorCode.INVALID_ARGUMENT, "sequence " + message.getSequence() + " is negative");
     }
-    return isUtf8(key)
+    return key.isUtf8()
         ? null
         : Failure.of(ErrorCode.INVALID_ARGUMENT, "the key is not valid UTF-8");
   }
@@ -37,17 +32,5 @@ final class MessageLimits {
     return Failure.of(
         ErrorCode.TOO_LARGE,
         "the " + part + " has " + sizeBytes + " bytes, and the limit is " + limitBytes);
-  }
-
-  private static boolean isUtf8(Slice key) {
-    long allBits = Bytes.getTail(key.getArray(), key.getOffset(), key.getLength());
-    for (int index = 0; index + Long.BYTES <= key.getLength(); index += Long.BYTES) {
-      allBits |= Bytes.getLong(key.getArray(), key.getOffset() + index);
-    }
-    if ((allBits & NON_ASCII_BITS) == 0) {
-      return true;
-    }
-    byte[] encodedAgain = key.decodeText().getBytes(UTF_8);
-    return key.hasSameBytes(encodedAgain, 0, encodedAgain.length);
   }
 }

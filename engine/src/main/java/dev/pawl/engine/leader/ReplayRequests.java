@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -160,7 +161,8 @@ final class ReplayRequests {
         throw new PawlException(
             ErrorCode.NOT_FOUND, "the module was reset or removed during the replay");
       }
-      Invocation invocation = recorded.invocation();
+      Invocation invocation =
+          recorded.invocation().setRouter(new RecordedRouter(recorded.effects()));
       GuestModule code = module.findCode(invocation.getModuleVersion());
       if (code == null) {
         return Task.Progress.BLOCKED;

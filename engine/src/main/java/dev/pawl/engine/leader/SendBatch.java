@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the outcomes of one SEND frame's messages, which need not be decided together. */
-final class SendBatch {
+sealed class SendBatch permits ForwardBatch {
   private final ClientSession session;
   private final Principal principal;
   private final long requestId;
@@ -32,6 +32,11 @@ final class SendBatch {
     this.requestId = requestId;
     this.leader = leader;
     arrivalNanos = leader.loop().scheduler().getNowNanos();
+  }
+
+  /** Returns whether the messages come from an outbox, and not from a client. */
+  final boolean isForwarded() {
+    return this instanceof ForwardBatch;
   }
 
   Principal getPrincipal() {

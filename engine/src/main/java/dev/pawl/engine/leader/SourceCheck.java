@@ -91,6 +91,14 @@ final class SourceCheck {
   }
 
   /**
+   * Like {@link #checkMessage}, for a forwarded message. Its previous one is the last that is still
+   * in its outbox. An accepted loss on either side can leave the mark above that, but not below.
+   */
+  static @Nullable Failure checkForwarded(MessageCursor message, long markedSequence) {
+    return message.getPreviousSequence() <= markedSequence ? null : OUT_OF_ORDER;
+  }
+
+  /**
    * Returns whether a mark that a message with this epoch had made would still exist. An epoch is
    * ahead of the elapsed time only if the partition has lost the entry that issued it.
    */

@@ -6,6 +6,8 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Resource;
+import dev.pawl.engine.state.ResourceUsage;
+import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -27,19 +29,67 @@ final class StorageQuotas {
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
   @Nullable Failure checkMessage(Tenant tenant, ActiveModule[] modules, Slice key) {
+    Failure refusal = checkDeadLetters(tenant);
+    return refusal != null ? refusal : checkResubmission(tenant, modules, key);
+  }
+
+  /**
+   * Like {@link #checkMessage}, for a forwarded message, which the tenant's outboxes do not refuse:
+   * they may be waiting for it.
+   */
+  @Nullable Failure checkForwarded(Tenant tenant, ActiveModule[] modules, Slice key) {
+    Failure refusal = checkDeadLetters(tenant);
+    return refusal != null ? refusal : checkStoredData(tenant, modules, key);
+  }
+
+  /**
+   * Returns whether forwarded messages must wait for a stream's outbox. Clients can fill only half
+   * of it, so that a stream which forwards to itself does not fill it under their load alone.
+   */
+  boolean isOutboxFull(ActiveStream stream) {
+    StreamState held = streams.find(stream.id());
+    return held != null
+        && held.getUsage().get(Resource.OUTBOX_BYTES) * getPartitionCount() / 2
+            >= stream.tenant().getQuotas().backlogBytes();
+  }
+
+  private @Nullable Failure checkDeadLetters(Tenant tenant) {
     if (areDeadLettersFull(tenant)) {
       return describeShare(
           "backlog-bytes",
           tenant.getQuotas().backlogBytes(),
           " with dead letters; resubmit or discard them");
     }
-    return checkResubmission(tenant, modules, key);
+    return null;
   }
 
   /**
    * Like {@link #checkMessage}, for a callback that removes a dead letter before it can add one.
    */
   @Nullable Failure checkResubmission(Tenant tenant, ActiveModule[] modules, Slice key) {
+    if (areOutboxesBacklogged(tenant)) {
+      return describeShare(
+          "backlog-bytes",
+          tenant.getQuotas().backlogBytes(),
+          " with outputs and forwarded messages; consume and commit its outputs, and check that the"
+              + " streams which it forwards to have modules and room in their quotas");
+    }
+    return checkStoredData(tenant, modules, key);
+  }
+
+  /** Returns whether the tenant has forwarded messages, and with them a full backlog. */
+  private boolean areOutboxesBacklogged(Tenant tenant) {
+    if (streams.getTotal().get(Resource.OUTBOX_BYTES) == 0) {
+      return false;
+    }
+    ResourceUsage usage = streams.getTenantUsage(tenant.getId());
+    long outboxBytes = usage.get(Resource.OUTBOX_BYTES);
+    return outboxBytes > 0
+        && (outboxBytes + usage.get(Resource.BACKLOG_BYTES)) * getPartitionCount()
+            >= tenant.getQuotas().backlogBytes();
+  }
+
+  private @Nullable Failure checkStoredData(Tenant tenant, ActiveModule[] modules, Slice key) {
     Quotas quotas = tenant.getQuotas();
     if (hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())) {
       return describeShare(
@@ -48,7 +98,8 @@ final class StorageQuotas {
           "; consume and commit its outputs, or delete an unused subscription");
     }
     if (hasReached(tenant, Resource.STATE_BYTES, quotas.stateBytes())) {
-      return describeShare("state-bytes", quotas.stateBytes(), "");
+      return describeShare(
+          "state-bytes", quotas.stateBytes(), " with instances and keys' sequences");
     }
     if (hasReached(tenant, Resource.TIMERS, quotas.timerCount())) {
       return describeShare("timer-count", quotas.timerCount(), "");
@@ -78,6 +129,7 @@ final class StorageQuotas {
   boolean areTimersPaused(Tenant tenant) {
     Quotas quotas = tenant.getQuotas();
     return hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())
+        || areOutboxesBacklogged(tenant)
         || areDeadLettersFull(tenant)
         || hasReached(
             tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2));
@@ -93,9 +145,12 @@ final class StorageQuotas {
     return hasReached(tenant, Resource.DEAD_LETTER_BYTES, tenant.getQuotas().backlogBytes());
   }
 
+  private int getPartitionCount() {
+    return leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
+  }
+
   private boolean hasReached(Tenant tenant, Resource resource, long quota) {
-    int partitionCount =
-        leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
+    int partitionCount = getPartitionCount();
     // The partition's total is in the CPU cache, and is usually below one tenant's share.
     return streams.getTotal().get(resource) * partitionCount >= quota
         && streams.getTenantUsage(tenant.getId()).get(resource) * partitionCount >= quota;

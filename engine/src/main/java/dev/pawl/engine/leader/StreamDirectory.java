@@ -9,11 +9,15 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's cache of the catalog's {@link Definitions}. */
 public final class StreamDirectory {
+  private record StreamName(int tenantId, String name) {}
+
   private static final Failure NO_CATALOG =
       Failure.of(ErrorCode.UNAVAILABLE, "this node's copy of the catalog is behind; retry");
 
@@ -22,6 +26,7 @@ public final class StreamDirectory {
   private final Scheduler scheduler;
   private final Int2ObjectHashMap<ActiveStream> streamsById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<Tenant> tenantsById = new Int2ObjectHashMap<>();
+  private final Map<StreamName, StreamDefinition> streamsByName = new HashMap<>();
   private @Nullable Definitions definitions;
   private long revision = -1;
 
@@ -36,6 +41,7 @@ public final class StreamDirectory {
     if (definitions.getRevision() != revision) {
       revision = definitions.getRevision();
       streamsById.clear();
+      streamsByName.clear();
       // A throttled tenant runs nothing that would look its quotas up.
       tenantsById.values().forEach(this::updateQuotas);
     }
@@ -73,6 +79,19 @@ public final class StreamDirectory {
             .toArray(ActiveModule[]::new);
     stream = new ActiveStream(streamId, definition.isHeld(), tenant, modules, definition);
     streamsById.put(streamId, stream);
+    return stream;
+  }
+
+  /** Finds a stream of the same tenant as {@code sibling}. */
+  @Nullable StreamDefinition findByName(ActiveStream sibling, String name) {
+    StreamName key = new StreamName(sibling.tenant().getId(), name);
+    StreamDefinition stream = streamsByName.get(key);
+    if (stream == null) {
+      stream = getDefinitions().findStream(sibling.definition().tenant(), name);
+      if (stream != null) {
+        streamsByName.put(key, stream);
+      }
+    }
     return stream;
   }
 

@@ -33,7 +33,7 @@ final class UsageRequests {
         usage.get(Resource.INSTANCES),
         usage.get(Resource.STATE_BYTES),
         usage.get(Resource.TIMERS),
-        usage.get(Resource.BACKLOG_BYTES),
+        usage.get(Resource.BACKLOG_BYTES) + usage.get(Resource.OUTBOX_BYTES),
         usage.get(Resource.DEAD_LETTERS),
         countInstancesLeftBehind(stream.getId()));
   }

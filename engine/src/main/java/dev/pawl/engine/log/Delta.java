@@ -88,6 +88,17 @@ public final class Delta {
     return head % 2 == 0 ? oldSize : reader.readCount();
   }
 
+  /** Reads past a delta. */
+  public static void skip(WireReader reader) {
+    if (reader.readCount() % 2 != 0) {
+      reader.readCount();
+    }
+    for (int length = reader.readCount(); length > 0; length = reader.readCount()) {
+      reader.readCount();
+      reader.skip(length);
+    }
+  }
+
   /** Reads a delta, and returns the version that follows {@code older}. */
   public static byte[] redo(WireReader reader, byte[] older) {
     return convert(reader, older, readNewSize(reader, older.length));

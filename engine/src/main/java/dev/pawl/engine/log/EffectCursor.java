@@ -11,6 +11,7 @@ import dev.pawl.protocol.WireWriter;
  * effects: | {@link Delta} of the state | delta of the timers | module name | typed effects |
  * output:  | type u8 | payload, sized |
  * trap:    | type u8 | the callback's input, sized | reason, sized |
+ * send:    | type u8 | payload, sized | key, sized | stream | partition | hop count |
  * </pre>
  *
  * <p>Without a typed effect, the module's name is omitted too.
@@ -20,7 +21,9 @@ public final class EffectCursor {
   public enum Type {
     OUTPUT,
     /** Becomes a dead letter. It has a copy of the input, because a replica may lack inputs. */
-    TRAP
+    TRAP,
+    /** Enters the stream's outbox, and raises the partition's position by 1. */
+    SEND
   }
 
   private static final Type[] TYPES = Type.values();
@@ -30,6 +33,8 @@ public final class EffectCursor {
   private String moduleName = "";
   private Type type = Type.OUTPUT;
   private String reason = "";
+  private final Slice key = new Slice();
+  private Route route = new Route(0, 0, 0);
 
   public static void writeOutput(WireWriter writer, byte[] source, int offset, int length) {
     writer.writeByte(Type.OUTPUT.ordinal()).writeSized(source, offset, length);
@@ -38,6 +43,15 @@ public final class EffectCursor {
   public static void writeTrap(WireWriter writer, Slice input, String reason) {
     input.writeTo(writer.writeByte(Type.TRAP.ordinal()));
     writer.writeString(reason);
+  }
+
+  public static void writeSend(WireWriter writer, Route route, Slice key, Slice payload) {
+    payload.writeTo(writer.writeByte(Type.SEND.ordinal()));
+    key.writeTo(writer);
+    writer
+        .writeVarint(route.streamId())
+        .writeVarint(route.partition())
+        .writeVarint(route.hopCount());
   }
 
   /** Continues in {@code effects}, which has read both deltas. */
@@ -56,6 +70,9 @@ public final class EffectCursor {
     payload.readFrom(reader);
     if (type == Type.TRAP) {
       reason = reader.readString();
+    } else if (type == Type.SEND) {
+      key.readFrom(reader);
+      route = new Route(reader.readCount(), reader.readCount(), reader.readCount());
     }
     return true;
   }
@@ -68,13 +85,22 @@ public final class EffectCursor {
     return type;
   }
 
-  /** Returns the payload of an output, or the input of a trap. */
+  /** Returns the payload of an output or a send, or the input of a trap. */
   public Slice getPayload() {
     return payload;
   }
 
   public byte[] copyPayload() {
     return payload.toByteArray();
+  }
+
+  /** Returns the key to which a send goes. */
+  public Slice getKey() {
+    return key;
+  }
+
+  public Route getRoute() {
+    return route;
   }
 
   public String getReason() {

@@ -1,6 +1,7 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.sandbox.Callback;
+import dev.pawl.sandbox.Trap;
 
 /** Everything besides the instance that decides what a callback does. Mutable, for reuse. */
 public final class Invocation {
@@ -17,6 +18,11 @@ public final class Invocation {
   private int moduleVersion;
   private long timeMillis;
   private long seed;
+
+  private Router router =
+      (streamName, _) -> {
+        throw new Trap("send: there is no stream '" + streamName + "' outside a cluster");
+      };
 
   /** Describes a message. */
   public Invocation setMessage(Slice key, Slice input) {
@@ -58,6 +64,16 @@ public final class Invocation {
     this.timeMillis = timeMillis;
     this.seed = seed;
     return this;
+  }
+
+  /** Sets what resolves {@code send} calls. It stays for later callbacks, and is not copied. */
+  public Invocation setRouter(Router router) {
+    this.router = router;
+    return this;
+  }
+
+  public Router getRouter() {
+    return router;
   }
 
   /** For replay: release 0.1.0 consumed a timer, with no trap, if {@code on_timer} was missing. */

@@ -14,7 +14,7 @@ package dev.pawl.engine.log;
  * apply an entry that ends before them.
  *
  * <p>The partition's position, from which generations are taken, rises only by the steps that
- * records state. So it does not depend on how many records describe a change.
+ * records state, and by their sends. So it does not depend on how many records describe a change.
  *
  * <p>A mark, subject or checkpoint omits fields that equal their last value in the entry, which is
  * 0 at first; {@link RecordCursor} has the flags.
@@ -81,5 +81,12 @@ public enum RecordType {
    * {@code tenant, stream, digest of the key, sequence}: adds a sequence to those of a key, whose
    * checkpoints follow. A flag tells whether it is the key's first.
    */
-  KEY_SEQUENCE
+  KEY_SEQUENCE,
+  /**
+   * {@code tenant, stream, id, value}: sets the stream's mark for the messages from the outbox
+   * {@code id} to the sequence {@code value}. The message's checkpoints follow.
+   */
+  FORWARD_MARK,
+  /** {@code tenant, stream, id, value}: removes messages from an outbox; see {@code Outboxes}. */
+  TRIM_OUTBOX
 }

@@ -9,6 +9,8 @@ import java.util.Arrays;
 
 /** A reusable view of a byte range, so that keys and payloads are passed without copying. */
 public final class Slice {
+  private static final long NON_ASCII_BITS = 0x8080808080808080L;
+
   private byte[] array = Bytes.EMPTY;
   private int offset;
   private int length;
@@ -65,6 +67,18 @@ public final class Slice {
           Bytes.getLong(array, offset + index) ^ Bytes.getLong(other, otherOffset + index);
     }
     return difference == 0;
+  }
+
+  public boolean isUtf8() {
+    long allBits = Bytes.getTail(array, offset, length);
+    for (int index = 0; index + Long.BYTES <= length; index += Long.BYTES) {
+      allBits |= Bytes.getLong(array, offset + index);
+    }
+    if ((allBits & NON_ASCII_BITS) == 0) {
+      return true;
+    }
+    byte[] encodedAgain = decodeText().getBytes(UTF_8);
+    return hasSameBytes(encodedAgain, 0, encodedAgain.length);
   }
 
   public byte[] toByteArray() {

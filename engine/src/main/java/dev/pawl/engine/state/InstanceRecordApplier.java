@@ -150,6 +150,15 @@ final class InstanceRecordApplier {
             RetainedBodies.encodeOutput(module, key, generation, timeMillis, effect.getPayload());
         state.getRetained().appendOutput(stream, body);
       }
+      case SEND ->
+          state
+              .getOutboxes()
+              .append(
+                  stream,
+                  ++state.position,
+                  effect.getRoute(),
+                  effect.getKey(),
+                  effect.getPayload());
       case TRAP -> {
         DeadLetterBody body =
             new DeadLetterBody(

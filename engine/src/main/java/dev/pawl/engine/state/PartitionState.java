@@ -43,6 +43,7 @@ public final class PartitionState {
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final RetainedLog retained;
+  private final Outboxes outboxes;
   private final InstanceCache instances;
   private final VersionCounts versionCounts = new VersionCounts();
 
@@ -79,9 +80,19 @@ public final class PartitionState {
     wakeups = new Wakeups(streams, queues, onStoreEvent);
     marks = new SourceMarks(hashSeed);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
+    outboxes = new Outboxes(queues);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
     rowKinds =
-        List.of(streams, queues, retained, wakeups, marks, instances, changeResults, versionCounts);
+        List.of(
+            streams,
+            queues,
+            retained,
+            outboxes,
+            wakeups,
+            marks,
+            instances,
+            changeResults,
+            versionCounts);
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
 
@@ -239,6 +250,10 @@ public final class PartitionState {
 
   public RetainedLog getRetained() {
     return retained;
+  }
+
+  public Outboxes getOutboxes() {
+    return outboxes;
   }
 
   public InstanceCache getInstances() {

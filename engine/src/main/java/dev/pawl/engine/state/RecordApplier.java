@@ -73,6 +73,7 @@ public final class RecordApplier {
         case SUBJECT -> keyHash = table.computeKeyHash(entryCursor.getKey());
         case CHECKPOINT -> prefetcher.addInstance(keyHash, entryCursor.getModuleId());
         case MARK -> prefetcher.addMark(entryCursor.getStreamId(), entryCursor.getId());
+        case FORWARD_MARK -> prefetcher.addMark(-entryCursor.getStreamId(), entryCursor.getId());
         case KEY_SEQUENCE ->
             prefetcher.addInstance(
                 table.computeKeyHash(entryCursor.getEffects()),
@@ -131,6 +132,10 @@ public final class RecordApplier {
     state.position += record.getPositionStep();
     switch (record.getType()) {
       case MARK -> moveMark(record, record.getChecksum());
+      case FORWARD_MARK ->
+          marks.setForwardedSequence(editStream(record).getId(), record.getId(), record.getValue());
+      case TRIM_OUTBOX ->
+          state.getOutboxes().trim(editStream(record), record.getId(), record.getValue());
       case KEY_SEQUENCE -> sequenceRows.apply(record, entry);
       case CLAIM_IDEMPOTENCY_KEY -> {
         if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {

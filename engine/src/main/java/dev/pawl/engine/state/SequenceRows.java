@@ -14,9 +14,6 @@ import dev.pawl.protocol.WireWriter;
 public final class SequenceRows {
   public static final int DIGEST_BYTES = 2 * Long.BYTES;
 
-  /** Above the id of every module. */
-  private static final int OWNER_ID_FLAG = 1 << 30;
-
   /** What a row counts toward the tenant's state besides its ranges. */
   private static final int OVERHEAD_BYTES = 32;
 
@@ -37,11 +34,11 @@ public final class SequenceRows {
 
   /** Returns the id under which a stream's rows are kept, where an instance has its module's. */
   public static int getOwnerId(int streamId) {
-    return OWNER_ID_FLAG | streamId;
+    return -streamId;
   }
 
   public static boolean isOwnerId(int moduleId) {
-    return (moduleId & OWNER_ID_FLAG) != 0;
+    return moduleId < 0;
   }
 
   public static SequenceRanges decode(byte[] row, SequenceRanges ranges) {

@@ -16,6 +16,9 @@ import java.util.function.IntPredicate;
  * <pre>
  * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or elapsed time of last use |
  * </pre>
+ *
+ * <p>The marks of forwarded messages have the negated stream id, which no client can name. They
+ * never expire, and count toward no quota.
  */
 public final class SourceMarks implements RowKind {
   public static final int NO_SLOT = -1;
@@ -49,6 +52,17 @@ public final class SourceMarks implements RowKind {
       lastSlot = probe(streamId, sourceId);
     }
     return getStreamId(lastSlot) == 0 ? NO_SLOT : lastSlot;
+  }
+
+  /** Returns the sequence of the last message that a stream has applied from an outbox. */
+  public long getForwardedSequence(int streamId, long outboxId) {
+    int slot = find(-streamId, outboxId);
+    return slot == NO_SLOT ? Sources.NO_SEQUENCE : getSequence(slot);
+  }
+
+  void setForwardedSequence(int streamId, long outboxId, long sequence) {
+    int slot = find(-streamId, outboxId);
+    setMessage(slot == NO_SLOT ? insert(-streamId, outboxId) : slot, sequence, 0, 0);
   }
 
   int getHomeSlot(int streamId, long sourceId) {
@@ -116,7 +130,8 @@ public final class SourceMarks implements RowKind {
 
   /** Returns whether a slot holds an ephemeral source that was last used before an elapsed time. */
   boolean isExpired(int slot, long beforeMillis) {
-    return !Sources.isNamed(getSourceId(slot))
+    return getStreamId(slot) > 0
+        && !Sources.isNamed(getSourceId(slot))
         && Bytes.getLong(slots, slot + STAMP_OFFSET) < beforeMillis;
   }
 
@@ -146,7 +161,7 @@ public final class SourceMarks implements RowKind {
 
   @Override
   public void dropStream(StreamState stream) {
-    retain(slot -> getStreamId(slot) != stream.getId());
+    retain(slot -> Math.abs(getStreamId(slot)) != stream.getId());
     stream.getUsage().add(Resource.SOURCES, -stream.getUsage().get(Resource.SOURCES));
   }
 

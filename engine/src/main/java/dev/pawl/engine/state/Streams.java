@@ -144,7 +144,7 @@ public final class Streams implements RowKind {
       stream.isDropped = reader.readBoolean();
     }
     for (int moduleCount = reader.readCount(); moduleCount > 0; moduleCount--) {
-      getModuleUsage(stream, reader.readCount()).readFrom(reader, formatVersion);
+      getModuleUsage(stream, (int) reader.readVarint()).readFrom(reader, formatVersion);
     }
     stream.getUsage().readFrom(reader, formatVersion);
     while (reader.hasRemaining()) {

@@ -23,6 +23,10 @@ enum Table {
   PAGES('p'),
   /** By module, time and key: the stream of an instance that has timers. */
   WAKEUPS('w'),
+  /** By stream, destination stream and partition: the bounds and size of a queue of an outbox. */
+  OUTBOX_QUEUES('q'),
+  /** By the same, and index: a message that waits to be forwarded. */
+  OUTBOX_MESSAGES('f'),
   /** By sequence: the stream and size of an output or dead letter. */
   RETAINED_INDEX('r'),
   /** By sequence: its body. */

@@ -6,6 +6,7 @@ import dev.pawl.control.placement.Loops;
 import dev.pawl.control.service.Checks;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.EngineConfig;
+import dev.pawl.engine.ForwardFrames;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
@@ -61,7 +62,11 @@ public final class Node {
     List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {
       LoopResources resources = loops.get(loopIndex);
-      Engine engine = new Engine(engineConfig, clock, resources.random(), runtime, modules);
+      int nodeId = settings.spec().id();
+      LoopForwarding forwarding =
+          new LoopForwarding(nodeId, resources.transport(), frame -> onForwardFrame(nodeId, frame));
+      Engine engine =
+          new Engine(engineConfig, clock, resources.random(), runtime, modules, forwarding);
       hostingLoops.add(
           new PartitionLoop(
               loopIndex,
@@ -71,6 +76,7 @@ public final class Node {
               clock,
               resources,
               engine,
+              forwarding,
               new IntakeQueue(clock, tick, resources.executor()),
               stageLatencies,
               eventLog));
@@ -198,8 +204,20 @@ public final class Node {
     } else if (loopIndex < partitionLoops.getLoopCount()
         && fromClusterId != NodeStatus.NO_CLUSTER
         && fromClusterId == getClusterId()) {
+      if (ForwardFrames.isForwardFrame(frame)) {
+        onForwardFrame(fromNodeId, frame);
+        return;
+      }
       PartitionLoop loop = partitionLoops.getLoop(loopIndex);
       dropIfMalformed(fromNodeId, () -> postPeerFrame(loop, fromNodeId, frame)).run();
+    }
+  }
+
+  /** Queues a frame for the loop of its partition, whichever loop has sent it. */
+  private void onForwardFrame(int fromNodeId, byte[] frame) {
+    int loopIndex = getLoopIndex(Frames.getGroupId(frame));
+    if (loopIndex != Loops.CONTROL_LOOP_INDEX) {
+      partitionLoops.getLoop(loopIndex).postForwardFrame(fromNodeId, frame);
     }
   }
 

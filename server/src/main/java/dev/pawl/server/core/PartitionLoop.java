@@ -4,6 +4,8 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.engine.Engine;
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.ForwardSession;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
@@ -20,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class PartitionLoop implements NodeLoop {
   private final LoopResources resources;
   private final Engine engine;
+  private final LoopForwarding forwarding;
   private final ReplicaHost host;
   private final Reconciler reconciler;
   private final IntakeQueue intake;
@@ -35,12 +38,14 @@ final class PartitionLoop implements NodeLoop {
       Clock clock,
       LoopResources resources,
       Engine engine,
+      LoopForwarding forwarding,
       IntakeQueue intake,
       StageLatencies stageLatencies,
       ReplicaListener listener) {
     int nodeId = settings.spec().id();
     this.resources = resources;
     this.engine = engine;
+    this.forwarding = forwarding;
     this.intake = intake;
     host =
         new ReplicaHost(
@@ -65,8 +70,8 @@ final class PartitionLoop implements NodeLoop {
   }
 
   /**
-   * Other threads call only this, {@link #postClientFrame}, {@link #defer} and {@link
-   * ReplicaHost#tryDeferFrame}.
+   * Other threads call only this, {@link #postClientFrame}, {@link #postForwardFrame}, {@link
+   * #defer} and {@link ReplicaHost#tryDeferFrame}.
    */
   void post(Runnable task) {
     resources.executor().execute(task);
@@ -74,6 +79,10 @@ final class PartitionLoop implements NodeLoop {
 
   void postClientFrame(ClientSession session, byte[] frame) {
     intake.addFrame(session, frame);
+  }
+
+  void postForwardFrame(int fromNodeId, byte[] frame) {
+    intake.addFrame(new ForwardSession(fromNodeId, forwarding), frame);
   }
 
   /** Runs {@code task} in the next turn, without causing one. */
@@ -90,6 +99,7 @@ final class PartitionLoop implements NodeLoop {
   }
 
   void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
+    forwarding.setCatalog(catalog);
     if (catalog.getRevision() > revision) {
       revision = catalog.getRevision();
       engine.setDefinitions(catalog);
@@ -109,6 +119,8 @@ final class PartitionLoop implements NodeLoop {
     if (Frames.getType(frame) == Frames.SEND) {
       reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
       session = sampler.startBatch(session, arrival.timeNanos());
+    } else if (Frames.getType(frame) == ForwardFrames.MESSAGES) {
+      reconciler.recordIntake(Frames.getGroupId(frame), frame.length);
     }
     engine.onClientFrame(session, frame);
   }

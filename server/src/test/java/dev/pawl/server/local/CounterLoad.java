@@ -12,6 +12,7 @@ import dev.pawl.client.SendResult;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
@@ -52,19 +53,52 @@ final class CounterLoad {
           (call $emit (i32.const 0) (i32.const 8))))
       """;
 
+  /** Forwards each message to its key in the stream {@code second-stage}. */
+  private static final String RELAY_WAT =
+      """
+      (module
+        (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
+        (import "pawl" "key_read" (func $key_read (param i32 i32) (result i32)))
+        (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+        (memory (export "memory") 1)
+        (data (i32.const 4) "second-stage")
+        (func (export "on_message")
+          (call $input_read (i32.const 0) (i32.const 0) (i32.const 4))
+          (call $send (i32.const 4) (i32.const 12)
+            (i32.const 16) (call $key_read (i32.const 16) (i32.const 64))
+            (i32.const 0) (i32.const 4))))
+      """;
+
   private final PawlClient client;
   private final String stream;
   private final int streamId;
+  private final int inputStreamId;
   private final AtomicInteger acknowledgedRoundCount = new AtomicInteger();
   private final FutureTask<Integer> sender = new FutureTask<>(this::sendRounds);
   private volatile boolean isStopped;
 
   CounterLoad(PawlClient client, String stream) throws InvalidModuleException {
+    this(client, stream, stream);
+  }
+
+  /** Returns a load whose messages reach the counter through another stream's module. */
+  static CounterLoad startForwarded(PawlClient client) throws InvalidModuleException {
+    return new CounterLoad(client, "first-stage", "second-stage");
+  }
+
+  private CounterLoad(PawlClient client, String inputStream, String stream)
+      throws InvalidModuleException {
     this.client = client;
     this.stream = stream;
     client.getAdmin().createTenant(TENANT);
     client.getAdmin().deployModule(TENANT, stream, MODULE, WatCompiler.compile(COUNTER_WAT), false);
     streamId = client.findStream(TENANT, stream).id();
+    if (!inputStream.equals(stream)) {
+      client
+          .getAdmin()
+          .deployModule(TENANT, inputStream, "relay", WatCompiler.compile(RELAY_WAT), false);
+    }
+    inputStreamId = client.findStream(TENANT, inputStream).id();
     Thread.ofPlatform().daemon().start(sender);
   }
 
@@ -82,6 +116,8 @@ final class CounterLoad {
   void stopAndVerify() throws Exception {
     isStopped = true;
     int roundCount = sender.get();
+    assertThat(inputStreamId == streamId || Polling.waitUntil(TIMEOUT, this::areOutboxesEmpty))
+        .isTrue();
     Map<String, Integer> expectedCounts = new HashMap<>();
     for (int key = 0; key < KEY_COUNT; key++) {
       expectedCounts.put("key-" + key, roundCount);
@@ -111,6 +147,12 @@ final class CounterLoad {
     assertThat(outputCounts).isEqualTo(expectedCounts);
   }
 
+  private boolean areOutboxesEmpty() {
+    return client.callPartitions(new PartitionRequest.GetUsage(inputStreamId)).join().stream()
+        .flatMap(usage -> usage.streams().stream())
+        .allMatch(usage -> usage.backlogBytes() == 0);
+  }
+
   /** Resets an instance, and returns the id of the node that leads its partition. */
   int resetInstance(String key, ClusterStatus status) {
     int partition =
@@ -132,7 +174,7 @@ final class CounterLoad {
     int round = 0;
     try (Producer producer =
         client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(TIMEOUT))) {
-      EphemeralSource source = producer.createSource(streamId);
+      EphemeralSource source = producer.createSource(inputStreamId);
       while (!isStopped) {
         List<CompletableFuture<SendResult>> results = new ArrayList<>();
         for (int index = 0; index < roundsPerWindow; index++) {

@@ -73,6 +73,21 @@ class LocalClusterTest {
   }
 
   @Test
+  void forwardsOnceAndInOrderWhileEachNodeAndThenAllAreKilled() throws Exception {
+    CounterLoad load = CounterLoad.startForwarded(client);
+    for (int nodeId : cluster.getNodeIds()) {
+      load.waitForProgress();
+      cluster.kill(nodeId);
+      load.waitForProgress();
+      healCluster();
+    }
+    cluster.killAll();
+    healCluster();
+    load.waitForProgress();
+    load.stopAndVerify();
+  }
+
+  @Test
   void rebuildsEachWipedNodeUnderLoad() throws Exception {
     CounterLoad load = new CounterLoad(client, "wipe");
     for (int nodeId : cluster.getNodeIds()) {

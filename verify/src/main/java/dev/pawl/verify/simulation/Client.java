@@ -5,6 +5,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -143,6 +144,14 @@ final class Client {
     } else {
       call(groupId, request, onReply, onFailure);
     }
+  }
+
+  /** Runs the simulation until a request has succeeded. */
+  <R extends Record> R callAndWait(int groupId, Request<R> request, DataLossRun.Waiter waiter) {
+    List<R> replies = new ArrayList<>();
+    callUntilSuccess(groupId, request, replies::add);
+    waiter.waitUntil(() -> !replies.isEmpty(), () -> "no answer to " + request);
+    return replies.getFirst();
   }
 
   /** One call keeps one change id, so its timeout outlasts every fault. */

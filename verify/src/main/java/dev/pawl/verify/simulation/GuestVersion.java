@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A binary of {@code guest.wat}, and the version that first deploys it. Thread-safe. */
 record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
   private static final Map<String, byte[]> BINARIES_BY_TEXT = new ConcurrentHashMap<>();
-  private static final String TEMPLATE = readTemplate();
+  private static final String TEMPLATE = readResource("guest.wat");
 
   /** What the version's {@code on_upgrade} does. */
   enum Upgrade {
@@ -37,16 +37,16 @@ record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
     return upgrade == Upgrade.TRAPS_ON_ODD_KEYS && key.charAt(key.length() - 1) % 2 == 1;
   }
 
-  private static byte[] compile(String text) {
+  static byte[] compile(String text) {
     try {
       return WatCompiler.compile(text);
     } catch (InvalidModuleException e) {
-      throw new IllegalStateException("guest.wat does not compile", e);
+      throw new IllegalStateException("a simulated guest does not compile", e);
     }
   }
 
-  private static String readTemplate() {
-    try (InputStream stream = GuestVersion.class.getResourceAsStream("guest.wat")) {
+  static String readResource(String name) {
+    try (InputStream stream = GuestVersion.class.getResourceAsStream(name)) {
       return new String(Objects.requireNonNull(stream).readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -21,6 +21,12 @@ public enum Invariant {
   P4_STABLE_OUTPUT_IDS,
   /** No acknowledgement or output leaves before two nodes have fsynced it. */
   P5_DURABLE_BEFORE_RELEASE,
+  /** A forwarded message applies once, in order between two instances, or is one dead letter. */
+  P6_FORWARDED_ONCE,
+  /** An outbox stays within a bound that follows from its tenant's quota. */
+  OUTBOXES_ARE_BOUNDED,
+  /** A key's sequence applies once, and one that did not apply is never called a duplicate. */
+  SEQUENCES_APPLY_ONCE,
   /** An acknowledged message's input is on two disks, so it survives the loss of any one. */
   INPUTS_ON_TWO_DISKS,
   LINEARIZABLE_READS,

@@ -18,9 +18,9 @@ import java.util.TreeSet;
 final class ReplicaComparison {
   /**
    * The first bytes of the engine's rows for counters, change results, instances, pages, version
-   * counts and wake-ups. Each replica deletes released outputs at its own pace.
+   * counts, wake-ups and outboxes. Each replica deletes released outputs at its own pace.
    */
-  private static final String COMPARED_TABLES = "hcipvw";
+  private static final String COMPARED_TABLES = "hcipvwqf";
 
   /** A row has several marks, in an order that differs between replicas. */
   private static final char MARKS_TABLE = 'm';

@@ -47,6 +47,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Destroy most of the disks, and accept the loss as an operator would.")
   private boolean losesMajorities;
 
+  @Option(
+      names = "--pipeline",
+      description = "Send sequenced messages through streams that forward to each other.")
+  private boolean isPipeline;
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
@@ -63,6 +68,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (seedCount < 1) {
       throw new ParameterException(commandLine, "--seeds must be at least 1, but is " + seedCount);
     }
+    if (isPipeline && losesMajorities) {
+      throw new ParameterException(commandLine, "--pipeline and --data-loss exclude each other");
+    }
     long firstSeed =
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     // The simulated nodes' own progress lines would bury the report.
@@ -71,10 +79,16 @@ public final class SimulateCommand implements Callable<Integer> {
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, seedCount)
         .parallel()
-        .mapToObj(_ -> Simulation.runSeed(nextSeed.getAndIncrement(), losesMajorities))
+        .mapToObj(_ -> runSeed(nextSeed.getAndIncrement()))
         .forEach(result -> addResult(result, seedCount, commandLine.getErr()));
     commandLine.getOut().println(isJson ? formatJson(firstSeed) : formatText(firstSeed));
     return failuresBySeed.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private SimulationResult runSeed(long seed) {
+    return isPipeline
+        ? Simulation.runPipelineSeed(seed)
+        : Simulation.runSeed(seed, losesMajorities);
   }
 
   private synchronized void addResult(SimulationResult result, int seedCount, PrintWriter errors) {
@@ -92,7 +106,7 @@ public final class SimulateCommand implements Callable<Integer> {
           failure.invariant(),
           failure.message(),
           result.seed(),
-          losesMajorities ? " --data-loss" : "");
+          losesMajorities ? " --data-loss" : isPipeline ? " --pipeline" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

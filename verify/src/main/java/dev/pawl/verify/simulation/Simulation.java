@@ -58,6 +58,7 @@ public final class Simulation {
   private final List<OutputConsumer> consumers = new ArrayList<>();
 
   private final @Nullable DataLossRun dataLossRun;
+  private @Nullable PipelineRun pipelineRun;
 
   private Simulation(long seed, boolean losesMajorities) {
     this.environment = new Environment(seed);
@@ -81,7 +82,23 @@ public final class Simulation {
    * With {@code losesMajorities}, the faults and the workload are those of a {@link DataLossRun}.
    */
   public static SimulationResult runSeed(long seed, boolean losesMajorities) {
-    Simulation simulation = new Simulation(seed, losesMajorities);
+    return run(seed, new Simulation(seed, losesMajorities));
+  }
+
+  /** Runs the workload of a {@link PipelineRun}, under the ordinary faults. */
+  public static SimulationResult runPipelineSeed(long seed) {
+    Simulation simulation = new Simulation(seed, false);
+    simulation.pipelineRun =
+        new PipelineRun(
+            simulation.environment,
+            simulation.cluster,
+            simulation.operator,
+            simulation.faults,
+            simulation::waitUntil);
+    return run(seed, simulation);
+  }
+
+  private static SimulationResult run(long seed, Simulation simulation) {
     SimulationResult.Failure failure = simulation.findFailure();
     return new SimulationResult(
         seed,
@@ -93,6 +110,9 @@ public final class Simulation {
   }
 
   private long countAcknowledgedMessages() {
+    if (pipelineRun != null) {
+      return pipelineRun.getAcknowledgedCount();
+    }
     return dataLossRun != null
         ? dataLossRun.getAcknowledgedCount()
         : history.messages.stream().filter(Message::isAcknowledged).count();
@@ -125,6 +145,9 @@ public final class Simulation {
     waitUntil(() -> !operator.isChanging(), () -> "the cluster is not created");
     if (dataLossRun != null) {
       dataLossRun.run();
+      return;
+    } else if (pipelineRun != null) {
+      pipelineRun.run();
       return;
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);
@@ -246,10 +269,7 @@ public final class Simulation {
   }
 
   private <R extends Record> R callAndWait(int groupId, Request<R> request) {
-    List<R> replies = new ArrayList<>();
-    setupClient.callUntilSuccess(groupId, request, replies::add);
-    waitUntil(() -> !replies.isEmpty(), () -> "no answer to " + request);
-    return replies.getFirst();
+    return setupClient.callAndWait(groupId, request, this::waitUntil);
   }
 
   private void waitUntil(BooleanSupplier condition, Supplier<String> describeStall) {

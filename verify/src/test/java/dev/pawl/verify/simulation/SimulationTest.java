@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   private static final int SEED_COUNT = 80;
   private static final int DATA_LOSS_SEED_COUNT = 20;
+  private static final int PIPELINE_SEED_COUNT = 30;
 
   static LongStream getSeeds() {
     return LongStream.rangeClosed(1, SEED_COUNT);
@@ -35,6 +36,19 @@ class SimulationTest {
     SimulationResult result = Simulation.runSeed(seed, true);
 
     assertThat(result.failure()).as("pawl verify simulate --data-loss --seed %d", seed).isNull();
+  }
+
+  static LongStream getPipelineSeeds() {
+    return LongStream.rangeClosed(1, PIPELINE_SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getPipelineSeeds")
+  void keepsEveryInvariantInAPipeline(long seed) {
+    SimulationResult result = Simulation.runPipelineSeed(seed);
+
+    assertThat(result.failure()).as("pawl verify simulate --pipeline --seed %d", seed).isNull();
+    assertThat(result.acknowledgedCount()).isPositive();
   }
 
   @Test

@@ -1,0 +1,48 @@
+package dev.pawl.engine.guest;
+
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.EffectCursor;
+import dev.pawl.engine.log.Route;
+import dev.pawl.engine.log.Router;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.sandbox.Trap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Answers a replayed callback's {@code send} calls as they were answered in its checkpoint. */
+public final class RecordedRouter implements Router {
+  /** For a callback that trapped, whose routes were discarded, or that has diverged. */
+  private static final Route UNRECORDED = new Route(0, 0, 0);
+
+  private final Deque<Route> routes = new ArrayDeque<>();
+  private String trapReason = "";
+
+  public RecordedRouter(byte[] effects) {
+    WireReader reader = new WireReader(effects);
+    Delta.skip(reader);
+    Delta.skip(reader);
+    for (EffectCursor effect = new EffectCursor().open(reader); effect.advance(); ) {
+      if (effect.getType() == EffectCursor.Type.SEND) {
+        routes.add(effect.getRoute());
+      } else if (effect.getType() == EffectCursor.Type.TRAP) {
+        trapReason = effect.getReason();
+      }
+    }
+  }
+
+  @Override
+  public Route resolveRoute(String streamName, Slice key) {
+    for (String reason :
+        List.of(
+            SendTraps.HOP_LIMIT,
+            SendTraps.FULL_CYCLE,
+            SendTraps.describeMissingStream(streamName))) {
+      if (trapReason.startsWith(reason)) {
+        throw new Trap(reason);
+      }
+    }
+    return routes.isEmpty() ? UNRECORDED : routes.remove();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.guest.SendTraps;
+import dev.pawl.engine.log.Route;
+import dev.pawl.engine.log.Router;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.sandbox.Trap;
+
+/** Routes the sends of one {@link Execution}. Mutable, for reuse. */
+final class ExecutionRouter implements Router {
+  /** The hop count of a callback that no forwarded message caused. */
+  static final int NO_HOPS = 0;
+
+  /** Stands for the hop count of a message that may not add to its stream's full outbox. */
+  static final int IN_FULL_CYCLE = -1;
+
+  private final StreamDirectory directory;
+  private int streamId;
+  private int hopCount;
+
+  ExecutionRouter(StreamDirectory directory) {
+    this.directory = directory;
+  }
+
+  void setCause(int streamId, int hopCount) {
+    this.streamId = streamId;
+    this.hopCount = hopCount;
+  }
+
+  @Override
+  public Route resolveRoute(String streamName, Slice key) {
+    if (hopCount == IN_FULL_CYCLE) {
+      throw new Trap(SendTraps.FULL_CYCLE);
+    } else if (hopCount >= Limits.MAX_HOP_COUNT) {
+      throw new Trap(SendTraps.HOP_LIMIT);
+    }
+    StreamDefinition destination = directory.findByName(directory.get(streamId), streamName);
+    if (destination == null) {
+      throw new Trap(SendTraps.describeMissingStream(streamName));
+    }
+    int partition =
+        directory
+            .getDefinitions()
+            .getPartitioner()
+            .getPartition(destination.id(), key.getArray(), key.getOffset(), key.getLength());
+    return new Route(destination.id(), partition, hopCount + 1);
+  }
+}

@@ -1,0 +1,317 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.Outboxes;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * Sends a partition's outbox queues that go to one other partition, or to itself, to the node that
+ * leads it. The queues share frames and a bound on the bytes in flight, of which a tenant may hold
+ * no more than is free. So a tenant whose messages wait at the destination delays no other.
+ */
+final class ForwardLink {
+  /** What the links of one partition may have in flight together, within the next two bounds. */
+  private static final int PARTITION_IN_FLIGHT_BYTES = 16 << 20;
+
+  private static final int MIN_IN_FLIGHT_BYTES = 256 << 10;
+  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+
+  /** Up to this, a tenant with nothing in flight may send one message beyond the bound. */
+  private static final int MAX_OVERDRAWN_BYTES = 8 << 20;
+
+  private static final int FULL_FRAME_BYTES = 256 << 10;
+  private static final int LOAD_BYTES = 64 << 10;
+  private static final int MAX_LOAD_COUNT = 4;
+
+  private final LeaderContext leader;
+  private final int partition;
+  private final OutboxWaits waits;
+  private final Map<OutboxQueue.Id, Delivery> deliveriesById = new LinkedHashMap<>();
+  private final Deque<Delivery> readyDeliveries = new ArrayDeque<>();
+  private final Int2IntHashMap inFlightBytesByTenantId = new Int2IntHashMap(0);
+  private final int maxInFlightBytes;
+  private WireWriter frame = new WireWriter();
+  private long inFlightBytes;
+  private int loadCount;
+  private int nodeId = Replica.NO_NODE;
+  private int failureCount;
+  private long resumeNanos = Long.MIN_VALUE;
+  private long lastAnswerNanos;
+
+  /** Whether an event may have let a ready delivery send. */
+  private boolean hasNewWork;
+
+  ForwardLink(LeaderContext leader, int partition, OutboxWaits waits) {
+    this.leader = leader;
+    this.partition = partition;
+    this.waits = waits;
+    int partitionCount =
+        leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
+    maxInFlightBytes =
+        Math.clamp(
+            PARTITION_IN_FLIGHT_BYTES / partitionCount, MIN_IN_FLIGHT_BYTES, MAX_IN_FLIGHT_BYTES);
+    selectNode(Replica.NO_NODE);
+  }
+
+  boolean isIdle() {
+    return deliveriesById.isEmpty();
+  }
+
+  boolean canSend() {
+    return hasNewWork && getNowNanos() >= resumeNanos;
+  }
+
+  void onMessagesCommitted(OutboxQueue queue) {
+    if (queue.getCount() == 0) {
+      return;
+    }
+    Delivery delivery = deliveriesById.get(queue.getId());
+    if (delivery == null || removeIfEmpty(delivery)) {
+      delivery = new Delivery(queue);
+      deliveriesById.put(queue.getId(), delivery);
+    }
+    markReady(delivery);
+  }
+
+  private void markReady(Delivery delivery) {
+    if (!delivery.isReady && delivery.canSend(getNowNanos())) {
+      delivery.isReady = true;
+      readyDeliveries.add(delivery);
+      hasNewWork = true;
+    }
+  }
+
+  /** Sends the ready deliveries' messages whose sequence is at most {@code committedPosition}. */
+  void sendMessages(long committedPosition) {
+    if (!canSend()) {
+      return;
+    }
+    hasNewWork = false;
+    for (int remaining = readyDeliveries.size(); remaining > 0; remaining--) {
+      Delivery delivery = readyDeliveries.remove();
+      delivery.isReady = !writeMessages(delivery, committedPosition);
+      if (delivery.isReady) {
+        readyDeliveries.add(delivery);
+      }
+    }
+    sendFrame();
+  }
+
+  /** Returns false if the delivery has more to send when the link has room. */
+  private boolean writeMessages(Delivery delivery, long committedPosition) {
+    while (!delivery.isLoading && delivery.canSend(getNowNanos())) {
+      byte[] message = delivery.queue.findInMemory(delivery.getNextIndex());
+      if (!hasRoom(delivery) || (message == null && loadCount == MAX_LOAD_COUNT)) {
+        return false;
+      } else if (message == null) {
+        loadMessages(delivery, committedPosition);
+      } else if (OutboxQueue.getSequence(message) <= committedPosition) {
+        writeMessage(delivery, message);
+      } else {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasRoom(Delivery delivery) {
+    int tenantBytes = inFlightBytesByTenantId.get(delivery.queue.getTenantId());
+    return tenantBytes
+        < (tenantBytes == 0 ? MAX_OVERDRAWN_BYTES : maxInFlightBytes) - inFlightBytes;
+  }
+
+  private void loadMessages(Delivery delivery, long committedPosition) {
+    long startIndex = delivery.getNextIndex();
+    delivery.isLoading = true;
+    loadCount++;
+    delivery.queue.readMessages(
+        leader.replica().getStore(),
+        startIndex,
+        LOAD_BYTES,
+        messages -> {
+          delivery.isLoading = false;
+          loadCount--;
+          hasNewWork = true;
+          if (leader.log().isClosed() || delivery.getNextIndex() != startIndex) {
+            markReady(delivery);
+            return;
+          }
+          for (byte[] message : messages) {
+            if (OutboxQueue.getSequence(message) > committedPosition
+                || !delivery.canSend(getNowNanos())
+                || !hasRoom(delivery)) {
+              break;
+            }
+            writeMessage(delivery, message);
+          }
+          sendFrame();
+          markReady(delivery);
+        });
+  }
+
+  private void writeMessage(Delivery delivery, byte[] message) {
+    if (frame.getSize() == 0) {
+      Frames.writeHeader(frame, ForwardFrames.MESSAGES, leader.partitionId(), partition);
+    }
+    delivery.writeNext(message, leader.partitionId(), frame, getNowNanos());
+    addInFlightBytes(delivery, OutboxQueue.getChargedBytes(message));
+    if (frame.getSize() >= FULL_FRAME_BYTES) {
+      sendFrame();
+    }
+  }
+
+  private void sendFrame() {
+    if (frame.getSize() > 0) {
+      leader.loop().transport().send(nodeId, frame.toByteArray());
+      if (frame.getSize() > LOAD_BYTES) {
+        frame = new WireWriter();
+      }
+      frame.truncate(0);
+    }
+  }
+
+  private void addInFlightBytes(Delivery delivery, long bytes) {
+    inFlightBytes += bytes;
+    int tenantId = delivery.queue.getTenantId();
+    int tenantBytes = inFlightBytesByTenantId.remove(tenantId) + (int) bytes;
+    if (tenantBytes > 0) {
+      inFlightBytesByTenantId.put(tenantId, tenantBytes);
+    }
+    hasNewWork |= bytes < 0 && !readyDeliveries.isEmpty();
+  }
+
+  /** Handles a FAILURE or SEND_RESULT frame, which may answer any earlier attempt or leader. */
+  void onAnswer(int fromNodeId, byte[] answer) {
+    if (Frames.getType(answer) == Frames.FAILURE) {
+      if (fromNodeId == nodeId && inFlightBytes > 0) {
+        selectNode(Frames.decodeFailure(answer).leaderId());
+        resumeNanos = getNowNanos() + Delivery.getBackoffNanos(failureCount++);
+      }
+      return;
+    }
+    if (fromNodeId == nodeId) {
+      failureCount = 0;
+      lastAnswerNanos = getNowNanos();
+    }
+    for (WireReader reader = Frames.readBody(answer); reader.hasRemaining(); ) {
+      int streamId = ForwardFrames.getStreamId(reader.readVarint());
+      Delivery delivery =
+          deliveriesById.get(new OutboxQueue.Id(streamId, reader.readCount(), partition));
+      long sequence = reader.readVarint();
+      boolean isApplied = reader.readBoolean();
+      List<Long> awaitedOutboxIds = reader.readList(WireReader::readVarint);
+      if (delivery == null || removeIfEmpty(delivery)) {
+        continue;
+      }
+      if (isApplied) {
+        acknowledge(delivery, sequence);
+      } else if (delivery.getInFlightBytes() > 0) {
+        backOff(delivery, awaitedOutboxIds);
+      }
+    }
+  }
+
+  private void acknowledge(Delivery delivery, long sequence) {
+    long oldBytes = delivery.getInFlightBytes();
+    Delivery.Acknowledged acknowledged = delivery.acknowledge(sequence, getNowNanos());
+    if (acknowledged.messageCount() > 0) {
+      addInFlightBytes(delivery, delivery.getInFlightBytes() - oldBytes);
+      waits.setAwaited(delivery.queue.getId(), List.of());
+      trim(
+          delivery,
+          Outboxes.encodeTrimValue(acknowledged.messageCount(), acknowledged.chargedBytes()));
+      markReady(delivery);
+    }
+  }
+
+  private void trim(Delivery delivery, long trimValue) {
+    OutboxQueue queue = delivery.queue;
+    leader
+        .log()
+        .append(
+            RecordType.TRIM_OUTBOX,
+            queue.getTenantId(),
+            queue.getId().streamId(),
+            Outboxes.encodeTrimId(queue.getId()),
+            trimValue);
+    removeIfEmpty(delivery);
+  }
+
+  /** A queue also becomes empty when its stream is dropped. */
+  private boolean removeIfEmpty(Delivery delivery) {
+    if (delivery.queue.getCount() > 0) {
+      return false;
+    }
+    rewind(delivery);
+    waits.setAwaited(delivery.queue.getId(), List.of());
+    deliveriesById.remove(delivery.queue.getId());
+    return true;
+  }
+
+  private void rewind(Delivery delivery) {
+    addInFlightBytes(delivery, -delivery.getInFlightBytes());
+    delivery.rewind();
+  }
+
+  private void backOff(Delivery delivery, List<Long> awaitedOutboxIds) {
+    rewind(delivery);
+    delivery.backOff(waits.setAwaited(delivery.queue.getId(), awaitedOutboxIds), getNowNanos());
+  }
+
+  /** Sends everything in flight again, to {@code leaderId} or else to the next possible leader. */
+  private void selectNode(int leaderId) {
+    List<Integer> hostIds = leader.loop().transport().getHostIds(partition);
+    nodeId =
+        leaderId != Replica.NO_NODE
+            ? leaderId
+            : hostIds.get((hostIds.indexOf(nodeId) + 1) % hostIds.size());
+    lastAnswerNanos = getNowNanos();
+    for (Delivery delivery : deliveriesById.values()) {
+      rewind(delivery);
+      markReady(delivery);
+    }
+  }
+
+  /** Handles timeouts, the ends of backoffs, and removed streams. */
+  void poll() {
+    for (Delivery delivery : List.copyOf(deliveriesById.values())) {
+      if (removeIfEmpty(delivery)) {
+        continue;
+      }
+      if (delivery.hasTimedOut(getNowNanos())) {
+        backOff(delivery, List.of());
+        if (getNowNanos() - lastAnswerNanos >= Delivery.TIMEOUT_NANOS) {
+          selectNode(Replica.NO_NODE);
+        }
+      }
+      if (delivery.getInFlightBytes() == 0 && canDrop(delivery.queue)) {
+        trim(delivery, Outboxes.TRIM_ALL);
+      } else {
+        markReady(delivery);
+      }
+    }
+  }
+
+  /** The messages on their way to a stream are removed with it. */
+  private boolean canDrop(OutboxQueue queue) {
+    StreamDirectory directory = leader.loop().directory();
+    return leader.isCatalogCurrent()
+        && !leader.replica().isHandingOver()
+        && directory.find(queue.getId().destinationStreamId()) == null;
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.replication.GatedAction;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Delivers the messages of a partition's outboxes once they are committed, through one {@link
+ * ForwardLink} for each partition that they go to.
+ */
+final class Forwarder {
+  private static final long POLL_INTERVAL_NANOS = 25_000_000;
+
+  private final LeaderContext leader;
+  private final Int2ObjectHashMap<ForwardLink> linksByPartition = new Int2ObjectHashMap<>();
+  private final List<ForwardLink> links = new ArrayList<>();
+  private final OutboxWaits waits;
+
+  /** The queues with messages that have not been passed to the commit gate. */
+  private List<OutboxQueue> ungatedQueues;
+
+  private long committedPosition;
+  private long nextPollNanos = Long.MAX_VALUE;
+
+  Forwarder(LeaderContext leader) {
+    this.leader = leader;
+    waits = new OutboxWaits(leader.partitionId());
+    ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
+    leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
+  }
+
+  OutboxWaits getWaits() {
+    return waits;
+  }
+
+  /**
+   * Arranges to send the messages that were logged so far, after their commit. That needs a
+   * catalog.
+   */
+  void gateNewMessages() {
+    if (ungatedQueues.isEmpty() || leader.loop().directory().getRevision() < 0) {
+      return;
+    }
+    List<OutboxQueue> queues = ungatedQueues;
+    ungatedQueues = new ArrayList<>();
+    long position = leader.state().getPosition();
+    leader
+        .log()
+        .releaseAfterCommit(
+            new GatedAction() {
+              @Override
+              public void onCommitted() {
+                committedPosition = position;
+                queues.forEach(Forwarder.this::onMessagesCommitted);
+              }
+
+              @Override
+              public void onOutcomeUnknown() {}
+            });
+  }
+
+  private void onMessagesCommitted(OutboxQueue queue) {
+    linksByPartition
+        .computeIfAbsent(queue.getId().destinationPartition(), this::addLink)
+        .onMessagesCommitted(queue);
+    nextPollNanos = Math.min(nextPollNanos, getNowNanos() + POLL_INTERVAL_NANOS);
+  }
+
+  private ForwardLink addLink(int partition) {
+    links.add(new ForwardLink(leader, partition, waits));
+    return links.getLast();
+  }
+
+  void onAnswer(int nodeId, byte[] frame) {
+    ForwardLink link = linksByPartition.get(ForwardFrames.getSendingPartition(frame));
+    if (link != null) {
+      link.onAnswer(nodeId, ForwardFrames.decodeAnswer(frame));
+    }
+  }
+
+  void endTurn() {
+    if (getNowNanos() >= nextPollNanos) {
+      links.forEach(ForwardLink::poll);
+      boolean isIdle = links.stream().allMatch(ForwardLink::isIdle);
+      nextPollNanos = isIdle ? Long.MAX_VALUE : getNowNanos() + POLL_INTERVAL_NANOS;
+    }
+    for (ForwardLink link : links) {
+      link.sendMessages(committedPosition);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    for (ForwardLink link : links) {
+      if (link.canSend()) {
+        return getNowNanos();
+      }
+    }
+    return nextPollNanos;
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
+  }
+
+  void close() {
+    leader.state().getOutboxes().setAppendListener(null);
+  }
+}

@@ -1,0 +1,9 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.sandbox.Trap;
+
+/** Resolves a callback's {@code send} calls. Its answers are logged, so that a replay has them. */
+public interface Router {
+  /** Returns the route to a key of a stream of the callback's tenant, or throws a {@link Trap}. */
+  Route resolveRoute(String streamName, Slice key);
+}

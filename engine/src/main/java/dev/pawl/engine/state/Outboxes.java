@@ -1,0 +1,128 @@
+package dev.pawl.engine.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.log.Route;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's outboxes: for each stream, the {@link OutboxQueue}s that are not empty.
+ *
+ * <pre>
+ * TRIM_OUTBOX's id:    | destination stream | destination partition in 20 bits |
+ * TRIM_OUTBOX's value: | charged bytes | message count in 20 bits |, or 0 for all messages
+ * </pre>
+ */
+public final class Outboxes implements RowKind {
+  public static final long TRIM_ALL = 0;
+
+  private static final int LOW_FIELD_BITS = 20;
+  private static final int LOW_FIELD_MASK = (1 << LOW_FIELD_BITS) - 1;
+
+  private final StoredQueues unflushed;
+  private final Map<OutboxQueue.Id, OutboxQueue> queuesById = new LinkedHashMap<>();
+
+  /** Queues whose rows the next flush deletes. */
+  private final List<OutboxQueue> emptiedQueues = new ArrayList<>();
+
+  private @Nullable Consumer<OutboxQueue> appendListener;
+
+  Outboxes(StoredQueues unflushed) {
+    this.unflushed = unflushed;
+  }
+
+  public static long encodeTrimId(OutboxQueue.Id id) {
+    return (long) id.destinationStreamId() << LOW_FIELD_BITS | id.destinationPartition();
+  }
+
+  public static long encodeTrimValue(int messageCount, long chargedBytes) {
+    return chargedBytes << LOW_FIELD_BITS | messageCount;
+  }
+
+  /** Sets what learns of each queue that gains a message, or null. */
+  public void setAppendListener(@Nullable Consumer<OutboxQueue> appendListener) {
+    this.appendListener = appendListener;
+  }
+
+  public Collection<OutboxQueue> getQueues() {
+    return queuesById.values();
+  }
+
+  void append(StreamState stream, long sequence, Route route, Slice key, Slice payload) {
+    OutboxQueue queue =
+        queuesById.computeIfAbsent(
+            new OutboxQueue.Id(stream.getId(), route.streamId(), route.partition()),
+            id -> new OutboxQueue(id, stream.getTenantId(), sequence));
+    byte[] message = OutboxQueue.encodeMessage(sequence, route.hopCount(), key, payload);
+    queue.add(message);
+    stream.getUsage().add(Resource.OUTBOX_BYTES, OutboxQueue.getChargedBytes(message));
+    unflushed.addUnflushedBytes(OutboxQueue.getChargedBytes(message));
+    if (appendListener != null) {
+      appendListener.accept(queue);
+    }
+  }
+
+  /** Applies a {@link RecordType#TRIM_OUTBOX}. */
+  void trim(StreamState stream, long recordId, long value) {
+    OutboxQueue.Id id =
+        new OutboxQueue.Id(
+            stream.getId(), (int) (recordId >>> LOW_FIELD_BITS), (int) recordId & LOW_FIELD_MASK);
+    OutboxQueue queue = requireNonNull(queuesById.get(id));
+    if (value == TRIM_ALL) {
+      removeFirst(stream, queue, queue.getCount(), queue.getChargedBytes());
+    } else {
+      removeFirst(stream, queue, value & LOW_FIELD_MASK, value >>> LOW_FIELD_BITS);
+    }
+  }
+
+  private void removeFirst(StreamState stream, OutboxQueue queue, long count, long chargedBytes) {
+    unflushed.addUnflushedBytes(-queue.removeFirst(count, chargedBytes));
+    stream.getUsage().add(Resource.OUTBOX_BYTES, -chargedBytes);
+    if (queue.getCount() == 0) {
+      queuesById.remove(queue.getId());
+      if (queue.hasRows()) {
+        emptiedQueues.add(queue);
+      }
+    }
+  }
+
+  @Override
+  public void dropStream(StreamState stream) {
+    getQueues().stream()
+        .filter(queue -> queue.getId().streamId() == stream.getId())
+        .toList()
+        .forEach(queue -> removeFirst(stream, queue, queue.getCount(), queue.getChargedBytes()));
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(
+        new TableLoad(
+            Table.OUTBOX_QUEUES,
+            row -> {
+              OutboxQueue queue = OutboxQueue.load(row);
+              queuesById.put(queue.getId(), queue);
+            }));
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    // These go first, because a later queue may have the same id.
+    emptiedQueues.forEach(queue -> queue.collectChanges(batch));
+    emptiedQueues.clear();
+    getQueues().forEach(queue -> queue.collectChanges(batch));
+  }
+
+  @Override
+  public void onChangesStored() {
+    getQueues().forEach(OutboxQueue::onChangesStored);
+  }
+}

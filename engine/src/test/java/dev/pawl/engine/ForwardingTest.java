@@ -1,0 +1,185 @@
+package dev.pawl.engine;
+
+import static dev.pawl.engine.FakeCatalog.NEXT_STREAM_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.pawl.engine.guest.SendTraps;
+import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks {@code send} in one partition, which forwards to itself. */
+class ForwardingTest {
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @BeforeEach
+  void createNextStream() {
+    fixture.changeCatalog(catalog -> catalog.resetModule(NEXT_STREAM_ID));
+  }
+
+  private String getNextState(String key) {
+    return new String(fixture.call(new GetInstance(NEXT_STREAM_ID, "m", key)).state(), UTF_8);
+  }
+
+  private void runFor(long millis) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 25) {
+      fixture.pauseMillis(25);
+    }
+  }
+
+  private void setBacklogQuota(long sizeBytes) {
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, sizeBytes);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+  }
+
+  @Test
+  void nothingLeavesBeforeItsCommitOrAfterATrap() {
+    fixture.send(1, "k", "send next d append x; trap after");
+    fixture.submit(1, "k", "append a; send next d append 1; send next d append 2");
+    fixture.engine.endTurn();
+    fixture.engine.endTurn();
+    assertThat(fixture.forwardFrames).isEmpty();
+
+    runFor(25);
+    assertThat(getNextState("d")).isEqualTo("12");
+    assertThat(fixture.getUsage().backlogBytes()).isZero();
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ForwardFrames.MESSAGES, ForwardFrames.ANSWER})
+  void storedBacklogAppliesOnceInOrderAfterARestart(int lostFrameType) {
+    fixture.isForwardFrameLost = frame -> Frames.getType(frame) == lostFrameType;
+    StringBuilder expected = new StringBuilder();
+    for (int index = 0; index < 3_000; index++) {
+      fixture.send(1, "k", "send next d append " + index + "_");
+      expected.append(index).append('_');
+      if (index % 700 == 0) {
+        fixture.flush();
+      }
+    }
+    fixture.restart();
+    fixture.isForwardFrameLost = _ -> false;
+    runFor(2_000);
+
+    assertThat(getNextState("d")).isEqualTo(expected.toString());
+    fixture.flush();
+    assertThat(fixture.replica.rows.keySet())
+        .noneMatch(rowKey -> rowKey[0] == 'f' || rowKey[0] == 'q');
+  }
+
+  @Test
+  void missingStreamIsADeadLetterThatReplaysAndResubmits() {
+    fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
+    fixture.send(1, "k", "append a");
+    fixture.send(1, "k", "send s other append b; send next d append 1");
+    DeadLetter letter = fixture.listDeadLetters().getFirst();
+    assertThat(letter.reason()).isEqualTo("send: the tenant has no stream named 'next'");
+
+    createNextStream();
+    fixture.call(new ResubmitDeadLetter(1, letter.sequence(), false));
+    runFor(25);
+    assertThat(fixture.getState("other") + getNextState("d")).isEqualTo("b1");
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
+  }
+
+  @Test
+  void anotherTenantsStreamDoesNotExist() {
+    fixture.send(2, "k", "send next d append 1");
+    assertThat(fixture.call(new PartitionRequest.ListDeadLetters(2, 0)).deadLetters())
+        .extracting(DeadLetter::reason)
+        .containsExactly("send: the tenant has no stream named 'next'");
+  }
+
+  @Test
+  void hopLimitEndsAChain() {
+    fixture.send(1, "reached", "send s reached ".repeat(Limits.MAX_HOP_COUNT) + "append 1");
+    fixture.send(1, "ended", "send s ended ".repeat(Limits.MAX_HOP_COUNT + 1) + "append 1");
+    runFor(1_000);
+
+    assertThat(fixture.getState("reached")).isEqualTo("1");
+    assertThat(fixture.listDeadLetters())
+        .extracting(DeadLetter::key, DeadLetter::reason)
+        .containsExactly(tuple("ended", SendTraps.HOP_LIMIT));
+  }
+
+  @Test
+  void waitingMessagesRefuseClientsUntilTheirStreamTakesThemOrIsRemoved() {
+    setBacklogQuota(200);
+    fixture.changeCatalog(catalog -> catalog.removeModules(NEXT_STREAM_ID));
+    for (int index = 0; index < 3; index++) {
+      assertThat(fixture.send(1, "k", "send next d append " + index)).isEqualTo("APPLIED");
+    }
+    runFor(10_000);
+    assertThat(fixture.send(1, "k", "append a"))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("forwarded messages");
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+
+    createNextStream();
+    runFor(1_000);
+    assertThat(getNextState("d")).isEqualTo("012");
+
+    fixture.changeCatalog(catalog -> catalog.removeModules(NEXT_STREAM_ID));
+    fixture.send(1, "k", "send next d append 3");
+    fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
+    runFor(2_000);
+    assertThat(fixture.getUsage().backlogBytes()).isZero();
+  }
+
+  @Test
+  void fullCycleEndsOnlyTheMessagesThatWouldAddToIt() {
+    setBacklogQuota(500);
+    fixture.send(1, "k", "send s d append x;".repeat(20) + "send s k send s d append y");
+    runFor(2_000);
+    assertThat(fixture.getState("d")).startsWith("x".repeat(20));
+    assertThat(fixture.listDeadLetters())
+        .singleElement()
+        .extracting(DeadLetter::reason)
+        .isEqualTo(SendTraps.FULL_CYCLE);
+    assertThat(fixture.getUsage().backlogBytes()).isZero();
+  }
+
+  /** After an accepted loss at the origin, a message's previous one can be below the mark. */
+  @Test
+  void messageAppliesAboveTheMarkIfItsPreviousOneIsNotAboveIt() {
+    forwardDirectly(Sources.NO_SEQUENCE, 10, "append a");
+    forwardDirectly(20, 30, "append x");
+    forwardDirectly(5, 10, "append x");
+    forwardDirectly(5, 40, "append b");
+    assertThat(getNextState("d")).isEqualTo("ab");
+  }
+
+  private void forwardDirectly(long previousSequence, long sequence, String script) {
+    fixture.forwardFrames.add(encodeFrame(previousSequence, sequence, script));
+    runFor(25);
+  }
+
+  private static byte[] encodeFrame(long previousSequence, long sequence, String script) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, 2, 1);
+    long outboxId = ForwardFrames.getOutboxId(1, 2);
+    MessageCursor.writeHeader(frame, NEXT_STREAM_ID, outboxId, 1, previousSequence, sequence, 0);
+    return frame.writeString("d").writeString(script).toByteArray();
+  }
+
+  @Test
+  void clientCannotPassAsAnOutbox() {
+    fixture.engine.onClientFrame(fixture, encodeFrame(Sources.NO_SEQUENCE, 10, "append x"));
+    assertThat(fixture.getOutcome(2)).startsWith("INVALID_ARGUMENT");
+  }
+}

@@ -1,0 +1,181 @@
+package dev.pawl.verify.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.SetQuotas;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Request;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of a run in which sequenced messages enter three streams that forward to each other.
+ * Most seeds have cycles, and a backlog quota of a few messages.
+ */
+final class PipelineRun {
+  private static final String TENANT = "tenant";
+  private static final String MODULE = "relay";
+  private static final byte[] GUEST =
+      GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
+  private static final long QUIET_PERIOD_MILLIS = 2_000;
+
+  /** Exceeds what one callback of the guest adds to a backlog, besides padding. */
+  private static final long MAX_CALLBACK_BYTES = 800;
+
+  private static final int MAX_PADDING_BYTES = 4_000;
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final FaultInjector faults;
+  private final DataLossRun.Waiter waiter;
+  private final Client client;
+  private final int shareBytes;
+  private final int maxPaddingBytes;
+  private final PipelineHistory history;
+  private final Map<String, Integer> streamIdsByName = new HashMap<>();
+  private final List<PipelineReader> readers = new ArrayList<>();
+  private @Nullable Gateways gateways;
+  private boolean isStopped;
+
+  PipelineRun(
+      Environment environment,
+      Cluster cluster,
+      Operator operator,
+      FaultInjector faults,
+      DataLossRun.Waiter waiter) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.faults = faults;
+    this.waiter = waiter;
+    client = new Client(environment, cluster);
+    shareBytes =
+        environment.drawBoolean(0.75) ? (int) environment.drawLogUniform(600, 6_000) : 1 << 20;
+    maxPaddingBytes = Math.min(shareBytes, MAX_PADDING_BYTES);
+    history =
+        new PipelineHistory(
+            environment,
+            environment.drawBoolean(0.6),
+            (int) environment.drawLogUniform(2, 20),
+            maxPaddingBytes);
+  }
+
+  long getAcknowledgedCount() {
+    return gateways == null ? 0 : gateways.countAcknowledged();
+  }
+
+  void run() {
+    createStreams();
+    Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
+    Gateways senders = new Gateways(environment, cluster, history, partitioner, streamIdsByName);
+    gateways = senders;
+    readers.forEach(PipelineReader::startRound);
+    long durationMillis = cluster.getScenario().durationMillis();
+    sendBursts(senders, environment.drawLogUniform(durationMillis / 200, durationMillis / 20));
+    faults.injectFor(durationMillis);
+    isStopped = true;
+
+    long healedAtNanos = environment.getNowNanos();
+    waiter.waitUntil(
+        () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
+    waitForResults(senders);
+    environment.runFor(QUIET_PERIOD_MILLIS);
+    long quietAtNanos = environment.getNowNanos();
+    for (PipelineReader reader : readers) {
+      waiter.waitUntil(() -> reader.hasDrainedSince(quietAtNanos), () -> "not drained: " + reader);
+    }
+    waitForResults(senders);
+    history.checkResults();
+    senders.checkResults();
+    history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
+    environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
+    IntStream.rangeClosed(1, partitioner.partitionCount())
+        .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
+  }
+
+  private void createStreams() {
+    int partitionCount = cluster.getScenario().partitionCount();
+    call(Frames.CATALOG_GROUP, new CreateTenant(TENANT));
+    Quotas.Limit backlog =
+        new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, (long) shareBytes * partitionCount);
+    call(Frames.CATALOG_GROUP, new SetQuotas(TENANT, List.of(backlog)));
+    for (String name : PipelineHistory.STREAMS) {
+      call(Frames.CATALOG_GROUP, new DeployModule(TENANT, name, MODULE, GUEST, false));
+      StreamDefinition stream = call(Frames.CATALOG_GROUP, new DescribeStream(TENANT, name));
+      streamIdsByName.put(name, stream.id());
+      for (int partition = 1; partition <= partitionCount; partition++) {
+        // Outputs may take one share, and an outbox two.
+        long maxBacklogBytes =
+            3L * shareBytes
+                + (long) PipelineHistory.MAX_CHILD_COUNT * maxPaddingBytes
+                + MAX_CALLBACK_BYTES;
+        readers.add(
+            new PipelineReader(environment, cluster, history, stream, partition, maxBacklogBytes));
+      }
+    }
+    // This change is in force everywhere once it succeeds, and with it the streams.
+    call(
+        Frames.CATALOG_GROUP,
+        new SetQuotas(TENANT, List.of(new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 1))));
+  }
+
+  private void sendBursts(Gateways senders, long maxIntervalMillis) {
+    if (!isStopped) {
+      senders.sendBurst();
+      environment.scheduleWithin(maxIntervalMillis, () -> sendBursts(senders, maxIntervalMillis));
+    }
+  }
+
+  /** A small quota makes the whole drain slow, so the timeout applies to each result. */
+  private void waitForResults(Gateways senders) {
+    Set<PipelineMessage> awaited = history.getAwaitedMessages();
+    while (senders.getPendingCount() > 0 || !awaited.isEmpty()) {
+      int resultCount = history.getResultCount();
+      int pendingCount = senders.getPendingCount();
+      waiter.waitUntil(
+          () -> history.getResultCount() > resultCount || senders.getPendingCount() < pendingCount,
+          () ->
+              "%d sends are pending, and %d messages have no result: %s"
+                  .formatted(pendingCount, awaited.size(), awaited.stream().limit(3).toList()));
+    }
+  }
+
+  private void checkReplay(PipelineMessage message, Partitioner partitioner) {
+    int streamId = requireNonNull(streamIdsByName.get(message.stream));
+    ReplayInstance request = new ReplayInstance(streamId, MODULE, message.key);
+    List<Object> answers = new ArrayList<>();
+    client.callWithRetries(
+        partitioner.getPartition(streamId, message.key.getBytes(UTF_8)),
+        request,
+        replay -> {
+          Invariant.REPLAY_MATCHES.require(replay.isMatch(), "%s does not match", request);
+          answers.add(replay);
+        },
+        failure -> {
+          Client.requireExpected(
+              request, failure, ErrorCode.HISTORY_EXPIRED, ErrorCode.HISTORY_DAMAGED);
+          answers.add(failure);
+        });
+    waiter.waitUntil(() -> !answers.isEmpty(), () -> "no answer to " + request);
+  }
+
+  private <R extends Record> R call(int groupId, Request<R> request) {
+    return client.callAndWait(groupId, request, waiter);
+  }
+}
