@@ -1,11 +1,8 @@
 package dev.pawl.audit;
 
-import dev.pawl.client.ConsumerOptions;
-import dev.pawl.client.Cursor;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.Message;
 import dev.pawl.client.NamedSource;
-import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
 import dev.pawl.client.SendResult;
@@ -91,29 +88,8 @@ final class JavaRecorder {
     }
   }
 
-  /** Restarts from its cursor every few seconds, and reads to the end when reading stops. */
   void consumeOutputs() {
-    ConsumerOptions options =
-        ConsumerOptions.of(workload.streamId).withSubscription(Channel.JAVA.name());
-    boolean isAtEnd = false;
-    while (!isAtEnd) {
-      boolean isLastPass = !workload.isReading;
-      long restartTimeNanos = Workload.drawRestartTimeNanos();
-      try (OutputConsumer consumer =
-          workload.client.createConsumer(options.withStopAtEnd(isLastPass))) {
-        try {
-          while (!consumer.isAtEnd() && History.getTimeNanos() < restartTimeNanos) {
-            consumer.poll(Duration.ofMillis(100)).forEach(this::recordOutput);
-          }
-          isAtEnd = consumer.isAtEnd();
-          var _ = consumer.commitAsync(consumer.getCursor());
-        } finally {
-          options = options.withCursor(Cursor.parse(consumer.getCursor().encode()));
-        }
-      } catch (PawlException e) {
-        workload.recordError("consume", e);
-      }
-    }
+    workload.consumeOutputs(workload.streamId, Channel.JAVA.name(), this::recordOutput);
   }
 
   private void sendNamed(NamedSource source, SentMessage message) {

@@ -8,6 +8,14 @@ enum Promise {
   REJECTION_HAS_NO_EFFECT,
   /** A source's acknowledged messages for one key apply in the order in which it sent them. */
   SOURCE_ORDER,
+  /** An acknowledged sequence of a key applies once, however it is batched and repeated. */
+  SEQUENCE_APPLIES_ONCE,
+  /**
+   * Each message that a committed callback forwards applies once, to its key, and no other does.
+   */
+  FORWARDED_ONCE,
+  /** Forwarded messages between two instances apply in the order of their callbacks. */
+  FORWARDING_ORDER,
   /** A callback that traps leaves a dead letter and nothing else. */
   TRAP_IS_ATOMIC,
   /** Each output and read shows the state that the instance's earlier callbacks produced. */

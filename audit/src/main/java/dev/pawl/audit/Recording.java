@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Recording implements AutoCloseable {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(3);
   private static final int HTTP_SENDER_COUNT = 8;
+  private static final int GATEWAY_COUNT = 8;
   private static final int READER_COUNT = 4;
   private static final int SCENARIO_THREAD_COUNT = 4;
 
@@ -48,7 +49,8 @@ final class Recording implements AutoCloseable {
   private final Operator operator;
   private final @Nullable KafkaRecorder kafka;
   private final List<Thread> writers = new ArrayList<>();
-  private final Thread javaConsumer;
+  private final List<Thread> javaConsumers = new ArrayList<>();
+  private final PipelineRecorder pipeline;
 
   Recording(Settings settings) throws Exception {
     String kafkaServers = settings.kafkaBootstrapServers();
@@ -65,9 +67,12 @@ final class Recording implements AutoCloseable {
     operator = new Operator(history, settings.operatorOptions(), httpApi, settings.tenant());
     kafka = kafkaServers == null ? null : new KafkaRecorder(workload, kafkaServers);
     JavaRecorder java = new JavaRecorder(workload);
-    javaConsumer = startThread("java-consumer", java::consumeOutputs);
+    pipeline = new PipelineRecorder(workload, httpApi, options.token());
+    javaConsumers.add(startThread("java-consumer", java::consumeOutputs));
+    javaConsumers.add(startThread("first-stage-consumer", pipeline::consumeFirstStage));
+    javaConsumers.add(startThread("second-stage-consumer", pipeline::consumeSecondStage));
     startThread("http-consumer", http::consumeOutputs);
-    double share = settings.messagesPerSecond() / (kafka == null ? 3.0 : 4.0);
+    double share = settings.messagesPerSecond() / (kafka == null ? 4.0 : 5.0);
     if (kafka != null) {
       KafkaRecorder recorder = kafka;
       startThread("kafka-consumer", recorder::consumeOutputs);
@@ -77,6 +82,9 @@ final class Recording implements AutoCloseable {
     writers.add(startThread("named-source", () -> java.sendNamed(share)));
     for (int index = 0; index < HTTP_SENDER_COUNT; index++) {
       writers.add(startThread("http-sender", () -> http.sendBatches(share / HTTP_SENDER_COUNT)));
+    }
+    for (int index = 0; index < GATEWAY_COUNT; index++) {
+      writers.add(startThread("gateway", () -> pipeline.sendReports(share / GATEWAY_COUNT)));
     }
     for (int index = 0; index < READER_COUNT; index++) {
       startLoop("java-reader", 5, admin::readInstance);
@@ -101,8 +109,12 @@ final class Recording implements AutoCloseable {
     }
     waitUntil(deadlineNanos, "all timers have fired", () -> !admin.hasPendingTimers());
     admin.readFinalStates();
+    waitUntil(deadlineNanos, "the pipeline has drained", pipeline.checker::hasAllOutputs);
     workload.isReading = false;
-    waitUntil(deadlineNanos, "the Java consumer reaches the end", () -> !javaConsumer.isAlive());
+    for (Thread consumer : javaConsumers) {
+      waitUntil(deadlineNanos, consumer.getName() + " reaches the end", () -> !consumer.isAlive());
+    }
+    pipeline.checker.checkCompleteness();
     for (Channel channel : history.channels) {
       waitUntil(
           deadlineNanos,

@@ -1,13 +1,18 @@
 package dev.pawl.audit;
 
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.Cursor;
+import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** What the recorders of one run share. Thread-safe. */
 final class Workload {
@@ -67,6 +72,29 @@ final class Workload {
 
   SentMessage createMessage(int sourceId) {
     return history.addMessage(sourceId, drawKeyIndex(), History.getTimeNanos());
+  }
+
+  /** Restarts its consumer from the cursor every few seconds, until reading ends. */
+  void consumeOutputs(int consumedStreamId, String subscription, Consumer<Output> handler) {
+    ConsumerOptions options = ConsumerOptions.of(consumedStreamId).withSubscription(subscription);
+    boolean isAtEnd = false;
+    while (!isAtEnd) {
+      boolean isLastPass = !isReading;
+      long restartTimeNanos = drawRestartTimeNanos();
+      try (OutputConsumer consumer = client.createConsumer(options.withStopAtEnd(isLastPass))) {
+        try {
+          while (!consumer.isAtEnd() && History.getTimeNanos() < restartTimeNanos) {
+            consumer.poll(Duration.ofMillis(100)).forEach(handler);
+          }
+          isAtEnd = consumer.isAtEnd();
+          var _ = consumer.commitAsync(consumer.getCursor());
+        } finally {
+          options = options.withCursor(Cursor.parse(consumer.getCursor().encode()));
+        }
+      } catch (PawlException e) {
+        recordError("consume", e);
+      }
+    }
   }
 
   /** Counts an error, and reports it unless it is one that a fault may cause. */
