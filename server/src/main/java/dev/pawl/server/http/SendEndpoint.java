@@ -67,7 +67,9 @@ final class SendEndpoint {
       throw Problems.createInvalidArgument(
           "sequence_field needs key_field; without it, a message has the field \"sequence\"");
     }
-    int streamId = client.findStreamId(exchange);
+    String tenant = exchange.getPathParameter("tenant");
+ String stream = exchange.getPathParameter("stream");
+ int streamId = client.findSendStreamId(tenant, stream);
     Producer producer = client.getProducer();
     List<InputRow> rows =
         keyField == null
@@ -91,9 +93,7 @@ final class SendEndpoint {
                     messages.stream().map(StreamMessage::message).toList()));
     Target target =
         new Target(
-            exchange.getPathParameter("tenant"),
-            exchange.getPathParameter("stream"),
-            streamId,
+            tenant, stream, streamId,
             null);
     results = results.stream().map(result -> target.confirmResult(result, client)).toList();
     exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
@@ -158,7 +158,7 @@ final class SendEndpoint {
       if (separatorIndex < 0) {
         throw Problems.createInvalidArgument("field \"stream\" must have the form TENANT/STREAM");
       }
-      return new Target(tenant, stream, client.findStreamId(tenant, stream), null);
+      return new Target(tenant, stream, client.findSendStreamId(tenant, stream), null);
     } catch (PawlException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
         throw new PawlException(

@@ -42,7 +42,7 @@ final class TokenClient implements Delegation {
     return isOperator() ? client : client.delegate(this);
   }
 
-  /** Returns a producer for batches, to streams whose ids this object has returned. */
+  /** Returns a producer for batches, to streams whose ids are from {@link #findSendStreamId}. */
   Producer getProducer() {
     Principal principal = authentication.principal();
     principal.require(Principal.Role.SEND, principal.tenantId());
@@ -50,17 +50,17 @@ final class TokenClient implements Delegation {
     return isOperator() ? producer : producer.delegate(this);
   }
 
-  /** Looks up the stream that the request's path names. */
+  /** Looks up the stream that the request's path names, at the catalog's leader if it has one. */
   int findStreamId(Exchange exchange) {
-    return findStreamId(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
+    return getClient().findStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream")).id();
   }
 
   /**
    * Looks a stream up in this node's copy of the catalog, and asks the catalog's leader only before
-   * it reports that there is none. A stale id is harmless: no change that reuses a name succeeds
+   * it reports that there is none. A stale id is harmless to a send that checks {@link #isStreamReplaced}: no change that reuses a name succeeds
    * before every partition refuses the id of the removed stream.
    */
-  int findStreamId(String tenant, String stream) {
+  int findSendStreamId(String tenant, String stream) {
     while (true) {
       try {
         return node.getStream(authentication.principal(), tenant, stream).id();
@@ -80,7 +80,7 @@ final class TokenClient implements Delegation {
   boolean isStreamReplaced(String tenant, String stream, int streamId) {
     try {
       syncCatalog(() -> false);
-      return findStreamId(tenant, stream) != streamId;
+      return findSendStreamId(tenant, stream) != streamId;
     } catch (PawlException e) {
       return e.getCode() == ErrorCode.UNAVAILABLE;
     }
