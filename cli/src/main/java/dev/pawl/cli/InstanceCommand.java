@@ -4,12 +4,9 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
-import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -148,37 +145,11 @@ final class InstanceCommand {
     void run(PawlClient client, Printer printer) {
       Replay replay =
           client.getAdmin().replayInstance(name.tenant(), name.stream(), name.module(), key);
-      List<Row> steps = new ArrayList<>();
-      long firstNumber = replay.stepCount() - replay.steps().size() + 1;
-      replay.steps().forEach(step -> steps.add(createStepRow(firstNumber + steps.size(), step)));
       printer.printRecordWithRows(
-          new Row()
-              .add("key", key)
-              .add("matches", replay.isMatch())
-              .add("from_creation", replay.isFromCreation())
-              .add("skipped_count", replay.skippedCount())
-              .add("step_count", replay.stepCount())
-              .add("replayed_state", replay.replayedState())
-              .add("stored_state", replay.storedState()),
-          "steps",
-          steps);
+          Rows.describeReplay(key, replay), "steps", Rows.describeReplaySteps(replay));
       if (!replay.isMatch()) {
         throw new PawlException(ErrorCode.INTERNAL, "the replay differs from the recorded history");
       }
-    }
-
-    private static Row createStepRow(long number, ReplayStep step) {
-      return new Row()
-          .add("step", number)
-          .addTime("time", step.timeMillis())
-          .add("callback", step.callback())
-          .add("argument", step.argument())
-          .add("module_version", step.moduleVersion())
-          .add("state_size", step.stateSize())
-          .add("output_count", step.outputCount())
-          .add("matches", step.isMatch())
-          .add("trap", step.trap())
-          .add("input", step.input());
     }
   }
 }

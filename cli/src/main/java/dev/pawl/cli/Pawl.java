@@ -84,9 +84,8 @@ public final class Pawl {
 
   /** Runs a command in this process, and returns its exit status. */
   public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
-    CommandLine root = new CommandLine(new Pawl());
-    selectSubcommands(arguments).forEach(root::addSubcommand);
-    return root.setOut(out)
+    return createCommandLine(arguments)
+        .setOut(out)
         .setErr(err)
         .registerConverter(StreamName.class, StreamName::parse)
         .registerConverter(ModuleName.class, ModuleName::parse)
@@ -97,6 +96,12 @@ public final class Pawl {
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportFailure(error, command))
         .execute(arguments);
+  }
+
+  static CommandLine createCommandLine(String... arguments) {
+    CommandLine root = new CommandLine(new Pawl());
+    selectSubcommands(arguments).forEach(root::addSubcommand);
+    return root;
   }
 
   /** Returns only the subcommand that runs, because modeling them all slows the start. */

@@ -4,6 +4,7 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
 import dev.pawl.protocol.StreamDefinition;
@@ -13,9 +14,11 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -70,7 +73,16 @@ final class TenantCommand {
   }
 
   @Command(name = "quota", description = "Shows a tenant's quotas, and changes those given.")
-  static final class Quota extends OneTenant {
+  static final class Quota extends ClientCommand {
+    @Parameters(paramLabel = "TENANT", arity = "0..1", description = "The tenant's name.")
+    private @Nullable String tenant;
+
+    @Option(
+        names = "--default",
+        description =
+            "Selects the cluster's defaults instead. They apply to every tenant that has no value of its own.")
+    private boolean selectsDefaults;
+
     private final Map<Kind, OptionSpec> optionsByKind = new EnumMap<>(Kind.class);
 
     @Spec
@@ -88,6 +100,13 @@ final class TenantCommand {
     }
 
     @Override
+    void validateArguments() {
+      if (selectsDefaults == (tenant != null)) {
+        throw createUsageError("Specify either TENANT or --default");
+      }
+    }
+
+    @Override
     void run(PawlClient client, Printer printer) {
       List<Limit> limits = new ArrayList<>();
       optionsByKind.forEach(
@@ -97,9 +116,15 @@ final class TenantCommand {
             }
           });
       Admin admin = client.getAdmin();
-      Tenant result =
-          limits.isEmpty() ? admin.getTenant(tenant) : admin.changeQuotas(tenant, limits);
-      printer.printRecord(Rows.describeQuotas(result.quotas()));
+      Quotas quotas;
+      if (tenant == null) {
+        quotas = limits.isEmpty() ? admin.getDefaultQuotas() : admin.changeDefaultQuotas(limits);
+      } else {
+        quotas =
+            (limits.isEmpty() ? admin.getTenant(tenant) : admin.changeQuotas(tenant, limits))
+                .quotas();
+      }
+      printer.printRecord(Rows.describeQuotas(quotas));
     }
 
     private static String describeScope(Kind kind) {
@@ -119,15 +144,7 @@ final class TenantCommand {
     void run(PawlClient client, Printer printer) {
       for (StreamDefinition stream : client.getAdmin().listStreams(tenant)) {
         StreamUsage usage = client.getAdmin().getUsage(tenant, stream.name());
-        printer.printRow(
-            new Row()
-                .add("stream", stream.name())
-                .add("instance_count", usage.instanceCount())
-                .add("state_bytes", usage.stateBytes())
-                .add("timer_count", usage.timerCount())
-                .add("backlog_bytes", usage.backlogBytes())
-                .add("dead_letter_count", usage.deadLetterCount())
-                .add("failed_upgrade_count", usage.failedUpgradeCount()));
+        printer.printRow(Rows.describeUsage(stream.name(), usage));
       }
     }
   }

@@ -108,6 +108,21 @@ public final class Admin {
     return callCatalog(new SetQuotas(tenant, limits));
   }
 
+  /** Returns the quotas of a new tenant. */
+  public Quotas getDefaultQuotas() {
+    return callCatalog(new CatalogRequest.GetDefaultQuotas());
+  }
+
+  /** Sets default quotas, for new tenants and for each one that has no value of its own. */
+  public Quotas changeDefaultQuotas(List<Quotas.Limit> limits) {
+    return callCatalog(new CatalogRequest.SetDefaultQuotas(limits));
+  }
+
+  /** Registers the new {@code host:port} of a node that no longer runs at its old one. */
+  public void setNodeAddress(int nodeId, String address) {
+    callCatalog(new CatalogRequest.SetNodeAddress(nodeId, address));
+  }
+
   /** Creates a token for one tenant or, with a null tenant, for the cluster. */
   public IssuedToken createToken(@Nullable String tenant, Principal.Role role) {
     String secret = TokenSecrets.generateSecret(RandomIds::createLong);

@@ -6,6 +6,7 @@ import static dev.pawl.protocol.Principal.Role.ADMIN;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
+import dev.pawl.protocol.Request.Done;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,14 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
   record SetQuotas(String tenant, List<Quotas.Limit> limits)
       implements CatalogRequest<Tenant>, TenantChange {}
+
+  /** Returns the quotas of a new tenant. */
+  @Operation(roles = READ, isClusterWide = true, effect = NONE)
+  record GetDefaultQuotas() implements CatalogRequest<Quotas> {}
+
+  /** Sets default quotas, for new tenants and for each one that has no value of its own. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record SetDefaultQuotas(List<Quotas.Limit> limits) implements CatalogRequest<Quotas> {}
 
   record Tenant(int id, String name, Quotas quotas) {}
 

@@ -6,6 +6,7 @@ import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
@@ -54,6 +55,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
+  private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
 
@@ -73,6 +75,7 @@ public final class Catalog implements Definitions {
     binaryReferenceCounts = base.binaryReferenceCounts;
     subscriptions = base.subscriptions;
     replacedDefaults = base.replacedDefaults;
+    defaultQuotas = base.defaultQuotas;
     enforcement = base.enforcement;
     recentChanges = base.recentChanges;
   }
@@ -106,6 +109,10 @@ public final class Catalog implements Definitions {
 
   public CountersRow getCounters() {
     return counters;
+  }
+
+  public Quotas getDefaultQuotas() {
+    return defaultQuotas.quotas();
   }
 
   public EnforcementRow getEnforcement() {
@@ -265,7 +272,7 @@ public final class Catalog implements Definitions {
 
   Stream<Row> streamRows() {
     return Stream.<Collection<? extends Row>>of(
-            List.of(cluster, counters, replacedDefaults, enforcement),
+            List.of(cluster, counters, replacedDefaults, defaultQuotas, enforcement),
             nodes.values(),
             assignments.values(),
             tenants.values(),
@@ -282,6 +289,7 @@ public final class Catalog implements Definitions {
       case ClusterRow row -> cluster = row;
       case CountersRow row -> counters = row;
       case ReplacedDefaultsRow row -> replacedDefaults = row;
+      case DefaultQuotasRow row -> defaultQuotas = row;
       case EnforcementRow row -> enforcement = row;
       case ChangeRow row ->
           recentChanges =

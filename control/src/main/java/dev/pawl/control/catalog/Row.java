@@ -26,6 +26,7 @@ public sealed interface Row
         Row.SubscriptionRow,
         Row.ReplacedDefaultsRow,
         Row.ChangeRow,
+        Row.DefaultQuotasRow,
         Row.EnforcementRow {
   /** Returns the row's key in the state store. */
   default String getKey() {
@@ -41,6 +42,7 @@ public sealed interface Row
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
       case ChangeRow change -> "change/" + change.version();
+      case DefaultQuotasRow _ -> "default-quotas";
       case EnforcementRow _ -> "enforcement";
     };
   }
@@ -123,7 +125,19 @@ public sealed interface Row
     REMOVED
   }
 
-  record TenantRow(int id, String name, Quotas quotas) implements Row {}
+  /**
+   * A tenant. Each of its quotas follows the cluster's default, unless it differs from that.
+   *
+   * @param pinnedKinds the quotas that were set for this tenant, and so follow no default
+   */
+  record TenantRow(int id, String name, Quotas quotas, List<Quotas.Kind> pinnedKinds)
+      implements Row {
+    public TenantRow(int id, String name, Quotas quotas) {
+      this(id, name, quotas, List.of());
+    }
+  }
+
+  record DefaultQuotasRow(Quotas quotas) implements Row {}
 
   record StreamRow(StreamDefinition definition) implements Row {
     public StreamRow withModules(List<ModuleDefinition> modules) {

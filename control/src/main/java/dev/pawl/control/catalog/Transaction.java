@@ -4,6 +4,7 @@ import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.CountersRow;
+import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
@@ -121,7 +122,7 @@ public final class Transaction {
         case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _ -> hasRouting = true;
-        case CountersRow _, BinaryRow _, ChangeRow _, EnforcementRow _ -> {}
+        case CountersRow _, BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> {}
       }
     }
     put(
@@ -143,7 +144,7 @@ public final class Transaction {
       case TokenRow _ -> mutation.isDeletion();
       case SubscriptionRow _, ReplacedDefaultsRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
-      case BinaryRow _, ChangeRow _, EnforcementRow _ -> false;
+      case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> false;
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.pawl.control.service;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
@@ -18,6 +19,7 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.TokenSecrets;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests for tenants and their tokens. */
@@ -38,7 +40,7 @@ final class TenantCommands {
     Checks.requireName("tenant", name);
     TenantRow tenant = catalog.findTenant(name);
     if (tenant == null) {
-      tenant = new TenantRow(transaction.allocateObjectId(), name, Quotas.DEFAULT);
+      tenant = new TenantRow(transaction.allocateObjectId(), name, catalog.getDefaultQuotas());
       transaction.put(tenant);
     }
     return describe(tenant);
@@ -62,6 +64,54 @@ final class TenantCommands {
 
   Tenant setQuotas(String name, List<Quotas.Limit> limits) {
     TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    requireNotNegative(limits);
+    List<Quotas.Kind> pinnedKinds =
+        Stream.concat(tenant.pinnedKinds().stream(), limits.stream().map(Quotas.Limit::kind))
+            .distinct()
+            .sorted()
+            .toList();
+    TenantRow changed =
+        new TenantRow(tenant.id(), name, tenant.quotas().withLimits(limits), pinnedKinds);
+    if (!changed.equals(tenant)) {
+      transaction.put(changed);
+    }
+    return describe(changed);
+  }
+
+  Quotas setDefaultQuotas(List<Quotas.Limit> limits) {
+    requireNotNegative(limits);
+    Quotas previous = catalog.getDefaultQuotas();
+    Quotas defaults = previous.withLimits(limits);
+    if (defaults.equals(previous)) {
+      return defaults;
+    }
+    transaction.put(new DefaultQuotasRow(defaults));
+    for (TenantRow tenant : catalog.getTenants()) {
+      List<Quotas.Kind> pinnedKinds = findPinnedKinds(tenant, previous);
+      Quotas quotas =
+          tenant
+              .quotas()
+              .withLimits(
+                  limits.stream().filter(limit -> !pinnedKinds.contains(limit.kind())).toList());
+      TenantRow changed = new TenantRow(tenant.id(), tenant.name(), quotas, pinnedKinds);
+      if (!changed.equals(tenant)) {
+        transaction.put(changed);
+      }
+    }
+    return defaults;
+  }
+
+  /** Release 0.1.0 did not record which quotas were set, so one that differs counts too. */
+  private static List<Quotas.Kind> findPinnedKinds(TenantRow tenant, Quotas defaults) {
+    List<Quotas.Limit> defaultLimits = defaults.toLimits();
+    return tenant.quotas().toLimits().stream()
+        .filter(
+            limit -> tenant.pinnedKinds().contains(limit.kind()) || !defaultLimits.contains(limit))
+        .map(Quotas.Limit::kind)
+        .toList();
+  }
+
+  private static void requireNotNegative(List<Quotas.Limit> limits) {
     for (Quotas.Limit limit : limits) {
       if (limit.value() < 0) {
         throw new PawlException(
@@ -69,11 +119,6 @@ final class TenantCommands {
             "quota %s is negative: %d".formatted(limit.kind().getFieldName(), limit.value()));
       }
     }
-    TenantRow changed = new TenantRow(tenant.id(), name, tenant.quotas().withLimits(limits));
-    if (!changed.equals(tenant)) {
-      transaction.put(changed);
-    }
-    return describe(changed);
   }
 
   Token createToken(CreateToken request, long nowMillis) {

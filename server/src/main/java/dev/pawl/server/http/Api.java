@@ -38,6 +38,8 @@ final class Api {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String TENANT = "/v1/tenants/{tenant}";
   private static final String STREAM = TENANT + "/streams/{stream}";
+  private static final String DEAD_LETTER = STREAM + "/dead-letters/{id}";
+  private static final String NODE = "/v1/nodes/{id}";
   private static final String MODULE = STREAM + "/modules/{module}";
   private static final String INSTANCE = MODULE + "/instances/{key}";
 
@@ -138,6 +140,37 @@ final class Api {
                     "force")
                 .allowRepeatIf(hasParameter("version")),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
+            Route.of("DELETE", STREAM, bindAdmin(CatalogEndpoints::removeStream)),
+            Route.of("GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions)),
+            Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage)),
+            Route.of("GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens)),
+            Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens)),
+            Route.of("POST", "/v1/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
+            Route.of("GET", "/v1/quotas", bindAdmin(QuotaEndpoints::getDefaultQuotas)),
+            Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
+                .withInputs(BODY)
+                .allowRepeat(),
+            Route.of("POST", INSTANCE + "/evict", bindAdmin(InstanceEndpoints::evictInstance))
+                .allowRepeat(),
+            Route.of("GET", INSTANCE + "/replay", bindAdmin(InstanceEndpoints::replayInstance)),
+            Route.of(
+                    "POST",
+                    DEAD_LETTER + "/resubmit",
+                    bindAdmin(DiagnosticEndpoints::resubmitDeadLetter))
+                .allowRepeat(),
+            Route.of("DELETE", DEAD_LETTER, bindAdmin(DiagnosticEndpoints::discardDeadLetter))
+                .allowRepeat(),
+            Route.of("GET", "/v1/nodes", bindClient(NodeEndpoints::listNodes)),
+            Route.of("PUT", NODE, bindClient(NodeEndpoints::addNode))
+                .withInputs(BODY)
+                .allowRepeat(),
+            Route.of("DELETE", NODE, bindClient(NodeEndpoints::removeNode)).allowRepeat(),
+            Route.of("PUT", NODE + "/drain", bindClient(NodeEndpoints::drainNode)).allowRepeat(),
+            Route.of("DELETE", NODE + "/drain", bindClient(NodeEndpoints::cancelDrain))
+                .allowRepeat(),
+            Route.of("PUT", NODE + "/address", bindAdmin(NodeEndpoints::setAddress))
+                .withInputs(BODY)
+                .allowRepeat(),
             Route.of("GET", "/healthz", this::checkHealth),
             Route.of("GET", "/readyz", this::checkReadiness),
             Route.of("GET", "/metrics", this::getMetrics),
@@ -178,12 +211,12 @@ final class Api {
       if (parameters == null) {
         continue;
       }
-      if (route.method().equals(exchange.getMethod())) {
+      if (route.method().equals(exchange.isHead() ? "GET" : exchange.getMethod())) {
         exchange.setPathParameters(parameters);
         runRoute(route, exchange);
         return;
       }
-      allowedMethods.add(route.method());
+      allowedMethods.add(route.method().equals("GET") ? "GET, HEAD" : route.method());
     }
     if (allowedMethods.isEmpty()) {
       throw new PawlException(ErrorCode.NOT_FOUND, "unknown path; /openapi.yaml lists the paths");

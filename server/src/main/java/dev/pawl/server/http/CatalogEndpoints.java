@@ -48,8 +48,16 @@ final class CatalogEndpoints {
               throw Problems.createInvalidArgument(
                   "the query parameter role must be send, read, consume or admin");
         };
-    IssuedToken issued = admin.createToken(exchange.getPathParameter("tenant"), role);
+    IssuedToken issued = admin.createToken(exchange.findPathParameter("tenant"), role);
     return Responses.createJson(Rows.describeToken(issued.token()).add("secret", issued.secret()));
+  }
+
+  static FullHttpResponse listTokens(Exchange exchange, Admin admin) throws IOException {
+    List<Row> tokens =
+        admin.listTokens(exchange.findPathParameter("tenant")).stream()
+            .map(Rows::describeToken)
+            .toList();
+    return Responses.createJson(new Row().add("tokens", tokens));
   }
 
   static FullHttpResponse revokeToken(Exchange exchange, Admin admin) {
@@ -61,6 +69,28 @@ final class CatalogEndpoints {
     List<StreamDefinition> streams = admin.listStreams(exchange.getPathParameter("tenant"));
     return Responses.createJson(
         new Row().add("streams", streams.stream().map(CatalogEndpoints::describeStream).toList()));
+  }
+
+  static FullHttpResponse removeStream(Exchange exchange, Admin admin) {
+    admin.removeStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
+    return Responses.createEmpty();
+  }
+
+  static FullHttpResponse getUsage(Exchange exchange, Admin admin) throws IOException {
+    String tenant = exchange.getPathParameter("tenant");
+    List<Row> streams =
+        admin.listStreams(tenant).stream()
+            .map(stream -> Rows.describeUsage(stream.name(), admin.getUsage(tenant, stream.name())))
+            .toList();
+    return Responses.createJson(new Row().add("streams", streams));
+  }
+
+  static FullHttpResponse listVersions(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    ModuleDefinition module = admin.getModule(path.tenant(), path.stream(), path.module());
+    List<Row> versions =
+        module.versions().stream().map(version -> describeVersion(module, version)).toList();
+    return Responses.createJson(new Row().add("versions", versions));
   }
 
   static FullHttpResponse getModule(Exchange exchange, Admin admin) throws IOException {
@@ -115,8 +145,10 @@ final class CatalogEndpoints {
   }
 
   private static Row describeModule(ModuleDefinition module) {
-    return new Row()
-        .add("name", module.name())
-        .addAll(Rows.describeVersion(module.getCurrentVersion()));
+    return describeVersion(module, module.getCurrentVersion());
+  }
+
+  private static Row describeVersion(ModuleDefinition module, ModuleDefinition.Version version) {
+    return new Row().add("name", module.name()).addAll(Rows.describeVersion(version));
   }
 }

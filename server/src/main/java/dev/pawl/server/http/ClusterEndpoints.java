@@ -41,6 +41,12 @@ final class ClusterEndpoints {
         .forEach(body.putArray("nodes")::add);
     body.put("catalog_leader_id", status.getCatalogLeaderId());
     status.leaderIdsByGroup().stream().skip(1).forEach(body.putArray("partition_leader_ids")::add);
+    ArrayNode replicaIds = body.putArray("partition_replica_ids");
+    if (status.getPartitionCount() > 0) {
+      client.getClient().refreshRouting().replicaIdsByGroup().stream()
+          .skip(1)
+          .forEach(nodeIds -> nodeIds.forEach(replicaIds.addArray()::add));
+    }
     exchange.respond(Responses.createJson(body));
   }
 

@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.util.List;
 
-/** Reads a stream's dead letters and guest logs. */
+/** Reads a stream's guest logs, and reads and removes its dead letters. */
 final class DiagnosticEndpoints {
   private static final int MAX_LOG_LINES = 200;
 
@@ -24,6 +24,22 @@ final class DiagnosticEndpoints {
         new Row()
             .add("dead_letters", page.deadLetters().stream().map(Rows::describeDeadLetter).toList())
             .add("next_page_token", page.nextPageToken()));
+  }
+
+  static FullHttpResponse resubmitDeadLetter(Exchange exchange, Admin admin) {
+    admin.resubmitDeadLetter(
+        exchange.getPathParameter("tenant"),
+        exchange.getPathParameter("stream"),
+        exchange.getPathParameter("id"));
+    return Responses.createEmpty();
+  }
+
+  static FullHttpResponse discardDeadLetter(Exchange exchange, Admin admin) {
+    admin.discardDeadLetter(
+        exchange.getPathParameter("tenant"),
+        exchange.getPathParameter("stream"),
+        exchange.getPathParameter("id"));
+    return Responses.createEmpty();
   }
 
   static FullHttpResponse readLogs(Exchange exchange, Admin admin) throws IOException {

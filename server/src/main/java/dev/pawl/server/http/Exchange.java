@@ -11,12 +11,14 @@ import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Utf8;
 import dev.pawl.server.config.Pools;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -25,7 +27,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +48,9 @@ final class Exchange implements AutoCloseable {
 
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** Each write has its own timeout, so a slow reader only has to make progress. */
+  private static final int MAX_WRITE_BYTES = 64 << 10;
+
   private final HttpConnection connection;
   private final ConnectionTable connections;
   private final Pool bodyBytes;
@@ -59,6 +66,7 @@ final class Exchange implements AutoCloseable {
   private long heldBodyBytes;
   private boolean isAwaitingContinue;
   private boolean isBodyRead;
+  private boolean isBodyBroken;
   private boolean isReusable;
   private boolean isStreaming;
 
@@ -94,6 +102,11 @@ final class Exchange implements AutoCloseable {
     return request.method().name();
   }
 
+  /** The codec drops the body of the response to such a request. */
+  boolean isHead() {
+    return request.method().equals(HttpMethod.HEAD);
+  }
+
   /**
    * Decodes the URL and returns the segments of its path, or throws if the request is malformed.
    */
@@ -124,6 +137,10 @@ final class Exchange implements AutoCloseable {
 
   String getPathParameter(String name) {
     return requireNonNull(pathParameters.get(name));
+  }
+
+  @Nullable String findPathParameter(String name) {
+    return pathParameters.get(name);
   }
 
   Set<String> getQueryParameterNames() {
@@ -161,7 +178,9 @@ final class Exchange implements AutoCloseable {
     return isAwaitingContinue || readChunk(System.nanoTime() + READ_TIMEOUT_NANOS).length > 0;
   }
 
-  /** Reads the whole body, and reserves memory for it until {@link #close}. */
+  /**
+   * Reads the whole body, however slowly it comes, and reserves memory for it until {@link #close}.
+   */
   byte[] readBody() throws IOException {
     reserveBody(HttpUtil.getContentLength(request, 0L));
     if (isAwaitingContinue) {
@@ -169,10 +188,9 @@ final class Exchange implements AutoCloseable {
       connection.write(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    long deadlineNanos = System.nanoTime() + READ_TIMEOUT_NANOS;
     ByteArrayOutputStream body = new ByteArrayOutputStream((int) heldBodyBytes);
     while (!isBodyRead) {
-      byte[] bytes = readChunk(deadlineNanos);
+      byte[] bytes = readBodyPart(body.size());
       reserveBody(body.size() + (long) bytes.length);
       body.writeBytes(bytes);
     }
@@ -188,21 +206,39 @@ final class Exchange implements AutoCloseable {
     if (!response.status().equals(HttpResponseStatus.NO_CONTENT)) {
       HttpUtil.setContentLength(response, response.content().readableBytes());
     }
-    writeHead(response);
+    ByteBuf body = response.content();
+    if (body.readableBytes() <= MAX_WRITE_BYTES) {
+      writeHead(response);
+      return;
+    }
+    writeHead(
+        new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+    while (body.isReadable()) {
+      connection.write(
+          new DefaultHttpContent(
+              body.readRetainedSlice(Math.min(body.readableBytes(), MAX_WRITE_BYTES))));
+    }
+    connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   /** Sends the next part of an event stream, and before the first part the response's head. */
   void writeEvents(byte[] events) throws IOException {
     if (!isStreaming) {
       isStreaming = true;
-      connection.disableUserTimeout();
+      connection.startStreaming();
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+      // Otherwise nginx holds events back until its buffer is full.
+      head.headers().set("x-accel-buffering", "no");
       // Proxies often speak HTTP/1.0, which has no chunks: closing the connection ends the stream.
       boolean isChunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
       isReusable &= isChunked;
       HttpUtil.setTransferEncodingChunked(head, isChunked);
+      isReusable &= !isHead();
       writeHead(head);
+      if (isHead()) {
+        throw new EOFException("the response to HEAD is complete");
+      }
     }
     connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(events)), isTokenValid);
   }
@@ -231,7 +267,10 @@ final class Exchange implements AutoCloseable {
       connection.write(LastHttpContent.EMPTY_LAST_CONTENT, isTokenValid);
     }
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT_NANOS;
-    while (!isBodyRead && !isAwaitingContinue && System.nanoTime() - deadlineNanos < 0) {
+    while (!isBodyRead
+        && !isBodyBroken
+        && !isAwaitingContinue
+        && System.nanoTime() - deadlineNanos < 0) {
       readChunk(deadlineNanos);
     }
     return isReusable && isBodyRead;
@@ -263,6 +302,20 @@ final class Exchange implements AutoCloseable {
     return Utf8.decode(rawText.getBytes(ISO_8859_1), 0, rawText.length());
   }
 
+  private byte[] readBodyPart(int receivedBytes) {
+    try {
+      return readChunk(System.nanoTime() + READ_TIMEOUT_NANOS);
+    } catch (IOException e) {
+      isBodyBroken = true;
+      isReusable = false;
+      // A timeout is the network's fault, so the client should retry.
+      throw new PawlException(
+          e instanceof SocketTimeoutException ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
+          "the request had no effect, because after %d bytes %s"
+              .formatted(receivedBytes, e.getMessage()));
+    }
+  }
+
   private byte[] readChunk(long deadlineNanos) throws IOException {
     HttpConnection.Chunk chunk = connection.readChunk(deadlineNanos);
     isBodyRead = chunk.isLast();
@@ -275,6 +328,7 @@ final class Exchange implements AutoCloseable {
     response
         .headers()
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set(HttpHeaderNames.DATE, HttpDate.formatNow())
         .set("x-content-type-options", "nosniff");
     connection.write(response, () -> isStreaming && isTokenValid.getAsBoolean());
   }

@@ -4,13 +4,18 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -31,6 +36,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private record EndOfInput() implements Event {}
 
+  /** Netty closes a channel that is read after the end of its input. */
+  private static final class ReadGuard extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (!(context.channel() instanceof DuplexChannel socket && socket.isInputShutdown())) {
+        context.read();
+      }
+    }
+  }
+
   private final Channel channel;
   private final Duration writeTimeout;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -38,6 +53,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
     this.writeTimeout = writeTimeout;
+    // A client that shuts its output down after a request still reads the response.
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.pipeline().addFirst(new ReadGuard());
   }
 
   HttpRequest readHead(long deadlineNanos) throws IOException {
@@ -74,9 +92,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /**
    * The kernel's TCP user timeout also resets a connection whose peer is alive but does not read.
-   * Without it, the kernel's limits on retransmissions and probes still detect a dead peer.
+   * Without it, the kernel's limits on retransmissions and probes still detect a dead peer. And an
+   * idle stream writes nothing that would fail, so the end of the input must end it.
    */
-  void disableUserTimeout() {
+  void startStreaming() {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
   }
 
@@ -102,6 +122,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      events.add(new EndOfInput());
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     events.add(new EndOfInput());
   }
@@ -118,7 +145,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       Event event = events.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (event == null) {
-        throw new IOException("the read timed out");
+        throw new SocketTimeoutException("nothing more arrived in time");
       }
       return event;
     } catch (InterruptedException e) {

@@ -2,6 +2,7 @@ package dev.pawl.server.http;
 
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -37,6 +38,18 @@ final class InstanceEndpoints {
 
   static FullHttpResponse deleteInstance(Exchange exchange, Admin admin) {
     return changeInstance(exchange, admin, Change.DELETE);
+  }
+
+  static FullHttpResponse evictInstance(Exchange exchange, Admin admin) {
+    return changeInstance(exchange, admin, Change.EVICT);
+  }
+
+  static FullHttpResponse replayInstance(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    String key = exchange.getPathParameter("key");
+    Replay replay = admin.replayInstance(path.tenant(), path.stream(), path.module(), key);
+    return Responses.createJson(
+        Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay)));
   }
 
   private static FullHttpResponse changeInstance(Exchange exchange, Admin admin, Change change) {

@@ -68,8 +68,8 @@ final class SendEndpoint {
           "sequence_field needs key_field; without it, a message has the field \"sequence\"");
     }
     String tenant = exchange.getPathParameter("tenant");
- String stream = exchange.getPathParameter("stream");
- int streamId = client.findSendStreamId(tenant, stream);
+    String stream = exchange.getPathParameter("stream");
+    int streamId = client.findSendStreamId(tenant, stream);
     Producer producer = client.getProducer();
     List<InputRow> rows =
         keyField == null
@@ -91,10 +91,7 @@ final class SendEndpoint {
                     streamId,
                     idempotencyKey,
                     messages.stream().map(StreamMessage::message).toList()));
-    Target target =
-        new Target(
-            tenant, stream, streamId,
-            null);
+    Target target = new Target(tenant, stream, streamId, null);
     results = results.stream().map(result -> target.confirmResult(result, client)).toList();
     exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
   }

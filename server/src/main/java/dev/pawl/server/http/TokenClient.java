@@ -52,13 +52,16 @@ final class TokenClient implements Delegation {
 
   /** Looks up the stream that the request's path names, at the catalog's leader if it has one. */
   int findStreamId(Exchange exchange) {
-    return getClient().findStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream")).id();
+    return getClient()
+        .findStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"))
+        .id();
   }
 
   /**
    * Looks a stream up in this node's copy of the catalog, and asks the catalog's leader only before
-   * it reports that there is none. A stale id is harmless to a send that checks {@link #isStreamReplaced}: no change that reuses a name succeeds
-   * before every partition refuses the id of the removed stream.
+   * it reports that there is none. A stale id is harmless to a send that checks {@link
+   * #isStreamReplaced}: no change that reuses a name succeeds before every partition refuses the id
+   * of the removed stream.
    */
   int findSendStreamId(String tenant, String stream) {
     while (true) {

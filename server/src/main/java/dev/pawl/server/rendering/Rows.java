@@ -5,8 +5,12 @@ import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -72,5 +76,49 @@ public final class Rows {
         .add("module", line.module())
         .add("key", line.key())
         .add("text", line.text());
+  }
+
+  public static Row describeUsage(String stream, StreamUsage usage) {
+    return new Row()
+        .add("stream", stream)
+        .add("instance_count", usage.instanceCount())
+        .add("state_bytes", usage.stateBytes())
+        .add("timer_count", usage.timerCount())
+        .add("backlog_bytes", usage.backlogBytes())
+        .add("dead_letter_count", usage.deadLetterCount())
+        .add("failed_upgrade_count", usage.failedUpgradeCount());
+  }
+
+  /** Omits the steps. */
+  public static Row describeReplay(String key, Replay replay) {
+    return new Row()
+        .add("key", key)
+        .add("matches", replay.isMatch())
+        .add("from_creation", replay.isFromCreation())
+        .add("skipped_count", replay.skippedCount())
+        .add("step_count", replay.stepCount())
+        .add("replayed_state", replay.replayedState())
+        .add("stored_state", replay.storedState());
+  }
+
+  public static List<Row> describeReplaySteps(Replay replay) {
+    List<Row> steps = new ArrayList<>();
+    long firstNumber = replay.stepCount() - replay.steps().size() + 1;
+    replay.steps().forEach(step -> steps.add(describeReplayStep(firstNumber + steps.size(), step)));
+    return steps;
+  }
+
+  private static Row describeReplayStep(long number, ReplayStep step) {
+    return new Row()
+        .add("step", number)
+        .addTime("time", step.timeMillis())
+        .add("callback", step.callback())
+        .add("argument", step.argument())
+        .add("module_version", step.moduleVersion())
+        .add("state_size", step.stateSize())
+        .add("output_count", step.outputCount())
+        .add("matches", step.isMatch())
+        .add("trap", step.trap())
+        .add("input", step.input());
   }
 }

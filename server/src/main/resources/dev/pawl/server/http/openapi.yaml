@@ -26,6 +26,7 @@ paths:
       - { name: stream, in: path, required: true, schema: { type: string } }
     post:
       operationId: sendMessages
+      x-commands: [send]
       summary: Sends messages, and answers when each is durable or has failed.
       parameters:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same batch under the same key, quoted or not, applies once within 10 minutes. Another batch under that key gets status 422, and none of it applies." }
@@ -46,6 +47,7 @@ paths:
       - { name: stream, in: path, required: true, schema: { type: string } }
     get:
       operationId: streamOutputs
+      x-commands: [outputs]
       summary: Streams outputs. An event has a cursor as its id and an Output as its data; a failure ends the stream with an event named problem.
       parameters:
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: "Resumes after this event." }
@@ -76,6 +78,7 @@ paths:
       - { name: module, in: path, required: true, schema: { type: string } }
     get:
       operationId: listInstances
+      x-commands: [instance list]
       summary: Lists a page of instances.
       parameters:
         - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
@@ -90,12 +93,14 @@ paths:
       - { name: key, in: path, required: true, schema: { type: string } }
     get:
       operationId: getInstance
+      x-commands: [instance get]
       summary: Reads an instance linearizably.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Instance" } } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: deleteInstance
+      x-commands: [instance delete]
       summary: Deletes an instance.
       parameters:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
@@ -111,6 +116,7 @@ paths:
       - { name: key, in: path, required: true, schema: { type: string } }
     post:
       operationId: resetInstance
+      x-commands: [instance reset]
       summary: Replaces an instance with an empty one.
       parameters:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
@@ -124,6 +130,7 @@ paths:
       - { name: stream, in: path, required: true, schema: { type: string } }
     get:
       operationId: listDeadLetters
+      x-commands: [dead-letter list]
       summary: Lists a page of dead letters, by partition and then oldest first.
       parameters:
         - { name: page_token, in: query, schema: { type: string }, description: "The next_page_token of the previous page." }
@@ -136,6 +143,7 @@ paths:
       - { name: stream, in: path, required: true, schema: { type: string } }
     get:
       operationId: readLogs
+      x-commands: [logs]
       summary: Reads up to 200 of the latest guest log lines, oldest first.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Logs" } } } }
@@ -143,6 +151,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
+      x-commands: [cluster status]
       summary: Polls the health of every node, for a cluster-wide token with the role read, consume or admin.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
@@ -164,6 +173,7 @@ paths:
   /v1/tenants:
     get:
       operationId: listTenants
+      x-commands: [tenant list]
       summary: Lists the tenants that the token can reach.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/TenantList" } } } }
@@ -179,12 +189,14 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     put:
       operationId: createTenant
+      x-commands: [tenant create]
       summary: Creates a tenant, unless it exists.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Tenant" } } } }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: removeTenant
+      x-commands: [tenant remove]
       summary: Removes a tenant with its streams, instances, outputs and tokens.
       responses:
         "204": { description: Success }
@@ -201,6 +213,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     patch:
       operationId: changeQuotas
+      x-commands: [tenant quota]
       summary: Changes the quotas that the body names, and shows all. It needs a cluster-wide token with the role admin.
       requestBody:
         required: true
@@ -212,8 +225,16 @@ paths:
   /v1/tenants/{tenant}/tokens:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listTokens
+      x-commands: [token list]
+      summary: Lists a tenant's tokens, without their secrets.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/TokenList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: createToken
+      x-commands: [token create]
       summary: Creates a token, whose secret is shown only here.
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
@@ -226,6 +247,7 @@ paths:
       - { name: id, in: path, required: true, schema: { type: string } }
     delete:
       operationId: revokeToken
+      x-commands: [token revoke]
       summary: Revokes a token.
       responses:
         "204": { description: Success }
@@ -235,6 +257,7 @@ paths:
       - { name: tenant, in: path, required: true, schema: { type: string } }
     get:
       operationId: listStreams
+      x-commands: [stream list, module list]
       summary: Lists a tenant's streams and their modules.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/StreamList" } } } }
@@ -252,6 +275,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     put:
       operationId: deployModule
+      x-commands: [module deploy]
       summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
@@ -265,6 +289,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: removeModule
+      x-commands: [module remove]
       summary: Removes a module and its instances.
       responses:
         "204": { description: Success }
@@ -277,6 +302,7 @@ paths:
       - { name: module, in: path, required: true, schema: { type: string } }
     post:
       operationId: rollBackModule
+      x-commands: [module rollback]
       summary: Returns to an earlier version's binary, as a new version. A repeat changes nothing.
       description: Without `force`, an instance that a later layout converted or created stays on the last version of that layout.
       parameters:
@@ -285,6 +311,181 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: removeStream
+      x-commands: [stream remove]
+      summary: Removes a stream with its modules, instances and outputs.
+      responses:
+        "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/versions:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listVersions
+      x-commands: [module versions]
+      summary: Lists a module's versions since its last reset.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/VersionList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/evict:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: evictInstance
+      x-commands: [instance evict]
+      summary: Drops an instance from memory, and keeps its state.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/replay:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: replayInstance
+      x-commands: [instance replay]
+      summary: Executes an instance's retained history again, and compares the result.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Replay" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/dead-letters/{id}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: id, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: discardDeadLetter
+      x-commands: [dead-letter discard]
+      summary: Deletes a dead letter.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/dead-letters/{id}/resubmit:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: id, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: resubmitDeadLetter
+      x-commands: [dead-letter resubmit]
+      summary: Runs a dead letter's callback again. If it traps, the code is CALLBACK_TRAPPED, and it gets a new id.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/usage:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getUsage
+      x-commands: [tenant usage]
+      summary: Shows what each stream of a tenant holds.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/UsageList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tokens:
+    get:
+      operationId: listAllTokens
+      summary: Lists all tokens that the caller can reach, without their secrets.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/TokenList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: createClusterToken
+      summary: Creates a token for all tenants, whose secret is shown only here.
+      parameters:
+        - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/quotas:
+    get:
+      operationId: getDefaultQuotas
+      summary: Shows the quotas of a new tenant.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Quotas" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: changeDefaultQuotas
+      summary: Changes the named default quotas, for new tenants and for each one that has no value of its own.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Quotas" } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Quotas" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: Shows what the catalog requires of each node. A removed node is not listed.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/NodePlacementList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/nodes/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: integer } }
+    put:
+      operationId: addNode
+      x-commands: [node add]
+      summary: Adds a running node that has no cluster. The body must match its configuration.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/NewNode" } }
+      responses:
+        "202": { description: Started }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeNode
+      x-commands: [node remove]
+      summary: Starts to drain a node and then remove it. Keep its data until /v1/nodes no longer lists it.
+      responses:
+        "202": { description: Started }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/nodes/{id}/drain:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: integer } }
+    put:
+      operationId: drainNode
+      x-commands: [node drain]
+      summary: Starts to move every replica off a node.
+      responses:
+        "202": { description: Started }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: cancelDrain
+      summary: Lets a node take replicas again, which also cancels its removal.
+      responses:
+        "202": { description: Started }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/nodes/{id}/address:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: integer } }
+    put:
+      operationId: setNodeAddress
+      x-commands: [node set-address]
+      summary: Registers a new address for a node that no longer runs at its old one. It needs the catalog's leader.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/NodeAddress" } }
+      responses:
+        "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
   /healthz:
     get:
@@ -435,7 +636,7 @@ components:
       required: [id, tenant, role, created_at_millis, secret]
       properties:
         id: { type: string }
-        tenant: { type: string }
+        tenant: { type: [string, "null"] }
         role: { type: string, enum: [send, read, consume, admin] }
         created_at_millis: { type: integer, format: int64 }
         secret: { type: string }
@@ -521,13 +722,14 @@ components:
         resident_bytes: { type: integer, format: int64 }
     Cluster:
       type: object
-      required: [is_healthy, problems, nodes, catalog_leader_id, partition_leader_ids]
+      required: [is_healthy, problems, nodes, catalog_leader_id, partition_leader_ids, partition_replica_ids]
       properties:
         is_healthy: { type: boolean }
         problems: { type: array, items: { type: string } }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         catalog_leader_id: { type: integer, description: "0 if there is none." }
         partition_leader_ids: { type: array, items: { type: integer }, description: "From partition 1; 0 for one without a leader." }
+        partition_replica_ids: { type: array, items: { type: array, items: { type: integer } }, description: "For each partition, in the same order, the nodes that have a replica." }
     Rates:
       type: object
       required: [applied_per_second, refused_per_second, traps_per_second, fuel_per_second]
@@ -558,6 +760,92 @@ components:
         tenants: { type: array, maxItems: 10, items: { $ref: "#/components/schemas/TenantRates" }, description: "The busiest first." }
         ack_p50_millis: { type: [number, "null"], description: "Null without acknowledgements, and for the token of a tenant." }
         ack_p99_millis: { type: [number, "null"], description: "Null without acknowledgements, and for the token of a tenant." }
+    VersionList:
+      type: object
+      required: [versions]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Module" } }
+    UsageList:
+      type: object
+      required: [streams]
+      properties:
+        streams: { type: array, items: { $ref: "#/components/schemas/Usage" } }
+    Usage:
+      type: object
+      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count]
+      properties:
+        stream: { type: string }
+        instance_count: { type: integer, format: int64 }
+        state_bytes: { type: integer, format: int64 }
+        timer_count: { type: integer, format: int64 }
+        backlog_bytes: { type: integer, format: int64 }
+        dead_letter_count: { type: integer, format: int64 }
+        failed_upgrade_count: { type: integer, format: int64 }
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: { type: array, items: { $ref: "#/components/schemas/TokenSummary" } }
+    TokenSummary:
+      type: object
+      required: [id, tenant, role, created_at_millis]
+      properties:
+        id: { type: string }
+        tenant: { type: [string, "null"] }
+        role: { type: string }
+        created_at_millis: { type: integer, format: int64 }
+    Replay:
+      type: object
+      required: [key, matches, from_creation, skipped_count, step_count, replayed_state_base64, stored_state_base64, steps]
+      properties:
+        key: { type: string }
+        matches: { type: boolean }
+        from_creation: { type: boolean }
+        skipped_count: { type: integer, format: int64 }
+        step_count: { type: integer, format: int64 }
+        replayed_state_base64: { type: string, contentEncoding: base64 }
+        stored_state_base64: { type: string, contentEncoding: base64 }
+        steps: { type: array, items: { $ref: "#/components/schemas/ReplayStep" } }
+    ReplayStep:
+      type: object
+      required: [step, time_millis, callback, argument, module_version, state_size, output_count, matches, trap, input_base64]
+      properties:
+        step: { type: integer, format: int64 }
+        time_millis: { type: integer, format: int64 }
+        callback: { type: string }
+        argument: { type: integer, format: int64 }
+        module_version: { type: integer, format: int64 }
+        state_size: { type: integer, format: int64 }
+        output_count: { type: integer, format: int64 }
+        matches: { type: boolean }
+        trap: { type: [string, "null"] }
+        input_base64: { type: string, contentEncoding: base64 }
+    NodePlacementList:
+      type: object
+      required: [nodes, moving_partition_count]
+      properties:
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodePlacement" } }
+        moving_partition_count: { type: integer, format: int64 }
+    NodePlacement:
+      type: object
+      required: [id, is_draining, is_leaving, is_catalog_voter, assigned_replica_count]
+      properties:
+        id: { type: integer, format: int64 }
+        is_draining: { type: boolean }
+        is_leaving: { type: boolean }
+        is_catalog_voter: { type: boolean }
+        assigned_replica_count: { type: integer, format: int64 }
+    NewNode:
+      type: object
+      required: [address, zone]
+      properties:
+        address: { type: string }
+        zone: { type: string }
+    NodeAddress:
+      type: object
+      required: [address]
+      properties:
+        address: { type: string }
     Caller:
       type: object
       required: [role, is_cluster_wide]

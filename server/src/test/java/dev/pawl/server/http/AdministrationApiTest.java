@@ -50,4 +50,92 @@ class AdministrationApiTest extends HttpTestBase {
     consumer.callSuccessfully("PUT", "/subscriptions/default/cursor", cursor);
     assertThat(readEventFields(consumer, "data", "&subscription=default")).isEmpty();
   }
+
+  @Test
+  void defaultQuotasApplyToEveryTenantWithoutItsOwnValue() throws Exception {
+    Caller tenant = createTenant("inherits").withPrefix("");
+    createTenant("pinned");
+    String defaults = "{\"module_bytes\": %d}".formatted(Quotas.DEFAULT.moduleBytes());
+    operator.callSuccessfully("PATCH", "/v1/tenants/pinned/quotas", defaults);
+
+    operator.callSuccessfully("PATCH", "/v1/quotas", "{\"module_bytes\": 1000000}");
+    operator.callSuccessfully("PUT", "/v1/tenants/later", "");
+
+    for (String path : List.of("", "/tenants/inherits", "/tenants/later")) {
+      assertThat(operator.getJson("/v1" + path + "/quotas").get("module_bytes").asLong())
+          .isEqualTo(1_000_000);
+    }
+    assertThat(operator.getJson("/v1/tenants/pinned/quotas").get("module_bytes").asLong())
+        .isEqualTo(Quotas.DEFAULT.moduleBytes());
+    assertProblem(tenant.call("PATCH", "/v1/quotas", defaults), 403, "PERMISSION_DENIED");
+  }
+
+  @Test
+  void listsTokensVersionsAndUsageAndRemovesAStream() throws Exception {
+    Caller caller = createTenant("lists");
+    Caller tenant = caller.withPrefix("/v1/tenants/lists");
+    caller.callSuccessfully("POST", "/messages", MESSAGE);
+    JsonNode wide = JSON.readTree(operator.callSuccessfully("POST", "/v1/tokens?role=read", ""));
+
+    assertThat(tenant.getJson("/tokens").get("tokens"))
+        .singleElement()
+        .asString()
+        .doesNotContain("secret");
+    assertThat(operator.getJson("/v1/tokens").findValuesAsText("id"))
+        .contains(wide.get("id").asText());
+    assertThat(caller.withPrefix("").getJson("/v1/tokens").get("tokens")).hasSize(1);
+    assertProblem(
+        caller.withPrefix("").call("POST", "/v1/tokens?role=read", ""), 403, "PERMISSION_DENIED");
+    assertThat(caller.getJson("/modules/echo/versions").findValuesAsText("version"))
+        .containsExactly("1");
+    assertThat(tenant.getJson("/usage").at("/streams/0/instance_count").asInt()).isEqualTo(1);
+    caller.callSuccessfully("POST", "/modules/echo/instances/k/evict", "");
+    assertThat(caller.getJson("/modules/echo/instances/k/replay").get("matches").asBoolean())
+        .isTrue();
+
+    caller.callSuccessfully("DELETE", "", "");
+    assertProblem(caller.call("POST", "/messages", MESSAGE), 404, "NOT_FOUND");
+  }
+
+  @Test
+  void resubmitsAndDiscardsDeadLetters() throws Exception {
+    Caller caller = createTenant("letters");
+    // The payload exceeds the module's memory.
+    String trapping = "{\"key\":\"k\",\"payload\":\"" + "x".repeat(70_000) + "\"}";
+    caller.callSuccessfully("POST", "/messages", trapping + trapping);
+    List<String> ids = caller.getJson("/dead-letters").findValuesAsText("id");
+
+    assertProblem(
+        caller.call("POST", "/dead-letters/" + ids.getFirst() + "/resubmit", ""),
+        422,
+        "CALLBACK_TRAPPED");
+    caller.callSuccessfully("DELETE", "/dead-letters/" + ids.getLast(), "");
+
+    assertThat(caller.getJson("/dead-letters").findValuesAsText("id"))
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(ids);
+  }
+
+  @Test
+  void describesAndChangesNodes() throws Exception {
+    Caller tenant = createTenant("nodes").withPrefix("");
+    assertThat(operator.getJson("/v1/cluster").get("partition_replica_ids"))
+        .hasSize(6)
+        .allSatisfy(ids -> assertThat(ids).map(JsonNode::asInt).containsExactlyInAnyOrder(1, 2, 3));
+    JsonNode node = operator.getJson("/v1/cluster").at("/nodes/0");
+    String spec = "{\"address\":%s,\"zone\":%s}".formatted(node.get("address"), node.get("zone"));
+
+    assertThat(operator.call("PUT", "/v1/nodes/1", spec).statusCode()).isEqualTo(202);
+    assertThat(operator.call("DELETE", "/v1/nodes/1/drain", "").statusCode()).isEqualTo(202);
+    assertThat(operator.getJson("/v1/nodes").findValuesAsText("assigned_replica_count"))
+        .containsExactly("6", "6", "6");
+    assertThat(operator.call("PUT", "/v1/nodes/1/address", "{\"address\":\"127.0.0.1:1\"}").body())
+        .contains("still runs at");
+    for (String path : List.of("/v1/nodes/9/drain", "/v1/nodes/9")) {
+      assertProblem(
+          operator.call(path.endsWith("drain") ? "PUT" : "DELETE", path, ""), 404, "NOT_FOUND");
+    }
+    assertProblem(operator.call("PUT", "/v1/nodes/1/address", spec), 400, "INVALID_ARGUMENT");
+    assertProblem(tenant.call("DELETE", "/v1/nodes/1", ""), 403, "PERMISSION_DENIED");
+  }
 }
