@@ -6,7 +6,6 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -41,8 +40,6 @@ final class DeadLetterCommand {
   abstract static class SomeDeadLetters extends OneStreamCommand {
     private static final Set<ErrorCode> ACCESS_ERRORS =
         Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED);
-    private static final Set<ErrorCode> PARTITION_ERRORS =
-        Set.of(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER, ErrorCode.OUTCOME_UNKNOWN);
 
     @Parameters(index = "1..*", paramLabel = "ID", description = "From 'dead-letter list'.")
     private List<String> ids = new ArrayList<>();
@@ -50,32 +47,33 @@ final class DeadLetterCommand {
     @Option(names = "--all", description = "Selects all that the stream has now, instead of ids.")
     private boolean selectsAll;
 
-    abstract void applyTo(String id, PawlClient client, Printer printer);
+    abstract boolean isDiscard();
 
     @Override
     final void run(PawlClient client, Printer printer) {
       selectIds(client);
       List<ErrorCode> errorCodes = new ArrayList<>();
-      // Each further request to a partition that is down would take the whole timeout.
-      Set<String> failedPartitions = new HashSet<>();
-      for (String id : ids) {
-        String partition = id.split("-", 2)[0];
-        try {
-          if (failedPartitions.contains(partition)) {
-            throw new PawlException(
-                ErrorCode.UNAVAILABLE, "not attempted, because partition " + partition + " failed");
-          }
-          applyTo(id, client, printer);
-        } catch (PawlException e) {
-          if (ids.size() == 1 || ACCESS_ERRORS.contains(e.getCode())) {
-            throw e;
-          } else if (PARTITION_ERRORS.contains(e.getCode())) {
-            failedPartitions.add(partition);
-          }
-          errorCodes.add(e.getCode());
-          getErr().println(TerminalText.escape(id + ": " + e.getCode() + ": " + e.getMessage()));
-        }
-      }
+      String verb = isDiscard() ? "Discarded" : "Resubmitted";
+      client
+          .getAdmin()
+          .removeDeadLetters(
+              name.tenant(),
+              name.stream(),
+              ids,
+              isDiscard(),
+              (id, failure) -> {
+                if (failure == null) {
+                  printer.printOutcome(verb + " dead letter " + id + ".", new Row().add("id", id));
+                } else if (ids.size() == 1 || ACCESS_ERRORS.contains(failure.code())) {
+                  throw failure.toException();
+                } else {
+                  errorCodes.add(failure.code());
+                  getErr()
+                      .println(
+                          TerminalText.escape(
+                              id + ": " + failure.code() + ": " + failure.message()));
+                }
+              });
       if (!errorCodes.isEmpty()) {
         throw new PawlException(
             errorCodes.getFirst(),
@@ -102,18 +100,16 @@ final class DeadLetterCommand {
           "Runs callbacks again on the current version. One that traps fails, and gets a new id.")
   static final class Resubmit extends SomeDeadLetters {
     @Override
-    void applyTo(String id, PawlClient client, Printer printer) {
-      client.getAdmin().resubmitDeadLetter(name.tenant(), name.stream(), id);
-      printer.printOutcome("Resubmitted dead letter " + id + ".", new Row().add("id", id));
+    boolean isDiscard() {
+      return false;
     }
   }
 
   @Command(name = "discard", description = "Deletes dead letters.")
   static final class Discard extends SomeDeadLetters {
     @Override
-    void applyTo(String id, PawlClient client, Printer printer) {
-      client.getAdmin().discardDeadLetter(name.tenant(), name.stream(), id);
-      printer.printOutcome("Discarded dead letter " + id + ".", new Row().add("id", id));
+    boolean isDiscard() {
+      return true;
     }
   }
 }

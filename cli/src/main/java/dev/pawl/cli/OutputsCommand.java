@@ -3,14 +3,17 @@ package dev.pawl.cli;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.client.Shard;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.server.rendering.Row;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +45,23 @@ final class OutputsCommand extends OutputScopeCommand {
               + " Without it, all retained outputs are printed and nothing is committed.")
   private @Nullable String subscription;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "INDEX/COUNT",
+      description = "Reads one of COUNT disjoint parts, from 0. Each key is in one part.")
+  private String shard = Shard.ALL.toString();
+
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Runs this shell command on each batch, which it reads as JSON Lines, instead of printing."
+              + " A batch is committed only once the command has succeeded.")
+  private @Nullable String batchCommand;
+
   private final AtomicLong printedCount = new AtomicLong();
   private CompletableFuture<Done> lastCommit = CompletableFuture.completedFuture(new Done());
+  private @Nullable Cursor processedCursor;
   private long lastCommitNanos = System.nanoTime();
 
   @Override
@@ -52,22 +70,30 @@ final class OutputsCommand extends OutputScopeCommand {
   }
 
   @Override
-  void run(PawlClient client, Printer printer) {
+  void run(PawlClient client, Printer printer) throws IOException {
+    Shard selectedShard = Shard.parse(shard);
     int streamId = findStreamId(client);
     if (subscription != null) {
       ensureSubscription(client, streamId, subscription);
     }
     ConsumerOptions options =
-        ConsumerOptions.of(streamId).withSubscription(subscription).withStopAtEnd(!follows);
+        ConsumerOptions.of(streamId)
+            .withSubscription(subscription)
+            .withShard(selectedShard)
+            .withStopAtEnd(!follows);
     try (OutputConsumer consumer = client.createConsumer(options);
         var _ =
-            follows
+            follows || batchCommand != null
                 ? null
                 : Progress.startBesideRows(
                     getErr(), () -> "%,d outputs printed".formatted(printedCount.get()))) {
       while (!consumer.isAtEnd()) {
         List<Output> outputs = consumer.poll(POLL_TIMEOUT);
-        outputs.forEach(output -> printer.printRow(createRow(output)));
+        if (batchCommand == null) {
+          outputs.forEach(output -> printer.printRow(createRow(output)));
+        } else if (!outputs.isEmpty()) {
+          runBatch(new BatchCommand(batchCommand), consumer, outputs);
+        }
         printedCount.addAndGet(outputs.size());
         if (follows || subscription != null) {
           printer.flush();
@@ -80,6 +106,20 @@ final class OutputsCommand extends OutputScopeCommand {
         consumer.commit();
       }
     }
+  }
+
+  /** If the command fails, this commits the earlier batches, so that a restart repeats only one. */
+  private void runBatch(BatchCommand command, OutputConsumer consumer, List<Output> outputs)
+      throws IOException {
+    try {
+      command.run(outputs.stream().map(this::createRow).toList());
+    } catch (IOException e) {
+      if (subscription != null && processedCursor != null) {
+        PawlClient.await(consumer.commitAsync(processedCursor));
+      }
+      throw e;
+    }
+    processedCursor = consumer.getCursor();
   }
 
   /** Looks first, because a token that may only read can resume but not create. */

@@ -2,6 +2,7 @@ package dev.pawl.cli;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -60,7 +61,7 @@ final class SubscriptionCommand {
     }
   }
 
-  @Command(name = "list", description = "Lists subscriptions.")
+  @Command(name = "list", description = "Lists subscriptions, with their uncommitted outputs.")
   static final class ListAll extends OutputScopeCommand {
     @Parameters(arity = "0..1", paramLabel = StreamName.LABEL, description = "The stream.")
     private List<String> arguments = new ArrayList<>();
@@ -74,8 +75,8 @@ final class SubscriptionCommand {
     void run(PawlClient client, Printer printer) {
       client
           .getAdmin()
-          .listSubscriptions(findStreamId(client))
-          .forEach(subscription -> printer.printRow(createRow(subscription.name())));
+          .describeSubscriptions(findStreamId(client))
+          .forEach(status -> printer.printRow(Rows.describeSubscription(status)));
     }
   }
 

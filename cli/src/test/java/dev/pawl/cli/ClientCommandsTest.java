@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,28 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     run("subscription", "create", stream, "sink", "--replace-default").assertSuccess();
     assertThat(run("subscription", "list", stream, "--json").parseColumn("name"))
         .containsExactly("sink");
+  }
+
+  @Test
+  void aBatchIsCommittedOnlyOnceItsCommandHasSucceeded() throws IOException {
+    sendCsv(0, 100).assertSuccess();
+    List<String> printedBefore = run("outputs", stream, "--json").out().lines().toList();
+    Path handled = directory.resolve("handled.jsonl");
+    String[] outputs = {"outputs", stream, "--subscription", "default", "--exec"};
+
+    CommandResult failed = run(concatenate(outputs, "exit 3"));
+    assertThat(failed.err()).contains("status 3");
+    assertThat(getPendingCount()).isEqualTo(100);
+
+    run(concatenate(outputs, "cat >> " + handled, "--shard", "0/2")).assertSuccess();
+    assertThat(Files.readAllLines(handled)).hasSize(100 - getPendingCount()).hasSizeBetween(1, 99);
+    run(concatenate(outputs, "cat >> " + handled, "--shard", "1/2")).assertSuccess();
+    assertThat(getPendingCount()).isZero();
+    assertThat(Files.readAllLines(handled)).containsExactlyInAnyOrderElementsOf(printedBefore);
+  }
+
+  private int getPendingCount() throws IOException {
+    return run("subscription", "list", stream, "--json").parseRecord().get("pending_count").asInt();
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest;
@@ -38,7 +39,6 @@ import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SoleBacklog;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
@@ -48,6 +48,7 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.TokenSecrets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,14 @@ public final class Admin {
 
   /** Some dead letters. {@code nextPageToken} is null after the last page. */
   public record DeadLetterList(List<DeadLetter> deadLetters, @Nullable String nextPageToken) {}
+
+  /** {@code lag} is null while a partition does not answer, or if it was just deleted. */
+  public record SubscriptionStatus(String name, @Nullable SubscriptionLag lag) {}
+
+  /** Receives the outcome for one dead letter. {@code failure} is null for a success. */
+  public interface DeadLetterListener {
+    void onOutcome(String id, @Nullable Failure failure);
+  }
 
   private final PawlClient client;
   private final Listings listings;
@@ -189,8 +198,36 @@ public final class Admin {
     return callCatalog(new CreateSubscription(streamId, name, replacesDefault));
   }
 
+  /** Tells a subscription that the outputs of the cursor's shard are processed up to it. */
+  public void commitCursor(int streamId, String subscription, Cursor cursor) {
+    PawlClient.await(
+        new CursorCommitter(client, streamId, subscription).commit(cursor, cursor.getShard()));
+  }
+
   public List<Subscription> listSubscriptions(int streamId) {
     return callCatalog(new ListSubscriptions(streamId)).subscriptions();
+  }
+
+  /** Lists subscriptions with the outputs that they have not committed. */
+  public List<SubscriptionStatus> describeSubscriptions(int streamId) {
+    List<SubscriptionStatus> statuses = new ArrayList<>();
+    boolean isReachable = true;
+    for (Subscription subscription : listSubscriptions(streamId)) {
+      SubscriptionLag lag = null;
+      try {
+        lag =
+            isReachable
+                ? PawlClient.await(SubscriptionLag.measure(client, streamId, subscription.name()))
+                : null;
+      } catch (PawlException e) {
+        isReachable = !Retries.isRetriable(e.getCode());
+        if (isReachable && e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+      }
+      statuses.add(new SubscriptionStatus(subscription.name(), lag));
+    }
+    return statuses;
   }
 
   /**
@@ -308,6 +345,19 @@ public final class Admin {
     removeDeadLetter(findStreamId(tenant, stream), id, /* isDiscarded= */ true);
   }
 
+  /**
+   * Resubmits or discards many dead letters, in parallel but in the list's order for each key. It
+   * goes on after a failure, and tells {@code listener} each outcome on the calling thread.
+   */
+  public void removeDeadLetters(
+      String tenant,
+      String stream,
+      List<String> ids,
+      boolean isDiscarded,
+      DeadLetterListener listener) {
+    new DeadLetterRemoval(client, findStreamId(tenant, stream), ids, isDiscarded).run(listener);
+  }
+
   /** Reads the recent guest log lines of all partitions, oldest first. */
   public List<LogLine> readLogs(String tenant, String stream) {
     return PawlClient.await(client.callPartitions(new ReadLogs(findStreamId(tenant, stream))))
@@ -343,16 +393,13 @@ public final class Admin {
   }
 
   private void removeDeadLetter(int streamId, String id, boolean isDiscarded) {
-    if (!id.matches("[1-9][0-9]{0,8}-[0-9]{1,18}")) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "dead letter id '" + id + "' must have the form PARTITION-SEQUENCE");
-    }
-    int separator = id.indexOf('-');
-    long sequence = Long.parseLong(id.substring(separator + 1));
-    call(
-        Integer.parseInt(id.substring(0, separator)),
-        new ResubmitDeadLetter(streamId, sequence, isDiscarded));
+    new DeadLetterRemoval(client, streamId, List.of(id), isDiscarded)
+        .run(
+            (sameId, failure) -> {
+              if (failure != null) {
+                throw failure.toException();
+              }
+            });
   }
 
   private <R extends Record> R callCatalog(CatalogRequest<R> request) {

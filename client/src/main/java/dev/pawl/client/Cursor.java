@@ -1,8 +1,11 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -11,13 +14,14 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer's position in every partition. Immutable.
+ * A consumer's position in every partition of its shard. Immutable.
  *
  * <p>Its text is a sequence of varints. An event stream encodes a cursor for each output, which is
  * too often for a reflective codec. A sequence includes its partition's history epoch.
  *
  * <pre>
- * version 2: | 2 | scope | partition count | each sequence + 1 | checked positions, unless all 0 |
+ * version 2: | 2 | scope | partition count | shard index | shard count |
+ *            | each sequence + 1 | checked positions, unless all 0 |
  * version 1: | 1 | scope | each sequence + 1 |
  * </pre>
  *
@@ -25,17 +29,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cursor {
   private static final int FORMAT_VERSION = 2;
+
+  /** The partition count and the shard. */
+  private static final int HEADER_LENGTH = 3;
+
   private static final int TYPICAL_SEQUENCE_BYTES = 4;
 
   private final int scope;
+  private final Shard shard;
+
+  /** Indexed by partition - 1, as is the next. Those outside the shard are ignored. */
   private final long[] sequences;
 
   /** See {@link PartitionRequest.ReadOutputs#checkedPosition}. */
   private final long[] checkedPositions;
 
   /** {@code scope} is a fingerprint of the cluster and stream. Takes ownership of the arrays. */
-  Cursor(int scope, long[] sequences, long[] checkedPositions) {
+  Cursor(int scope, Shard shard, long[] sequences, long[] checkedPositions) {
     this.scope = scope;
+    this.shard = shard;
     this.sequences = sequences;
     this.checkedPositions = checkedPositions;
   }
@@ -51,34 +63,59 @@ public final class Cursor {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "unsupported cursor version " + version);
     }
     int scope = (int) reader.readVarint();
-    int declaredCount = version == 1 ? 0 : reader.readCount();
-    LongStream.Builder builder = LongStream.builder();
-    while (reader.hasRemaining()) {
-      builder.add(reader.readVarint());
+    long[] numbers = readNumbers(reader);
+    if (version == 1) {
+      long[] sequences = Arrays.stream(numbers).map(number -> number - 1).toArray();
+      return new Cursor(scope, Shard.ALL, sequences, new long[sequences.length]);
     }
-    long[] numbers = builder.build().toArray();
-    int count = version == 1 ? numbers.length : declaredCount;
-    if (numbers.length != count && numbers.length != 2L * count) {
+    if (numbers.length < HEADER_LENGTH
+        || Arrays.stream(numbers, 0, HEADER_LENGTH)
+            .anyMatch(number -> number < 0 || number > InitCluster.MAX_PARTITION_COUNT)) {
+      throw new IllegalArgumentException("it has no valid partition count and shard");
+    }
+    int partitionCount = (int) numbers[0];
+    Shard shard = new Shard((int) numbers[1], (int) numbers[2]);
+    int[] indexes = shard.listPartitionIndexes(partitionCount);
+    int numberCount = numbers.length - HEADER_LENGTH;
+    if (numberCount != indexes.length && numberCount != 2 * indexes.length) {
       throw new IllegalArgumentException(
-          "it has %d numbers for %d partitions".formatted(numbers.length, count));
+          "it has %d numbers for %d partitions".formatted(numberCount, indexes.length));
     }
-    return new Cursor(
-        scope,
-        Arrays.stream(numbers, 0, count).map(number -> number - 1).toArray(),
-        Arrays.copyOfRange(numbers, count, 2 * count));
+    long[] sequences = new long[partitionCount];
+    long[] checkedPositions = new long[partitionCount];
+    for (int offset = 0; offset < numberCount; offset++) {
+      long number = numbers[HEADER_LENGTH + offset];
+      if (offset < indexes.length) {
+        sequences[indexes[offset]] = number - 1;
+      } else {
+        checkedPositions[indexes[offset - indexes.length]] = number;
+      }
+    }
+    return new Cursor(scope, shard, sequences, checkedPositions);
+  }
+
+  private static long[] readNumbers(WireReader reader) {
+    LongStream.Builder numbers = LongStream.builder();
+    while (reader.hasRemaining()) {
+      numbers.add(reader.readVarint());
+    }
+    return numbers.build().toArray();
   }
 
   /** Returns URL-safe text, of a few characters per partition. */
   public String encode() {
     WireWriter writer = new WireWriter(sequences.length * TYPICAL_SEQUENCE_BYTES);
     writer.writeVarint(FORMAT_VERSION).writeVarint(scope).writeVarint(sequences.length);
+    writer.writeVarint(shard.index()).writeVarint(shard.count());
     boolean hasCheckedPosition = false;
-    for (int index = 0; index < sequences.length; index++) {
+    for (int index = shard.index(); index < sequences.length; index += shard.count()) {
       writer.writeVarint(sequences[index] + 1);
       hasCheckedPosition |= checkedPositions[index] != 0;
     }
     if (hasCheckedPosition) {
-      Arrays.stream(checkedPositions).forEach(writer::writeVarint);
+      for (int index : shard.listPartitionIndexes(sequences.length)) {
+        writer.writeVarint(checkedPositions[index]);
+      }
     }
     return TextCodec.encode(writer.toByteArray());
   }
@@ -87,11 +124,32 @@ public final class Cursor {
   public Cursor advance(Output output) {
     long[] advanced = copySequences();
     advanced[output.partition() - 1] = output.sequence();
-    return new Cursor(scope, advanced, checkedPositions);
+    return new Cursor(scope, shard, advanced, checkedPositions);
   }
 
-  int getScope() {
-    return scope;
+  Shard getShard() {
+    return shard;
+  }
+
+  /** Throws unless this cursor has a position for each partition that such a consumer reads. */
+  void requireScope(Partitioner partitioner, int streamId, Shard readShard) {
+    if (scope != computeScope(partitioner, streamId)
+        || sequences.length != partitioner.partitionCount()) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the cursor belongs to another stream or cluster");
+    } else if (!shard.contains(readShard)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the cursor belongs to shard %s, which does not contain shard %s"
+              .formatted(shard, readShard));
+    }
+  }
+
+  static int computeScope(Partitioner partitioner, int streamId) {
+    long hash =
+        Partitioner.computeHash(
+            partitioner.hashKey0(), partitioner.hashKey1() ^ streamId, Bytes.EMPTY, 0, 0);
+    return (int) hash & Integer.MAX_VALUE;
   }
 
   long[] copySequences() {
@@ -104,15 +162,12 @@ public final class Cursor {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cursor cursor
-        && scope == cursor.scope
-        && Arrays.equals(sequences, cursor.sequences)
-        && Arrays.equals(checkedPositions, cursor.checkedPositions);
+    return other instanceof Cursor cursor && encode().equals(cursor.encode());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(sequences);
+    return encode().hashCode();
   }
 
   @Override

@@ -30,6 +30,11 @@ final class Listings {
 
   private static final int DEAD_LETTER_OVERHEAD_BYTES = 512;
 
+  /** The same for a page of instances. */
+  private static final int INSTANCE_PAGE_BYTES = 512 << 10;
+
+  private static final int INSTANCE_OVERHEAD_BYTES = 256;
+
   private final PawlClient client;
 
   Listings(PawlClient client) {
@@ -90,18 +95,23 @@ final class Listings {
         pageToken == null
             ? new PageToken(1, Bytes.EMPTY)
             : TextCodec.decode(PageToken.class, pageToken, "page token");
-    while (true) {
+    List<Instance> instances = new ArrayList<>();
+    long sizeBytes = 0;
+    while (next.partition() <= getPartitionCount()) {
+      if (sizeBytes >= INSTANCE_PAGE_BYTES) {
+        return new InstanceList(instances, TextCodec.encode(PageToken.class, next));
+      }
       InstancePage page =
           PawlClient.await(
               client.call(next.partition(), new ListInstances(streamId, module, next.position())));
+      instances.addAll(page.instances());
+      for (Instance instance : page.instances()) {
+        sizeBytes += INSTANCE_OVERHEAD_BYTES + instance.key().length() + instance.state().length;
+      }
       byte[] position = page.nextPageToken();
       next = new PageToken(next.partition() + (position.length == 0 ? 1 : 0), position);
-      if (next.partition() > getPartitionCount()) {
-        return new InstanceList(page.instances(), null);
-      } else if (!page.instances().isEmpty()) {
-        return new InstanceList(page.instances(), TextCodec.encode(PageToken.class, next));
-      }
     }
+    return new InstanceList(instances, null);
   }
 
   private int getPartitionCount() {

@@ -3,21 +3,21 @@ package dev.pawl.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,46 +25,40 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads outputs from every partition, each once and in the order of its partition, and so of its
- * key. It reads with its own cursor, so a failover neither repeats nor reorders anything. It holds
- * at most one page per partition. One thread at a time may use it.
+ * Reads outputs from every partition of a shard, each once and in the order of its partition, and
+ * so of its key. It reads with its own cursor, so a failover neither repeats nor reorders anything.
+ * It holds at most one page per partition. One thread at a time may use it.
  *
  * <p>It returns every output after its cursor, or fails with {@link ErrorCode#CURSOR_EXPIRED}.
  */
 public final class OutputConsumer implements AutoCloseable {
-  private static final int LONG_POLL_MILLIS = 5000;
-  private static final Duration LONG_POLL_TIMEOUT = Duration.ofMillis(3L * LONG_POLL_MILLIS);
-
-  /** A consumer that has caught up paces its reads to this total rate, within the next limit. */
-  private static final int TARGET_READS_PER_SECOND = 1500;
-
-  private static final int MAX_READ_INTERVAL_MILLIS = 100;
   private static final int MAX_OUTPUTS_PER_POLL = 10_000;
-
-  /** The approximate memory of an output, apart from its key and payload. */
-  private static final int OUTPUT_OVERHEAD_BYTES = 256;
 
   /** Longer than a failover. A partition that takes longer to answer delays no other. */
   private static final long START_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long UNKNOWN_END = Long.MAX_VALUE;
 
-  /** A finished read. */
-  private record Read(int index, long startedAtMillis, CompletableFuture<OutputPage> page) {}
+  /** How often a consumer asks its budget again for pages that it has refused. */
+  private static final long BUDGET_RETRY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A finished read. {@code refusedBytes} is the size of a page that the budget refused, or 0. */
+  private record Read(
+      int index, long startedAtMillis, CompletableFuture<OutputPage> page, long refusedBytes) {}
 
   private final PawlClient client;
   private final Scheduler scheduler;
   private final ConsumerOptions options;
   private final int scope;
-  private final int readIntervalMillis;
+  private final int[] partitionIndexes;
+  private final ReadPacer pacer;
+  private final @Nullable CursorCommitter committer;
+  private final OutputWatcher.@Nullable Registration registration;
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final PageAccount account;
   private final Map<Integer, Future<?>> activeReadsByIndex = new ConcurrentHashMap<>();
 
   private final long startDeadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
@@ -74,8 +68,8 @@ public final class OutputConsumer implements AutoCloseable {
   private final long[] sequences;
   private final long[] checkedPositions;
   private final long[] endSequences;
-  private final AtomicLongArray committedSequences;
 
+  private final Queue<Read> refusedReads = new ArrayDeque<>();
   private int unfinishedPartitionCount;
   private volatile boolean isClosed;
 
@@ -85,23 +79,38 @@ public final class OutputConsumer implements AutoCloseable {
     this.options = options;
     Partitioner partitioner = client.getRouting().partitioner();
     int partitionCount = partitioner.partitionCount();
-    scope = computeScope(partitioner, options.streamId());
-    readIntervalMillis =
-        Math.min(MAX_READ_INTERVAL_MILLIS, 1 + partitionCount * 1000 / TARGET_READS_PER_SECOND);
-    unfinishedPartitionCount = partitionCount;
+    scope = Cursor.computeScope(partitioner, options.streamId());
+    partitionIndexes = options.shard().listPartitionIndexes(partitionCount);
+    pacer = new ReadPacer(partitionCount);
+    account = new PageAccount(options.budget());
+    String subscription = options.subscription();
+    committer =
+        subscription == null ? null : new CursorCommitter(client, options.streamId(), subscription);
+    unfinishedPartitionCount = partitionIndexes.length;
     endSequences = new long[partitionCount];
     Arrays.fill(endSequences, UNKNOWN_END);
-    committedSequences = new AtomicLongArray(partitionCount);
-    sequences = new long[partitionCount];
-    Arrays.fill(sequences, PartitionRequest.STORED_CURSOR);
     Cursor cursor = options.cursor();
-    if (cursor != null) {
-      System.arraycopy(getSequences(cursor), 0, sequences, 0, partitionCount);
+    if (cursor == null) {
+      sequences = new long[partitionCount];
+      Arrays.stream(partitionIndexes)
+          .forEach(index -> sequences[index] = PartitionRequest.STORED_CURSOR);
+      checkedPositions = new long[partitionCount];
+    } else {
+      cursor.requireScope(partitioner, options.streamId(), options.shard());
+      sequences = cursor.copySequences();
+      checkedPositions = cursor.copyCheckedPositions();
     }
-    checkedPositions = cursor == null ? new long[partitionCount] : cursor.copyCheckedPositions();
-    unfinishedFirstReads = new CountDownLatch(partitionCount);
-    for (int index = 0; index < partitionCount; index++) {
-      scheduleRead(index, 0, /* isFirst= */ true);
+    OutputWatcher watcher = options.watcher();
+    registration =
+        watcher == null
+                || options.stopsAtEnd()
+                || options.streamId() == PartitionRequest.ALL_STREAMS
+            ? null
+            : watcher.register(options.streamId());
+    unfinishedFirstReads = new CountDownLatch(partitionIndexes.length);
+    for (int index : partitionIndexes) {
+      ReadOutputs request = createRequest(index, 0);
+      scheduler.executeAfter(() -> startRead(index, request, 0, /* isFirst= */ true), 0);
     }
   }
 
@@ -137,13 +146,21 @@ public final class OutputConsumer implements AutoCloseable {
    */
   public List<Output> poll(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    account.releasePolled();
     List<Output> outputs = new ArrayList<>();
     while (outputs.isEmpty() && !isAtEnd()) {
-      Read read = takeRead(deadlineNanos - System.nanoTime());
-      if (read == null) {
+      repeatRefusedReads();
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      Read read =
+          takeRead(
+              refusedReads.isEmpty()
+                  ? remainingNanos
+                  : Math.min(remainingNanos, BUDGET_RETRY_NANOS));
+      if (read != null) {
+        consumeRead(read, outputs);
+      } else if (deadlineNanos - System.nanoTime() <= 0) {
         return outputs;
       }
-      consumeRead(read, outputs);
     }
     // A failed read stays queued for the next poll, so that its exception loses no output.
     for (Read read = finishedReads.peek();
@@ -169,7 +186,8 @@ public final class OutputConsumer implements AutoCloseable {
    * very first output, so that it cannot skip any.
    */
   public Cursor getCursor() {
-    if (Arrays.stream(sequences).anyMatch(sequence -> sequence == PartitionRequest.STORED_CURSOR)) {
+    if (Arrays.stream(partitionIndexes)
+        .anyMatch(index -> sequences[index] == PartitionRequest.STORED_CURSOR)) {
       awaitFirstReads();
       for (Read read : finishedReads) {
         if (!read.page().isCompletedExceptionally()) {
@@ -180,6 +198,7 @@ public final class OutputConsumer implements AutoCloseable {
     }
     return new Cursor(
         scope,
+        options.shard(),
         Arrays.stream(sequences).map(sequence -> Math.max(sequence, 0)).toArray(),
         checkedPositions.clone());
   }
@@ -191,17 +210,10 @@ public final class OutputConsumer implements AutoCloseable {
 
   /** Tells the subscription that every output up to {@code cursor} is processed. */
   public CompletableFuture<Done> commitAsync(Cursor cursor) {
-    String subscription = options.subscription();
-    if (subscription == null) {
+    if (committer == null) {
       throw new IllegalStateException("a consumer without a subscription cannot commit");
     }
-    long[] targets = getSequences(cursor);
-    List<CompletableFuture<Long>> commits =
-        IntStream.range(0, targets.length)
-            .filter(index -> targets[index] > committedSequences.get(index))
-            .mapToObj(index -> commitPartition(subscription, index, targets[index]))
-            .toList();
-    return PawlClient.collectResults(commits).thenApply(committed -> new Done());
+    return committer.commit(cursor, options.shard());
   }
 
   /** Stops reading. It commits nothing. */
@@ -209,12 +221,22 @@ public final class OutputConsumer implements AutoCloseable {
   public void close() {
     isClosed = true;
     activeReadsByIndex.values().forEach(read -> read.cancel(false));
+    account.close();
+    if (registration != null) {
+      registration.cancel();
+    }
   }
 
-  private CompletableFuture<Long> commitPartition(String subscription, int index, long sequence) {
-    return client
-        .call(index + 1, new CommitCursor(options.streamId(), subscription, sequence))
-        .thenApply(done -> committedSequences.accumulateAndGet(index, sequence, Math::max));
+  /** A page is read again only once its memory is reserved, so that it is not discarded twice. */
+  private void repeatRefusedReads() {
+    while (!refusedReads.isEmpty() && account.tryReserve(refusedReads.element().refusedBytes())) {
+      Read refused = refusedReads.remove();
+      startRead(
+          refused.index(),
+          createRequest(refused.index(), 0),
+          refused.refusedBytes(),
+          /* isFirst= */ false);
+    }
   }
 
   private @Nullable Read takeRead(long timeoutNanos) {
@@ -244,13 +266,13 @@ public final class OutputConsumer implements AutoCloseable {
   private void consumeRead(Read read, List<Output> outputs) {
     int index = read.index();
     if (read.page().isCompletedExceptionally()) {
-      scheduleRead(index, MAX_READ_INTERVAL_MILLIS);
+      scheduleRead(index, ReadPacer.MAX_INTERVAL_MILLIS);
     }
     OutputPage page = findPage(read);
     if (page == null) {
       return;
     }
-    bufferedBytes.addAndGet(-estimateBytes(page));
+    account.onPolled(page);
     outputs.addAll(page.outputs());
     sequences[index] = page.nextCursor();
     checkedPositions[index] = page.checkedPosition();
@@ -259,32 +281,44 @@ public final class OutputConsumer implements AutoCloseable {
     }
     if (page.nextCursor() >= endSequences[index]) {
       unfinishedPartitionCount--;
+    } else if (read.refusedBytes() > 0) {
+      refusedReads.add(read);
     } else if (page.nextCursor() < page.lastSequence()) {
       scheduleRead(index, 0);
+    } else if (registration != null && !isProbe(index)) {
+      ReadOutputs request = createRequest(index, 0);
+      registration.readWhenBehind(
+          index, page.nextCursor(), () -> scheduleRequest(index, request, 0));
     } else {
-      // All partitions are read at the same times, so that their requests share socket writes.
-      long nextReadMillis = (read.startedAtMillis() / readIntervalMillis + 1) * readIntervalMillis;
-      scheduleRead(index, nextReadMillis - Threads.getMonotonicMillis());
+      scheduleRead(index, pacer.getDelayMillis(read.startedAtMillis()));
     }
   }
 
-  private void scheduleRead(int index, long delayMillis) {
-    scheduleRead(index, delayMillis, /* isFirst= */ false);
+  /** One partition is polled despite a watcher, to notice a revoked token or a removed stream. */
+  private boolean isProbe(int index) {
+    return index == partitionIndexes[options.streamId() % partitionIndexes.length];
   }
 
-  private void scheduleRead(int index, long delayMillis, boolean isFirst) {
-    ReadOutputs request =
-        new ReadOutputs(
-            options.streamId(),
-            options.subscription(),
-            sequences[index],
-            options.stopsAtEnd() || isFirst ? 0 : LONG_POLL_MILLIS,
-            checkedPositions[index]);
-    scheduler.executeAfter(() -> startRead(index, request, isFirst), delayMillis);
+  private void scheduleRead(int index, long delayMillis) {
+    int waitMillis = options.stopsAtEnd() ? 0 : ReadPacer.LONG_POLL_MILLIS;
+    scheduleRequest(index, createRequest(index, waitMillis), delayMillis);
+  }
+
+  private void scheduleRequest(int index, ReadOutputs request, long delayMillis) {
+    scheduler.executeAfter(() -> startRead(index, request, 0, /* isFirst= */ false), delayMillis);
+  }
+
+  private ReadOutputs createRequest(int index, int waitMillis) {
+    return new ReadOutputs(
+        options.streamId(),
+        options.subscription(),
+        sequences[index],
+        waitMillis,
+        checkedPositions[index]);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void startRead(int index, ReadOutputs request, boolean isFirst) {
+  private void startRead(int index, ReadOutputs request, long reservedBytes, boolean isFirst) {
     if (isClosed) {
       return;
     }
@@ -292,17 +326,16 @@ public final class OutputConsumer implements AutoCloseable {
     CompletableFuture<OutputPage> page =
         options.stopsAtEnd()
             ? client.call(index + 1, request)
-            : client.call(index + 1, request, LONG_POLL_TIMEOUT);
+            : client.call(index + 1, request, ReadPacer.LONG_POLL_TIMEOUT);
     activeReadsByIndex.put(index, page);
     page.whenComplete(
         (value, error) -> {
           activeReadsByIndex.remove(index);
           if (value != null) {
-            OutputPage admitted = admitPage(value);
-            finishedReads.add(
-                new Read(index, startedAtMillis, CompletableFuture.completedFuture(admitted)));
+            finishedReads.add(admitPage(index, startedAtMillis, value, reservedBytes));
           } else if (!page.isCancelled()) {
-            finishedReads.add(new Read(index, startedAtMillis, page));
+            account.release(reservedBytes);
+            finishedReads.add(new Read(index, startedAtMillis, page, 0));
           }
           if (isFirst) {
             unfinishedFirstReads.countDown();
@@ -310,37 +343,18 @@ public final class OutputConsumer implements AutoCloseable {
         });
   }
 
-  /** Returns {@code page} or, if the buffer is full, an empty page that keeps the cursor. */
-  private OutputPage admitPage(OutputPage page) {
-    if (!page.outputs().isEmpty() && bufferedBytes.get() > Math.max(options.bufferBytes(), 0)) {
-      long cursor = page.startCursor();
-      return new OutputPage(List.of(), cursor, page.lastSequence(), cursor, page.checkedPosition());
+  /** Replaces a page that the budget refuses with an empty one that keeps the cursor. */
+  private Read admitPage(int index, long startedAtMillis, OutputPage page, long reservedBytes) {
+    if (account.tryAdmit(page, reservedBytes)) {
+      return new Read(index, startedAtMillis, CompletableFuture.completedFuture(page), 0);
     }
-    bufferedBytes.addAndGet(estimateBytes(page));
-    return page;
-  }
-
-  private static long estimateBytes(OutputPage page) {
-    long sizeBytes = 0;
-    for (Output output : page.outputs()) {
-      sizeBytes += OUTPUT_OVERHEAD_BYTES + output.key().length() + output.payload().length;
-    }
-    return sizeBytes;
-  }
-
-  private long[] getSequences(Cursor cursor) {
-    long[] result = cursor.copySequences();
-    if (cursor.getScope() != scope || result.length != sequences.length) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT, "the cursor belongs to another stream or cluster");
-    }
-    return result;
-  }
-
-  private static int computeScope(Partitioner partitioner, int streamId) {
-    long hash =
-        Partitioner.computeHash(
-            partitioner.hashKey0(), partitioner.hashKey1() ^ streamId, Bytes.EMPTY, 0, 0);
-    return (int) hash & Integer.MAX_VALUE;
+    long cursor = page.startCursor();
+    OutputPage empty =
+        new OutputPage(List.of(), cursor, page.lastSequence(), cursor, page.checkedPosition());
+    return new Read(
+        index,
+        startedAtMillis,
+        CompletableFuture.completedFuture(empty),
+        PageAccount.estimateBytes(page));
   }
 }

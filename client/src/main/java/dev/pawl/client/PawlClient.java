@@ -143,6 +143,11 @@ public final class PawlClient implements AutoCloseable {
     return new OutputConsumer(this, scheduler, options);
   }
 
+  /** Creates a watcher for {@link ConsumerOptions#withWatcher}, which many consumers can share. */
+  public OutputWatcher createWatcher() {
+    return new OutputWatcher(this, scheduler);
+  }
+
   /**
    * Returns the id of the cluster that this client connected to. Requests to a node of any other
    * fail with {@link ErrorCode#CLUSTER_MISMATCH}.

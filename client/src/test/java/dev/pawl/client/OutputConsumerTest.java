@@ -118,7 +118,8 @@ class OutputConsumerTest extends FakeClusterTestBase {
 
   @Test
   void cursorTextKeepsCheckedPositionsAndIsRefusedIfCutShort() {
-    Cursor cursor = new Cursor(7, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
+    Cursor cursor =
+        new Cursor(7, Shard.ALL, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
     String text = cursor.encode();
 
     assertThat(Cursor.parse(text)).isEqualTo(cursor);

@@ -4,6 +4,7 @@ import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.client.Shard;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
@@ -42,7 +43,12 @@ final class KafkaSink {
   private static final Duration TRANSACTION_POLL_TIMEOUT = Duration.ofMillis(2);
 
   record Options(
-      String name, String topic, int streamId, String subscription, Set<String> acceptedLosses) {
+      String name,
+      String topic,
+      int streamId,
+      String subscription,
+      Shard shard,
+      Set<String> acceptedLosses) {
     String getTransactionalId() {
       return "pawl-sink-" + name;
     }
@@ -96,9 +102,14 @@ final class KafkaSink {
       ConsumerOptions consumerOptions =
           ConsumerOptions.of(options.streamId())
               .withSubscription(options.subscription())
+              .withShard(options.shard())
               .withCursor(committedCursor);
       try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
         copyWhileVerified(consumer, isStopping);
+        if (committedCursor != null && isStopping.getAsBoolean()) {
+          // A sink under another name, as after a change of the shards, then repeats no output.
+          PawlClient.await(consumer.commitAsync(committedCursor));
+        }
       } catch (PawlException e) {
         throw e.getCode() == ErrorCode.CURSOR_EXPIRED ? addRemedy(e) : e;
       }

@@ -1,6 +1,7 @@
 package dev.pawl.connectors;
 
 import dev.pawl.client.PawlClient;
+import dev.pawl.client.Shard;
 import dev.pawl.protocol.PartitionRequest;
 import java.util.HashSet;
 import java.util.Set;
@@ -34,6 +35,12 @@ final class SinkCommand extends ConnectorRunner {
   private String subscription = "default";
 
   @Option(
+      names = "--shard",
+      paramLabel = "INDEX/COUNT",
+      description = "Writes one of COUNT disjoint parts, from 0. Each needs its own --name.")
+  private String shard = Shard.ALL.toString();
+
+  @Option(
       names = "--accept-data-loss",
       paramLabel = "PARTITION:OFFSET",
       split = ",",
@@ -43,7 +50,8 @@ final class SinkCommand extends ConnectorRunner {
   @Override
   void runConnector(PawlClient client, KafkaCluster kafka) {
     KafkaSink.Options options =
-        new KafkaSink.Options(name, topic, findStreamId(client), subscription, acceptedLosses);
+        new KafkaSink.Options(
+            name, topic, findStreamId(client), subscription, Shard.parse(shard), acceptedLosses);
     KafkaSink.run(client, kafka, options, this::isStopping);
   }
 

@@ -185,6 +185,29 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long startCursor,
       long checkedPosition) {}
 
+  /**
+   * Waits up to {@code waitMillis} for an output after {@code cursor}, and tells which streams have
+   * one. With {@link #STORED_CURSOR}, it returns the cursor of the newest output at once.
+   */
+  @Operation(roles = READ, isClusterWide = true, effect = NONE)
+  record WatchOutputs(long cursor, int waitMillis) implements PartitionRequest<OutputActivity> {}
+
+  /** With {@code coversAllStreams}, any stream may have outputs up to {@code nextCursor}. */
+  record OutputActivity(List<Integer> streamIds, boolean coversAllStreams, long nextCursor) {}
+
+  /**
+   * Measures a page of the outputs that a subscription has not committed.
+   *
+   * @param cursor from the previous page, or {@link #STORED_CURSOR} for the first
+   */
+  @Operation(roles = READ, effect = NONE)
+  record MeasureLag(int streamId, String subscription, long cursor)
+      implements PartitionRequest<LagPage> {}
+
+  /** The cursors are those of an {@link OutputPage}. */
+  record LagPage(
+      int outputCount, long sizeBytes, long oldestAgeMillis, long nextCursor, long lastSequence) {}
+
   /** Measures the outputs that no other subscription retains, so that a deletion discards them. */
   @Operation(roles = READ, effect = NONE)
   record GetSoleBacklog(int streamId, String subscription)

@@ -9,8 +9,10 @@ import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.OutputActivity;
 import dev.pawl.protocol.PartitionRequest.OutputPage;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
@@ -24,11 +26,14 @@ import org.agrona.collections.Int2ObjectHashMap;
  * its cursors: the cursor is checked again at the moment at which the page's entries are chosen.
  */
 final class OutputReads {
-  private record Poll(Call call, ReadOutputs request, long deadlineNanos) {}
+  private record Poll(Runnable answer, long deadlineNanos) {}
 
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_COUNT = 2048;
   private static final int MAX_WAIT_MILLIS = 30_000;
+
+  /** A watch that is further behind reports all streams, instead of scanning the outputs. */
+  private static final int MAX_WATCHED_COUNT = 65_536;
 
   /** Polls expire on a coarse grid, so that many of them cost one wake-up of the loop. */
   private static final long EXPIRY_GRID_NANOS = 100_000_000;
@@ -53,15 +58,53 @@ final class OutputReads {
     long cursor = resolveCursor(request);
     if (isLinearizable(request) || retained.mayHaveOutputsAfter(request.streamId(), cursor)) {
       answer(call, request, cursor);
+    } else {
+      addPoll(request.streamId(), request.waitMillis(), () -> answer(call, request, cursor));
+    }
+  }
+
+  void watchOutputs(Call call, WatchOutputs request) {
+    long cursor = request.cursor();
+    if (cursor == PartitionRequest.STORED_CURSOR) {
+      call.replyAfterConfirmation(new OutputActivity(List.of(), true, retained.getLastSequence()));
       return;
     }
-    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS));
+    subscriptions.checkCursor(cursor);
+    if (cursor < retained.getLastSequence()) {
+      answerWatch(call, cursor);
+    } else {
+      addPoll(PartitionRequest.ALL_STREAMS, request.waitMillis(), () -> answerWatch(call, cursor));
+    }
+  }
+
+  private void answerWatch(Call call, long cursor) {
+    long lastSequence = retained.getLastSequence();
+    if (lastSequence - cursor > MAX_WATCHED_COUNT) {
+      call.replyAfterCommit(new OutputActivity(List.of(), true, lastSequence));
+      return;
+    }
+    retained.findStreamsWithOutputs(
+        cursor,
+        lastSequence,
+        streamIds -> {
+          // A reader must also learn that it has missed outputs.
+          if (getLastTrimmedSequence(PartitionRequest.ALL_STREAMS) > cursor) {
+            state.getStreams().list().stream()
+                .filter(stream -> stream.getLastTrimmedSequence() > cursor)
+                .forEach(stream -> streamIds.add(stream.getId()));
+          }
+          call.replyAfterCommit(new OutputActivity(List.copyOf(streamIds), false, lastSequence));
+        });
+  }
+
+  private void addPoll(int streamId, int waitMillis, Runnable answer) {
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(waitMillis, MAX_WAIT_MILLIS));
     long deadlineNanos =
         Math.ceilDiv(leader.loop().scheduler().getNowNanos() + waitNanos, EXPIRY_GRID_NANOS)
             * EXPIRY_GRID_NANOS;
     pollsByStreamId
-        .computeIfAbsent(request.streamId(), (int _) -> new ArrayList<>())
-        .add(new Poll(call, request, deadlineNanos));
+        .computeIfAbsent(streamId, (int _) -> new ArrayList<>())
+        .add(new Poll(answer, deadlineNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
@@ -198,7 +241,7 @@ final class OutputReads {
   }
 
   private void answerPoll(Poll poll) {
-    answer(poll.call(), poll.request(), poll.request().cursor());
+    poll.answer().run();
   }
 
   void expirePolls() {

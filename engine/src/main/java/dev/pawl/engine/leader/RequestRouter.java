@@ -21,11 +21,13 @@ import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
+import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
@@ -126,9 +128,14 @@ final class RequestRouter {
         authorizeScope(call, request.streamId());
         outputs.readOutputs(call, request);
       }
+      case WatchOutputs request -> outputs.watchOutputs(call, request);
       case CommitCursor request -> {
         authorizeScope(call, request.streamId());
         subscriptions.commitCursor(call, request);
+      }
+      case MeasureLag request -> {
+        authorizeScope(call, request.streamId());
+        subscriptions.measureLag(call, request);
       }
       case GetSoleBacklog request -> {
         authorizeScope(call, request.streamId());

@@ -10,6 +10,8 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
+import dev.pawl.protocol.PartitionRequest.LagPage;
+import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.SoleBacklog;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
@@ -23,6 +25,8 @@ import org.agrona.collections.IntHashSet;
 final class Subscriptions {
   /** Streams whose outputs are being dropped, and what to do once they are. */
   private record Trim(IntHashSet streamIds, Runnable onDone) {}
+
+  private static final int LAG_PAGE_COUNT = 4096;
 
   private final LeaderContext leader;
   private final Streams streams;
@@ -74,6 +78,31 @@ final class Subscriptions {
       }
     }
     call.replyAfterConfirmation(new SoleBacklog(backlogBytes));
+  }
+
+  void measureLag(Call call, MeasureLag request) {
+    long cursor =
+        Math.max(request.cursor(), getStoredCursor(request.streamId(), request.subscription()));
+    checkCursor(cursor);
+    retained.listOutputs(
+        request.streamId(),
+        cursor,
+        LAG_PAGE_COUNT,
+        page ->
+            retained.readOutputs(
+                page.entries().stream().limit(1).toList(),
+                oldest -> {
+                  long nowMillis = leader.loop().clock().getEpochMillis();
+                  call.replyAfterConfirmation(
+                      new LagPage(
+                          page.entries().size(),
+                          page.getSizeBytes(),
+                          oldest.isEmpty()
+                              ? 0
+                              : Math.max(0, nowMillis - oldest.getFirst().timeMillis()),
+                          page.throughSequence(),
+                          retained.getLastSequence()));
+                }));
   }
 
   /** Returns a subscription's committed cursor, or throws {@link ErrorCode#NOT_FOUND}. */

@@ -1,7 +1,5 @@
 package dev.pawl.server.config;
 
-import static dev.pawl.server.config.Resources.MIB;
-
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Pool;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.List;
  * @param catalogCalls those among them that wait for the catalog, which one thread serves
  * @param replies replies that are being built, or that their client has not read
  * @param modules the binaries and compiled code of all versions
+ * @param httpOutputs outputs that event streams have read and not yet written
  */
 public record Pools(
     Pool connections,
@@ -24,8 +23,9 @@ public record Pools(
     Pool modules,
     Pool httpRequests,
     Pool httpBodies,
-    Pool httpStreams) {
-  public static final int MAX_HTTP_REQUESTS = 1536;
+    Pool httpStreams,
+    Pool httpOutputs) {
+  public static final int MIN_HTTP_REQUESTS = 1536;
   public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
 
   private static final int MAX_CATALOG_CALLS = 256;
@@ -33,13 +33,16 @@ public record Pools(
   /** A connection's TLS buffers, and one read from its socket. */
   private static final long CONNECTION_BYTES = 128 << 10;
 
-  /** An event stream's full buffer, as much that it is writing, and one encoded output. */
-  private static final long HTTP_STREAM_BYTES = 8 * MIB;
+  /** An event stream's positions, requests and socket buffers, while it holds no output. */
+  private static final long HTTP_STREAM_BYTES = 64 << 10;
+
+  private static final int MAX_HTTP_STREAMS = 8192;
 
   /** Two of the largest request fit, so that one tenant cannot hold a whole pool. */
   private static final long MIN_BYTES = 3L * Limits.MAX_CLIENT_FRAME_BYTES;
 
   public static Pools divideHeap(long heapBytes) {
+    long streamCount = Math.clamp(heapBytes / 8 / HTTP_STREAM_BYTES, 1, MAX_HTTP_STREAMS);
     return new Pools(
         new Pool("connections", Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024)),
         new Pool("frame_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
@@ -47,12 +50,11 @@ public record Pools(
         new Pool("catalog_calls", MAX_CATALOG_CALLS),
         new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("module_bytes", heapBytes / 4),
-        new Pool("http_requests", MAX_HTTP_REQUESTS),
-        new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
         // A tenant with its share of streams has requests left for sends and commits.
-        new Pool(
-            "http_streams",
-            Math.clamp(heapBytes / 4 / HTTP_STREAM_BYTES, 1, MAX_HTTP_REQUESTS * 2 / 3)));
+        new Pool("http_requests", Math.max(streamCount * 3 / 2, MIN_HTTP_REQUESTS)),
+        new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
+        new Pool("http_streams", streamCount),
+        new Pool("http_output_bytes", Math.max(heapBytes / 8, MIN_BYTES)));
   }
 
   public List<Pool> toList() {
@@ -65,6 +67,7 @@ public record Pools(
         modules,
         httpRequests,
         httpBodies,
-        httpStreams);
+        httpStreams,
+        httpOutputs);
   }
 }

@@ -11,8 +11,8 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
+import dev.pawl.server.config.Pools;
 import dev.pawl.server.console.ConsoleFile;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.core.Node;
@@ -40,6 +40,7 @@ final class Api {
   private static final String STREAM = TENANT + "/streams/{stream}";
   private static final String DEAD_LETTER = STREAM + "/dead-letters/{id}";
   private static final String NODE = "/v1/nodes/{id}";
+  private static final String SUBSCRIPTION = "/subscriptions/{subscription}";
   private static final String MODULE = STREAM + "/modules/{module}";
   private static final String INSTANCE = MODULE + "/instances/{key}";
 
@@ -59,11 +60,12 @@ final class Api {
   private final Metrics metrics;
   private final List<Route> routes;
 
-  Api(Node node, GatewayClient gateway, ReplicaSampler sampler, Metrics metrics, Pool streams) {
+  Api(Node node, GatewayClient gateway, ReplicaSampler sampler, Metrics metrics, Pools pools) {
     this.node = node;
     this.gateway = gateway;
     this.sampler = sampler;
     this.metrics = metrics;
+    OutputEndpoints outputs = new OutputEndpoints(pools);
     routes =
         List.of(
             Route.of("POST", "/v1/messages", bindClient(SendEndpoint::sendToStreams))
@@ -79,13 +81,55 @@ final class Api {
             Route.of(
                 "GET",
                 STREAM + "/outputs",
-                bindClient(new OutputEndpoints(streams)::streamOutputs),
+                bindClient(outputs::streamOutputs),
                 "subscription",
+                "shard",
                 "follow"),
             Route.of(
+                "GET",
+                "/v1/outputs",
+                bindClient(outputs::streamOutputs),
+                "subscription",
+                "shard",
+                "follow"),
+            Route.of(
+                "GET", "/v1/subscriptions", bindClient(SubscriptionEndpoints::listSubscriptions)),
+            Route.of(
+                "GET",
+                STREAM + "/subscriptions",
+                bindClient(SubscriptionEndpoints::listSubscriptions)),
+            Route.of(
                     "PUT",
-                    STREAM + "/subscriptions/{subscription}/cursor",
-                    bindClient(OutputEndpoints::commitCursor))
+                    "/v1" + SUBSCRIPTION,
+                    bindClient(SubscriptionEndpoints::createSubscription),
+                    "replace_default")
+                .allowRepeat(),
+            Route.of(
+                    "PUT",
+                    STREAM + SUBSCRIPTION,
+                    bindClient(SubscriptionEndpoints::createSubscription),
+                    "replace_default")
+                .allowRepeat(),
+            Route.of(
+                "DELETE",
+                "/v1" + SUBSCRIPTION,
+                bindClient(SubscriptionEndpoints::deleteSubscription),
+                "discard_unread"),
+            Route.of(
+                "DELETE",
+                STREAM + SUBSCRIPTION,
+                bindClient(SubscriptionEndpoints::deleteSubscription),
+                "discard_unread"),
+            Route.of(
+                    "PUT",
+                    "/v1" + SUBSCRIPTION + "/cursor",
+                    bindClient(SubscriptionEndpoints::commitCursor))
+                .withInputs(BODY)
+                .allowRepeat(),
+            Route.of(
+                    "PUT",
+                    STREAM + SUBSCRIPTION + "/cursor",
+                    bindClient(SubscriptionEndpoints::commitCursor))
                 .withInputs(BODY)
                 .allowRepeat(),
             Route.of(

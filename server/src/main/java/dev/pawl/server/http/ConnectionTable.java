@@ -3,7 +3,6 @@ package dev.pawl.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Pool;
-import dev.pawl.server.config.Pools;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,8 +19,8 @@ import java.util.SequencedSet;
  * connection beyond the limit replaces the longest idle one of the owner that has the most.
  */
 final class ConnectionTable {
-  /** Above the limit on requests, so that a full table always has idle connections. */
-  static final int MAX_CONNECTIONS = Pools.MAX_HTTP_REQUESTS + 512;
+  /** Connections beyond the limit on requests, so that a full table always has idle connections. */
+  static final int SPARE_CONNECTIONS = 512;
 
   private static final int ANONYMOUS = -1;
 
@@ -34,7 +33,7 @@ final class ConnectionTable {
   }
 
   synchronized void add(HttpConnection connection) {
-    if (ownerIds.size() == MAX_CONNECTIONS) {
+    if (ownerIds.size() == requests.getCapacity() + SPARE_CONNECTIONS) {
       HttpConnection evicted =
           Collections.max(idleByOwnerId.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();

@@ -1,6 +1,7 @@
 package dev.pawl.server.http;
 
 import dev.pawl.client.ClientOptions;
+import dev.pawl.client.OutputWatcher;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayClient {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
-  record Connected(PawlClient client, Producer producer) {}
+  record Connected(PawlClient client, Producer producer, OutputWatcher watcher) {}
 
   private final ClientOptions options;
   private final LongSupplier clusterId;
@@ -70,6 +71,7 @@ final class GatewayClient {
         client.createProducer(
             ProducerOptions.DEFAULT
                 .withDeliveryTimeout(REQUEST_TIMEOUT)
-                .withBufferBytes(bufferBytes)));
+                .withBufferBytes(bufferBytes)),
+        client.createWatcher());
   }
 }

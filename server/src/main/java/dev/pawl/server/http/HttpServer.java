@@ -46,7 +46,7 @@ public final class HttpServer {
             new GatewayClient(config, node::getClusterId, bodyBytes),
             sampler,
             new Metrics(node, loops.size(), sampler, storage, pools),
-            pools.httpStreams());
+            pools);
   }
 
   /**

@@ -7,16 +7,19 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Cursor;
 import dev.pawl.client.OutputConsumer;
-import dev.pawl.client.PawlClient;
+import dev.pawl.client.PageBudget;
+import dev.pawl.client.Shard;
 import dev.pawl.protocol.Output;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.Pools;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Streams outputs as server-sent events, whose ids are cursors, and commits such cursors. */
+/** Streams outputs as server-sent events, whose ids are cursors. */
 final class OutputEndpoints {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -26,56 +29,66 @@ final class OutputEndpoints {
 
   private static final long BUFFER_BYTES = 2 << 20;
 
-  private final Pool streams;
+  /** An output exists as a page, and twice in its encoded form. */
+  private static final int COPY_COUNT = 4;
 
-  OutputEndpoints(Pool streams) {
-    this.streams = streams;
+  /** Charges a stream's pages to its tenant. */
+  private record PooledBudget(Pool pool, int tenantId) implements PageBudget {
+    @Override
+    public boolean tryAcquire(long heldBytes, long pageBytes) {
+      return heldBytes <= BUFFER_BYTES && pool.tryAcquire(tenantId, COPY_COUNT * pageBytes);
+    }
+
+    @Override
+    public void release(long sizeBytes) {
+      pool.release(tenantId, COPY_COUNT * sizeBytes);
+    }
+  }
+
+  private final Pools pools;
+
+  OutputEndpoints(Pools pools) {
+    this.pools = pools;
   }
 
   void streamOutputs(Exchange exchange, TokenClient client) throws IOException {
+    int streamId = SubscriptionEndpoints.findScope(exchange, client);
     String lastEventId = exchange.findHeader("Last-Event-ID");
+    String shard = exchange.findQueryParameter("shard");
+    int tenantId = exchange.getPrincipal().tenantId();
     ConsumerOptions options =
-        ConsumerOptions.of(client.findStreamId(exchange))
+        ConsumerOptions.of(streamId)
             .withSubscription(exchange.findQueryParameter("subscription"))
             .withCursor(
                 lastEventId == null || lastEventId.isEmpty() ? null : Cursor.parse(lastEventId))
-            .withBufferBytes(BUFFER_BYTES)
+            .withShard(shard == null ? Shard.ALL : Shard.parse(shard))
+            .withBudget(new PooledBudget(pools.httpOutputs(), tenantId))
+            .withWatcher(client.getWatcher())
             .withStopAtEnd(!exchange.getBooleanParameter("follow", true));
-    int tenantId = exchange.getPrincipal().tenantId();
-    streams.acquire(tenantId, 1);
+    pools.httpStreams().acquire(tenantId, 1);
     try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
       // The response starts after this, so that a refused read gets its own status.
       consumer.checkStart();
       long keepaliveAtNanos = System.nanoTime();
       while (!consumer.isAtEnd() && exchange.isConnected()) {
-        Cursor cursor = consumer.getCursor();
-        writeOutputs(exchange, cursor, consumer.poll(POLL_TIMEOUT));
         if (System.nanoTime() - keepaliveAtNanos >= 0) {
           exchange.writeEvents(": keepalive\n\n");
           keepaliveAtNanos = System.nanoTime() + KEEPALIVE_INTERVAL_NANOS;
         }
+        Cursor cursor = consumer.getCursor();
+        writeOutputs(
+            exchange,
+            cursor,
+            consumer.poll(POLL_TIMEOUT),
+            streamId == PartitionRequest.ALL_STREAMS);
       }
     } finally {
-      streams.release(tenantId, 1);
+      pools.httpStreams().release(tenantId, 1);
     }
   }
 
-  static void commitCursor(Exchange exchange, TokenClient client) throws IOException {
-    int streamId = client.findStreamId(exchange);
-    Cursor cursor = Cursor.parse(new String(exchange.readBody(), UTF_8).strip());
-    ConsumerOptions options =
-        ConsumerOptions.of(streamId)
-            .withSubscription(exchange.getPathParameter("subscription"))
-            .withCursor(cursor)
-            .withBufferBytes(0)
-            .withStopAtEnd(true);
-    try (OutputConsumer consumer = client.getClient().createConsumer(options)) {
-      PawlClient.await(consumer.commitAsync(cursor));
-    }
-    exchange.respond(Responses.createEmpty());
-  }
-
-  private static void writeOutputs(Exchange exchange, Cursor start, List<Output> outputs)
+  private static void writeOutputs(
+      Exchange exchange, Cursor start, List<Output> outputs, boolean namesStream)
       throws IOException {
     ByteArrayOutputStream events = new ByteArrayOutputStream();
     try (JsonGenerator json = JSON.createGenerator(events).setRootValueSeparator(null)) {
@@ -87,7 +100,7 @@ final class OutputEndpoints {
         }
         cursor = cursor.advance(output);
         events.writeBytes(("id: " + cursor.encode() + "\ndata: ").getBytes(UTF_8));
-        writeOutput(json, output);
+        writeOutput(json, output, namesStream);
         events.writeBytes(EVENT_END);
       }
     }
@@ -96,10 +109,15 @@ final class OutputEndpoints {
     }
   }
 
-  private static void writeOutput(JsonGenerator json, Output output) throws IOException {
+  private static void writeOutput(JsonGenerator json, Output output, boolean namesStream)
+      throws IOException {
     json.writeStartObject();
     json.writeStringField("id", output.getId());
     json.writeNumberField("time_millis", output.timeMillis());
+    if (namesStream) {
+      json.writeStringField("tenant", output.tenant());
+      json.writeStringField("stream", output.stream());
+    }
     json.writeStringField("module", output.module());
     json.writeStringField("key", output.key());
     json.writeNumberField("generation", output.generation());

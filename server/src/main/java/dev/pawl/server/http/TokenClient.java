@@ -1,6 +1,7 @@
 package dev.pawl.server.http;
 
 import dev.pawl.client.Delegation;
+import dev.pawl.client.OutputWatcher;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.protocol.ErrorCode;
@@ -40,6 +41,10 @@ final class TokenClient implements Delegation {
   PawlClient getClient() {
     PawlClient client = gateway.getConnected().client();
     return isOperator() ? client : client.delegate(this);
+  }
+
+  OutputWatcher getWatcher() {
+    return gateway.getConnected().watcher();
   }
 
   /** Returns a producer for batches, to streams whose ids are from {@link #findSendStreamId}. */

@@ -1,5 +1,7 @@
 package dev.pawl.server.rendering;
 
+import dev.pawl.client.Admin.SubscriptionStatus;
+import dev.pawl.client.SubscriptionLag;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
@@ -30,6 +32,15 @@ public final class Rows {
         .add("tenant", token.tenant())
         .add("role", token.role().name().toLowerCase(Locale.ROOT))
         .addTime("created_at", token.createdAtMillis());
+  }
+
+  public static Row describeSubscription(SubscriptionStatus status) {
+    SubscriptionLag lag = status.lag();
+    return new Row()
+        .add("name", status.name())
+        .add("pending_count", lag == null ? null : lag.pendingCount())
+        .add("pending_bytes", lag == null ? null : lag.pendingBytes())
+        .add("oldest_pending_age_millis", lag == null ? null : lag.oldestPendingAgeMillis());
   }
 
   public static Row describeVersion(ModuleDefinition.Version version) {

@@ -48,13 +48,48 @@ paths:
     get:
       operationId: streamOutputs
       x-commands: [outputs]
-      summary: Streams outputs. An event has a cursor as its id and an Output as its data; a failure ends the stream with an event named problem.
+      summary: Streams the outputs of one stream. An event has a cursor as its id and an Output as its data; a failure ends the stream with an event named problem.
       parameters:
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: "Resumes after this event." }
         - { name: subscription, in: query, schema: { type: string }, description: "Starts at this subscription's cursor, instead of at the oldest retained output." }
+        - { name: shard, in: query, schema: { type: string, example: 0/2 }, description: "INDEX/COUNT. Reads one of COUNT disjoint parts, from 0. Each key is in one part." }
         - { name: follow, in: query, schema: { type: boolean, default: true }, description: "If false, the stream ends after the existing outputs." }
       responses:
         "200": { description: Success, content: { text/event-stream: { schema: { type: string, x-event-data: { $ref: "#/components/schemas/Output" } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/subscriptions:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listSubscriptions
+      x-commands: [subscription list]
+      summary: Lists the subscriptions to one stream.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SubscriptionList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: subscription, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: createSubscription
+      x-commands: [subscription create]
+      summary: Creates a subscription to one stream at the oldest retained output, unless it exists.
+      parameters:
+        - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the subscriptions named default in its scope, so that they retain nothing." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteSubscription
+      x-commands: [subscription delete]
+      summary: Deletes a subscription, and releases its outputs.
+      parameters:
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Deletes it even if no other subscription retains its uncommitted outputs." }
+      responses:
+        "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/subscriptions/{subscription}/cursor:
     parameters:
@@ -63,7 +98,58 @@ paths:
       - { name: subscription, in: path, required: true, schema: { type: string } }
     put:
       operationId: commitCursor
-      summary: Declares that all outputs up to the event id in the body are processed. It needs the role consume or admin.
+      summary: Declares that the outputs of an event's shard are processed, up to the event id in the body. It needs the role consume or admin.
+      requestBody:
+        required: true
+        content:
+          text/plain: { schema: { type: string } }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/outputs:
+    get:
+      operationId: streamClusterOutputs
+      summary: Streams the outputs of all tenants. An event has a cursor as its id and an Output as its data; a failure ends the stream with an event named problem.
+      parameters:
+        - { name: Last-Event-ID, in: header, schema: { type: string }, description: "Resumes after this event." }
+        - { name: subscription, in: query, schema: { type: string }, description: "Starts at this subscription's cursor, instead of at the oldest retained output." }
+        - { name: shard, in: query, schema: { type: string, example: 0/2 }, description: "INDEX/COUNT. Reads one of COUNT disjoint parts, from 0. Each key is in one part." }
+        - { name: follow, in: query, schema: { type: boolean, default: true }, description: "If false, the stream ends after the existing outputs." }
+      responses:
+        "200": { description: Success, content: { text/event-stream: { schema: { type: string, x-event-data: { $ref: "#/components/schemas/Output" } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/subscriptions:
+    get:
+      operationId: listClusterSubscriptions
+      summary: Lists the subscriptions to all tenants.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SubscriptionList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/subscriptions/{subscription}:
+    parameters:
+      - { name: subscription, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: createClusterSubscription
+      summary: Creates a subscription to all tenants at the oldest retained output, unless it exists.
+      parameters:
+        - { name: replace_default, in: query, schema: { type: boolean, default: false }, description: "Deletes the subscriptions named default in its scope, so that they retain nothing." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteClusterSubscription
+      summary: Deletes a subscription, and releases its outputs.
+      parameters:
+        - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Deletes it even if no other subscription retains its uncommitted outputs." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/subscriptions/{subscription}/cursor:
+    parameters:
+      - { name: subscription, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: commitClusterCursor
+      summary: Declares that the outputs of an event's shard are processed, up to the event id in the body. It needs the role consume or admin.
       requestBody:
         required: true
         content:
@@ -583,10 +669,27 @@ components:
       properties:
         id: { type: string }
         time_millis: { type: integer, format: int64 }
+        tenant: { type: string, description: "Only in the outputs of all tenants, as is stream." }
+        stream: { type: string }
         module: { type: string }
         key: { type: string }
         generation: { type: integer, format: int64 }
         payload_base64: { type: string, contentEncoding: base64 }
+    SubscriptionList:
+      type: object
+      required: [subscriptions]
+      properties:
+        subscriptions:
+          type: array
+          items:
+            type: object
+            description: The figures cover the uncommitted outputs, and are null while a partition does not answer.
+            required: [name, pending_count, pending_bytes, oldest_pending_age_millis]
+            properties:
+              name: { type: string }
+              pending_count: { type: [integer, "null"], format: int64 }
+              pending_bytes: { type: [integer, "null"], format: int64 }
+              oldest_pending_age_millis: { type: [integer, "null"], format: int64 }
     Instance:
       type: object
       required: [key, generation, module_version, timers, state_base64]

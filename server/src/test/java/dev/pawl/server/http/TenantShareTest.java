@@ -34,7 +34,9 @@ class TenantShareTest extends HttpTestBase {
     Socket keptAlive = connect(caller);
     assertThat(sendHead(keptAlive, caller, "GET", "/modules/echo", "")).isEqualTo(200);
     Socket oldest = connect(caller);
-    for (int count = 0; count < ConnectionTable.MAX_CONNECTIONS + 100; count++) {
+    for (int count = 0;
+        count < Pools.MIN_HTTP_REQUESTS + ConnectionTable.SPARE_CONNECTIONS + 100;
+        count++) {
       connect(caller);
     }
     assertThat(sendHead(connect(caller), caller, "GET", "/modules/echo", "")).isEqualTo(200);
@@ -52,7 +54,7 @@ class TenantShareTest extends HttpTestBase {
       count++;
     }
     assertThat(status).isEqualTo(TOO_MANY_REQUESTS);
-    assertThat(count).isBetween(1, Pools.MAX_HTTP_REQUESTS / 2);
+    assertThat(count).isBetween(1, Pools.MIN_HTTP_REQUESTS / 2);
     other.callSuccessfully("POST", "/messages", MESSAGE);
 
     closeSockets();

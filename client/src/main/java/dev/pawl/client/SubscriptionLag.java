@@ -1,0 +1,54 @@
+package dev.pawl.client;
+
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.LagPage;
+import dev.pawl.protocol.PartitionRequest.MeasureLag;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The outputs that a subscription has not committed.
+ *
+ * @param pendingBytes their size, as the quota on the backlog counts it
+ * @param oldestPendingAgeMillis the time since the oldest was emitted, or 0 if there is none
+ */
+public record SubscriptionLag(long pendingCount, long pendingBytes, long oldestPendingAgeMillis) {
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+
+  static CompletableFuture<SubscriptionLag> measure(PawlClient client, int streamId, String name) {
+    MeasureLag request = new MeasureLag(streamId, name, PartitionRequest.STORED_CURSOR);
+    return PawlClient.collectResults(
+            IntStream.rangeClosed(1, client.getRouting().partitioner().partitionCount())
+                .mapToObj(partition -> measurePartition(client, partition, request, Long.MAX_VALUE))
+                .toList())
+        .thenApply(lags -> lags.stream().reduce(SubscriptionLag::add).orElseThrow());
+  }
+
+  /** It ends at the output that was newest at the first page, even if others keep arriving. */
+  private static CompletableFuture<SubscriptionLag> measurePartition(
+      PawlClient client, int partition, MeasureLag request, long endSequence) {
+    return client
+        .call(partition, request, PAGE_TIMEOUT)
+        .thenCompose(
+            page -> {
+              long end = Math.min(endSequence, page.lastSequence());
+              MeasureLag next =
+                  new MeasureLag(request.streamId(), request.subscription(), page.nextCursor());
+              return page.nextCursor() >= end
+                  ? CompletableFuture.completedFuture(of(page))
+                  : measurePartition(client, partition, next, end).thenApply(of(page)::add);
+            });
+  }
+
+  private static SubscriptionLag of(LagPage page) {
+    return new SubscriptionLag(page.outputCount(), page.sizeBytes(), page.oldestAgeMillis());
+  }
+
+  private SubscriptionLag add(SubscriptionLag other) {
+    return new SubscriptionLag(
+        pendingCount + other.pendingCount,
+        pendingBytes + other.pendingBytes,
+        Math.max(oldestPendingAgeMillis, other.oldestPendingAgeMillis));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.pawl.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.client.Cursor;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.server.rendering.Row;
+import dev.pawl.server.rendering.Rows;
+import java.io.IOException;
+import java.util.List;
+
+/** Manages and commits the subscriptions of one stream, or those to all tenants. */
+final class SubscriptionEndpoints {
+  private SubscriptionEndpoints() {}
+
+  /** Returns the stream that the path names, or else {@link PartitionRequest#ALL_STREAMS}. */
+  static int findScope(Exchange exchange, TokenClient client) {
+    return exchange.findPathParameter("stream") != null
+        ? client.findStreamId(exchange)
+        : PartitionRequest.ALL_STREAMS;
+  }
+
+  static void listSubscriptions(Exchange exchange, TokenClient client) throws IOException {
+    List<Row> rows =
+        client.getClient().getAdmin().describeSubscriptions(findScope(exchange, client)).stream()
+            .map(Rows::describeSubscription)
+            .toList();
+    exchange.respond(Responses.createJson(new Row().add("subscriptions", rows)));
+  }
+
+  static void createSubscription(Exchange exchange, TokenClient client) throws IOException {
+    boolean replacesDefault = exchange.getBooleanParameter("replace_default", false);
+    client
+        .getClient()
+        .getAdmin()
+        .createSubscription(findScope(exchange, client), getName(exchange), replacesDefault);
+    exchange.respond(Responses.createEmpty());
+  }
+
+  static void deleteSubscription(Exchange exchange, TokenClient client) throws IOException {
+    boolean discardsUnread = exchange.getBooleanParameter("discard_unread", false);
+    client
+        .getClient()
+        .getAdmin()
+        .deleteSubscription(findScope(exchange, client), getName(exchange), discardsUnread);
+    exchange.respond(Responses.createEmpty());
+  }
+
+  static void commitCursor(Exchange exchange, TokenClient client) throws IOException {
+    int streamId = findScope(exchange, client);
+    Cursor cursor = Cursor.parse(new String(exchange.readBody(), UTF_8).strip());
+    client.getClient().getAdmin().commitCursor(streamId, getName(exchange), cursor);
+    exchange.respond(Responses.createEmpty());
+  }
+
+  private static String getName(Exchange exchange) {
+    return exchange.getPathParameter("subscription");
+  }
+}
