@@ -97,7 +97,7 @@ class IntakeTest {
     long older = 5 | Sources.OPEN_ON_DEMAND;
     long newer = 6 | Sources.OPEN_ON_DEMAND;
     assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6)).marks()).isEmpty();
-    assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_EXPIRED");
+    assertThat(send(source, older, 1, "append b")).startsWith("OUT_OF_ORDER");
     assertThat(send(source, older, 0, "append a")).isEqualTo("APPLIED");
     assertThat(send(source, newer, 0, "append a")).startsWith("SOURCE_EXPIRED");
     fixture.restart();

@@ -70,8 +70,11 @@ final class SourceCheck {
     boolean isNamed = Sources.isNamed(message.getSourceId());
     if (mark == SourceMarks.NO_SLOT) {
       if (isNamed) {
+        if ((message.getEpoch() & Sources.OPEN_ON_DEMAND) == 0) {
+          return NOT_OPEN;
+        }
         Failure refusal = opensOnDemand(message) ? quotas.checkNewSource(tenant) : null;
-        return refusal == null ? NOT_OPEN : refusal;
+        return refusal == null ? OUT_OF_ORDER : refusal;
       }
       if (message.getPreviousSequence() != Sources.NO_SEQUENCE) {
         return OUT_OF_ORDER;
