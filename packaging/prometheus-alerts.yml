@@ -57,4 +57,4 @@ groups:
         labels:
           severity: warning
         annotations:
-          description: "{{ $labels.instance }} keeps refusing messages. pawl_tenant_messages_refused_total identifies the tenants; check their quotas."
+          description: "{{ $labels.instance }} keeps refusing messages. pawl_tenant_messages_refused_total identifies the tenants, and pawl_refusals_total the reasons."

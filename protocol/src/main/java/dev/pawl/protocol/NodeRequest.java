@@ -7,6 +7,7 @@ import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request that any node answers by itself, from its copy of the catalog. */
 public sealed interface NodeRequest<R extends Record> extends Request<R> {
@@ -93,7 +94,13 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   record Traffic(long monotonicNanos, List<TenantTraffic> tenants, List<Long> ackLatencyCounts) {}
 
   record TenantTraffic(
-      int id, String name, long appliedCount, long refusedCount, long trapCount, long fuel) {}
+      int id,
+      String name,
+      long appliedCount,
+      long refusedCount,
+      long trapCount,
+      long fuel,
+      @Nullable Failure lastRefusal) {}
 
   /**
    * The operator's override: groups on every running node stop waiting for nodes that are down.

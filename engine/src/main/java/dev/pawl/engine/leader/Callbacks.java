@@ -8,6 +8,7 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.sandbox.Callback;
 import java.util.Arrays;
@@ -41,7 +42,8 @@ final class Callbacks {
 
   /**
    * Takes the steps before an instance can be run or read: it is in memory, it has followed its
-   * module's {@link UpgradePlan}, and its code is compiled. It yields between conversions.
+   * module's {@link UpgradePlan}, and its code is compiled. It yields between conversions, and
+   * omits them if {@link StorageQuotas#checkConversion} fails; no callback may run then.
    */
   Task.Progress prepare(ActiveStream stream, ActiveModule module, Slice key) {
     byte[] instance = instances.find(module.getId(), key);
@@ -64,7 +66,9 @@ final class Callbacks {
       case UpgradePlan.Adopt(int next) ->
           change(RecordType.ADOPT, stream, module, key, instance, next);
       case UpgradePlan.Convert(int next, int previous) -> {
-        if (module.findCode(next) == null) {
+        if (quotas.checkConversion(stream.tenant()) != null) {
+          return awaitCode(module, version);
+        } else if (module.findCode(next) == null) {
           return Task.Progress.BLOCKED;
         }
         run(
@@ -79,6 +83,23 @@ final class Callbacks {
       }
     }
     return prepare(stream, module, key);
+  }
+
+  /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */
+  Task.Progress prepareRequest(ActiveStream stream, ActiveModule module, Slice key) {
+    Task.Progress progress = prepare(stream, module, key);
+    Failure refusal =
+        progress == Task.Progress.DONE ? quotas.checkConversion(stream.tenant()) : null;
+    if (refusal != null) {
+      byte[] instance = getPrepared(module, key);
+      int version = getVersion(module, instance);
+      if (version != module.getCurrentVersion()
+          && module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance))
+              instanceof UpgradePlan.Convert) {
+        throw refusal.toException();
+      }
+    }
+    return progress;
   }
 
   private static Task.Progress awaitCode(ActiveModule module, int version) {

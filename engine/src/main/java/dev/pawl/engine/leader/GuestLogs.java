@@ -9,15 +9,25 @@ import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.LogLines;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.SequencedMap;
 
 /** The last lines that guests logged on this leader. They are not replicated or stored. */
 final class GuestLogs implements CallbackContext.LogSink {
   private static final int MAX_LINES_PER_STREAM = 32;
 
+  /** Beyond this, the stream that has not logged for longest loses its lines. */
+  private static final long MAX_BYTES = 512 << 10;
+
+  private static final int LINE_OVERHEAD_BYTES = 160;
+
   private final LoopServices loop;
-  private final Int2ObjectHashMap<Deque<LogLine>> linesByStreamId = new Int2ObjectHashMap<>();
+
+  /** Ordered by when each stream last logged. */
+  private final SequencedMap<Integer, Deque<LogLine>> linesByStreamId = new LinkedHashMap<>();
+
+  private long sizeBytes;
   private Invocation invocation = new Invocation();
   private int streamId;
   private int moduleId;
@@ -43,10 +53,10 @@ final class GuestLogs implements CallbackContext.LogSink {
     if (!stream.tenant().tryChargeLogLine(loop.scheduler().getNowNanos())) {
       return;
     }
-    Deque<LogLine> lines =
-        linesByStreamId.computeIfAbsent(stream.id(), (int _) -> new ArrayDeque<>());
+    Deque<LogLine> lines = linesByStreamId.computeIfAbsent(stream.id(), _ -> new ArrayDeque<>());
+    linesByStreamId.putLast(stream.id(), lines);
     if (lines.size() == MAX_LINES_PER_STREAM) {
-      lines.removeFirst();
+      release(lines.removeFirst());
     }
     lines.add(
         new LogLine(
@@ -54,6 +64,26 @@ final class GuestLogs implements CallbackContext.LogSink {
             requireNonNull(stream.findModule(moduleId)).getName(),
             invocation.getKey().decodeText(),
             line.decodeText()));
+    sizeBytes += estimateBytes(lines.getLast());
+    while (sizeBytes > MAX_BYTES) {
+      requireNonNull(linesByStreamId.pollFirstEntry()).getValue().forEach(this::release);
+    }
+  }
+
+  void dropRemovedStreams() {
+    for (int id : List.copyOf(linesByStreamId.keySet())) {
+      if (loop.directory().getDefinitions().findStream(id) == null) {
+        requireNonNull(linesByStreamId.remove(id)).forEach(this::release);
+      }
+    }
+  }
+
+  private void release(LogLine line) {
+    sizeBytes -= estimateBytes(line);
+  }
+
+  private static long estimateBytes(LogLine line) {
+    return LINE_OVERHEAD_BYTES + 2L * (line.key().length() + line.text().length());
   }
 
   LogLines listLines(int streamId) {

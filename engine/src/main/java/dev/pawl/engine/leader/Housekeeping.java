@@ -26,6 +26,7 @@ final class Housekeeping {
 
   private final LeaderContext leader;
   private final Subscriptions subscriptions;
+  private final GuestLogs logs;
   private final StreamDirectory directory;
   private final List<AwaitedRevision> awaitedRevisions = new ArrayList<>();
   private final IntArrayList unsweptStreamIds = new IntArrayList();
@@ -33,7 +34,8 @@ final class Housekeeping {
   private long nextCheckNanos;
   private int checksUntilSweep;
 
-  Housekeeping(LeaderContext leader, Subscriptions subscriptions) {
+  Housekeeping(LeaderContext leader, Subscriptions subscriptions, GuestLogs logs) {
+    this.logs = logs;
     this.leader = leader;
     this.subscriptions = subscriptions;
     directory = leader.loop().directory();
@@ -96,6 +98,7 @@ final class Housekeeping {
     sweptRevision = directory.getRevision();
     leader.state().getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
     expireSources();
+    logs.dropRemovedStreams();
   }
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */

@@ -99,7 +99,7 @@ final class InstanceRequests {
         target,
         stream -> {
           ActiveModule module = stream.getModule(moduleName);
-          Task.Progress progress = callbacks.prepare(stream, module, key);
+          Task.Progress progress = callbacks.prepareRequest(stream, module, key);
           if (progress == Task.Progress.DONE) {
             byte[] instance = callbacks.getPrepared(module, key);
             if (!Instances.exists(instance)) {

@@ -298,7 +298,10 @@ final class Intake {
   }
 
   private void reject(Tenant tenant, SendBatch batch, int ordinal, Failure rejection) {
-    tenant.getMetrics().refusals().add(1);
+    leader
+        .loop()
+        .metrics()
+        .recordRejection(tenant.getMetrics(), rejection, scheduler.getNowNanos());
     addOutcome(batch, ordinal, Outcome.REJECTED, rejection);
   }
 

@@ -51,7 +51,7 @@ public final class Leader {
     intake = new Intake(context, callbacks, quotas, forwarder);
     timers = new TimerDispatch(context, timerHold, callbacks, quotas);
     outputs = new OutputReads(context, subscriptions);
-    housekeeping = new Housekeeping(context, subscriptions);
+    housekeeping = new Housekeeping(context, subscriptions, logs);
     requests =
         new RequestRouter(context, callbacks, quotas, logs, subscriptions, outputs, housekeeping);
     long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;

@@ -125,14 +125,25 @@ final class StorageQuotas {
             + " 'pawl tenant quota --source-count'");
   }
 
-  /** Timers go on somewhat past the state quota, because they are how instances expire. */
   boolean areTimersPaused(Tenant tenant) {
+    return areDeadLettersFull(tenant) || areOutboxesBacklogged(tenant) || checkConversion(tenant) != null;
+  }
+
+  /**
+   * Returns why {@code on_upgrade} may not run, or null. Every other callback is then refused or
+   * paused too. Conversions and timers go on somewhat past the state quota, because they are how
+   * states shrink and expire.
+   */
+  @Nullable Failure checkConversion(Tenant tenant) {
     Quotas quotas = tenant.getQuotas();
-    return hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())
-        || areOutboxesBacklogged(tenant)
-        || areDeadLettersFull(tenant)
-        || hasReached(
-            tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2));
+    String advice = ", so the instance's on_upgrade cannot run";
+    if (hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())) {
+      return describeShare("backlog-bytes", quotas.backlogBytes(), advice);
+    }
+    return hasReached(
+            tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2))
+        ? describeShare("state-bytes", quotas.stateBytes(), advice)
+        : null;
   }
 
   /** Failed upgrades may fill half of the dead letters' allowance. */

@@ -175,6 +175,9 @@ final class TimerDispatch {
       Progress progress = callbacks.prepare(stream, module, key);
       if (progress != Progress.DONE) {
         return progress;
+      } else if (quotas.areTimersPaused(stream.tenant())) {
+        // A conversion has reached a quota, and may not have been the instance's last.
+        return Progress.BLOCKED;
       }
       byte[] instance = callbacks.getPrepared(module, key);
       if (Instances.getWakeupMillis(instance) != wakeup.timeMillis()) {

@@ -1,5 +1,7 @@
 package dev.pawl.engine.metrics;
 
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class EngineMetrics {
           5_000_000L);
 
   private final Map<Integer, TenantMetrics> metricsByTenantId = new ConcurrentHashMap<>();
+  private final Map<ErrorCode, Counter> refusalsByCode = new ConcurrentHashMap<>();
   private final List<Counter> ackLatencyCounts =
       Stream.generate(Counter::new).limit(ACK_LATENCY_BOUNDS_MICROS.size() + 1L).toList();
   private final Counter ackLatencySumMicros = new Counter();
@@ -36,6 +39,25 @@ public final class EngineMetrics {
 
   public Map<Integer, TenantMetrics> getMetricsByTenantId() {
     return Collections.unmodifiableMap(metricsByTenantId);
+  }
+
+  /**
+   * Counts a message that was not applied. It is a retry if the client sends it again by itself, or
+   * if it only follows a refused one.
+   */
+  public void recordRejection(TenantMetrics tenant, Failure rejection, long nowNanos) {
+    switch (rejection.code()) {
+      case UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN, OUT_OF_ORDER -> tenant.retries().add(1);
+      default -> {
+        tenant.refusals().add(1);
+        tenant.lastRefusal().setRelease(new TenantMetrics.Refusal(rejection, nowNanos));
+        refusalsByCode.computeIfAbsent(rejection.code(), _ -> new Counter()).add(1);
+      }
+    }
+  }
+
+  public Map<ErrorCode, Counter> getRefusalsByCode() {
+    return Collections.unmodifiableMap(refusalsByCode);
   }
 
   /** Records the time from the arrival of messages on the loop to their acknowledgement. */

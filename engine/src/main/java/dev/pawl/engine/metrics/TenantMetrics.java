@@ -1,9 +1,29 @@
 package dev.pawl.engine.metrics;
 
+import dev.pawl.protocol.Failure;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /** What one event loop has done for one tenant, as a leader. */
 public record TenantMetrics(
-    Counter applied, Counter duplicates, Counter refusals, Counter traps, Counter fuel) {
+    Counter applied,
+    Counter duplicates,
+    Counter refusals,
+    Counter retries,
+    Counter traps,
+    Counter fuel,
+    AtomicReference<@Nullable Refusal> lastRefusal) {
+  /** {@code timeNanos} is from the monotonic clock. */
+  public record Refusal(Failure failure, long timeNanos) {}
+
   TenantMetrics() {
-    this(new Counter(), new Counter(), new Counter(), new Counter(), new Counter());
+    this(
+        new Counter(),
+        new Counter(),
+        new Counter(),
+        new Counter(),
+        new Counter(),
+        new Counter(),
+        new AtomicReference<>());
   }
 }

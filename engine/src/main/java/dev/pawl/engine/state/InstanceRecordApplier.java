@@ -15,6 +15,7 @@ import dev.pawl.sandbox.Callback;
 /** Applies the records that change one instance, and keeps usage and wake-ups in step with it. */
 final class InstanceRecordApplier {
   private static final long HEAD_PAGE = 1;
+  private static final long EVICTION_FLUSH_INTERVAL_MILLIS = 30_000;
 
   private final PartitionState state;
   private final Replica replica;
@@ -23,6 +24,7 @@ final class InstanceRecordApplier {
   private final WireReader effects = new WireReader(Bytes.EMPTY);
   private final EffectCursor effect = new EffectCursor();
   private final Slice key = new Slice();
+  private long nextEvictionFlushMillis;
 
   InstanceRecordApplier(PartitionState state, Replica replica) {
     this.state = state;
@@ -57,7 +59,7 @@ final class InstanceRecordApplier {
       case EVICT -> {
         Instances.setGeneration(markDirty(before, HEAD_PAGE), state.position);
         table.setFlags(slot, InstanceTable.EXPENDABLE);
-        replica.requestFlush();
+        requestEvictionFlush();
       }
       default -> {}
     }
@@ -92,6 +94,14 @@ final class InstanceRecordApplier {
     if (!wasInTable && !Instances.exists(after)) {
       // A stateless callback leaves no row to delete.
       table.remove(slot);
+    }
+  }
+
+  /** An instance leaves memory with a flush, which costs all tenants. Later ones share the next. */
+  private void requestEvictionFlush() {
+    if (state.elapsedMillis >= nextEvictionFlushMillis) {
+      nextEvictionFlushMillis = state.elapsedMillis + EVICTION_FLUSH_INTERVAL_MILLIS;
+      replica.requestFlush();
     }
   }
 

@@ -9,6 +9,7 @@ import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.TenantTraffic;
 import dev.pawl.protocol.NodeRequest.Traffic;
 import dev.pawl.protocol.Principal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -50,7 +51,12 @@ final class TrafficReader {
         sumCounters(metrics, TenantMetrics::applied),
         sumCounters(metrics, TenantMetrics::refusals),
         sumCounters(metrics, TenantMetrics::traps),
-        sumCounters(metrics, TenantMetrics::fuel));
+        sumCounters(metrics, TenantMetrics::fuel),
+        metrics.stream()
+            .flatMap(loop -> Stream.ofNullable(loop.lastRefusal().get()))
+            .max(Comparator.comparingLong(TenantMetrics.Refusal::timeNanos))
+            .map(TenantMetrics.Refusal::failure)
+            .orElse(null));
   }
 
   private List<Long> readAckLatencyCounts() {

@@ -75,7 +75,12 @@ final class ClusterEndpoints {
     body.put("ack_p99_millis", rates.findAckLatencyMillis(0.99));
     ArrayNode tenants = body.putArray("tenants");
     for (Map.Entry<String, Rates> tenant : listBusiestTenants(rates)) {
-      putRates(tenants.addObject().put("name", tenant.getKey()), tenant.getValue());
+      putRates(
+          tenants
+              .addObject()
+              .put("name", tenant.getKey())
+              .put("refusal_reason", rates.findRefusalReason(tenant.getKey())),
+          tenant.getValue());
     }
     exchange.respond(Responses.createJson(body));
   }

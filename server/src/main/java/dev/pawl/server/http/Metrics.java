@@ -5,6 +5,7 @@ import dev.pawl.engine.metrics.Counter;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.metrics.TenantMetrics;
 import dev.pawl.protocol.DurationBuckets;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Pool;
 import dev.pawl.replication.ReplicaEvent;
@@ -61,6 +62,12 @@ final class Metrics {
     writeTenantCounter(
         text, "messages_duplicate", "Retries of applied messages", TenantMetrics::duplicates);
     writeTenantCounter(text, "messages_refused", "Messages refused", TenantMetrics::refusals);
+    writeRefusalReasons(text);
+    writeTenantCounter(
+        text,
+        "messages_retried",
+        "Attempts that were neither applied nor refused",
+        TenantMetrics::retries);
     writeTenantCounter(text, "traps", "Callbacks that trapped", TenantMetrics::traps);
     writeTenantCounter(text, "fuel", "Fuel that callbacks used", TenantMetrics::fuel);
     writeAckLatency(text);
@@ -81,6 +88,18 @@ final class Metrics {
     writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
     writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
     return text.toString();
+  }
+
+  private void writeRefusalReasons(StringBuilder text) {
+    Map<ErrorCode, Long> countsByCode = new TreeMap<>(Map.of(ErrorCode.QUOTA_EXCEEDED, 0L));
+    for (EngineMetrics engine : engines) {
+      engine
+          .getRefusalsByCode()
+          .forEach((code, count) -> countsByCode.merge(code, count.get(), Long::sum));
+    }
+    writeHeader(text, "refusals_total", "counter", "Messages refused, by error code");
+    countsByCode.forEach(
+        (code, count) -> writeValue(text, "refusals_total{reason=\"" + code + "\"}", count));
   }
 
   private void writePools(

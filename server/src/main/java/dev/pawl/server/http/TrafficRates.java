@@ -1,6 +1,7 @@
 package dev.pawl.server.http;
 
 import dev.pawl.engine.metrics.EngineMetrics;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.NodeRequest.TenantTraffic;
 import dev.pawl.protocol.NodeRequest.Traffic;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class TrafficRates {
   private static final List<Long> BOUNDS_MICROS = EngineMetrics.ACK_LATENCY_BOUNDS_MICROS;
 
   private final Map<String, Rates> ratesByTenant = new HashMap<>();
+  private final Map<String, Failure> refusalsByTenant = new HashMap<>();
   private final long[] ackCounts = new long[BOUNDS_MICROS.size() + 1];
 
   /**
@@ -44,6 +46,9 @@ final class TrafficRates {
               getIncrease(start, end, TenantTraffic::trapCount) / seconds,
               getIncrease(start, end, TenantTraffic::fuel) / seconds);
       ratesByTenant.merge(end.name(), rates, Rates::add);
+      if (rates.refused() > 0 && end.lastRefusal() != null) {
+        refusalsByTenant.put(end.name(), end.lastRefusal());
+      }
       total = total.add(rates);
     }
     for (int index = 0; index < after.ackLatencyCounts().size(); index++) {
@@ -51,6 +56,12 @@ final class TrafficRates {
       ackCounts[bucket] += getIncrease(before, after, node -> node.ackLatencyCounts().get(bucket));
     }
     return total;
+  }
+
+  /** Returns the reason for one of a tenant's refusals between the samples, or null. */
+  @Nullable String findRefusalReason(String tenant) {
+    Failure refusal = refusalsByTenant.get(tenant);
+    return refusal == null ? null : refusal.message();
   }
 
   Map<String, Rates> getRatesByTenant() {

@@ -9,6 +9,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.server.config.Pools;
@@ -73,6 +74,8 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private boolean isRetryScheduled;
   private int retryCount;
   private long partialFrameBytes;
+  private long admittedFrameCount;
+  private boolean isFrameCheckScheduled;
   private long unreadReplyBytes;
 
   ClientConnection(Transport transport, Connection connection, Authentication authentication) {
@@ -151,12 +154,47 @@ final class ClientConnection implements ClientSession, Connection.Listener {
     if ((queuedBytes == 0 || queuedBytes + costBytes <= TransportConfig.CLIENT_READ_WINDOW_BYTES)
         && pools.frames().tryAcquire(tenantId, costBytes)) {
       partialFrameBytes = costBytes;
+      admittedFrameCount++;
+      scheduleFrameCheck();
       return true;
     }
     isPaused = true;
     isWaitingForLoops.set(true);
     updateReading();
     return false;
+  }
+
+  private void scheduleFrameCheck() {
+    if (!isFrameCheckScheduled) {
+      isFrameCheckScheduled = true;
+      long frameNumber = admittedFrameCount;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> checkPartialFrame(frameNumber),
+                  transport.getConfig().handshakeTimeoutMillis(),
+                  MILLISECONDS);
+    }
+  }
+
+  /** A slow upload is closed only while it may be keeping the frames of others from being read. */
+  private void checkPartialFrame(long frameNumber) {
+    isFrameCheckScheduled = false;
+    Pool pool = pools.frames();
+    if (partialFrameBytes == 0) {
+      return;
+    } else if (frameNumber == admittedFrameCount
+        && pool.getUsedAmount() > pool.getCapacity() * 3 / 4) {
+      connection.abort(
+          "it has not finished a frame of "
+              + partialFrameBytes
+              + " bytes, while the pool "
+              + pool.getName()
+              + " is nearly full");
+    } else {
+      scheduleFrameCheck();
+    }
   }
 
   @Override

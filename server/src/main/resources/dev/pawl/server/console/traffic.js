@@ -91,6 +91,9 @@ function showTenants(tenants) {
     { title: "Traps", style: "number", render: (tenant) => formatCount(tenant.traps_per_second) },
     { title: "Fuel", style: "number", render: (tenant) => formatCompact(tenant.fuel_per_second) },
   ];
+  if (tenants.some((tenant) => tenant.refusal_reason)) {
+    columns.push({ title: "Reason", render: (tenant) => tenant.refusal_reason ?? "" });
+  }
   replaceContent(
     getElement("tenants"),
     createTable(columns, tenants, "No traffic in the last second."),

@@ -853,6 +853,7 @@ components:
       required: [name]
       properties:
         name: { type: string }
+        refusal_reason: { type: [string, "null"], description: "Why one of its messages was refused, if any was." }
     Traffic:
       type: object
       allOf: [{ $ref: "#/components/schemas/Rates" }]

@@ -38,7 +38,7 @@ class TrafficRatesTest {
       long seconds, long appliedCount, long fastCount, long slowCount) {
     return new Traffic(
         seconds * 1_000_000_000,
-        List.of(new TenantTraffic(1, "acme", appliedCount, 0, 0, 0)),
+        List.of(new TenantTraffic(1, "acme", appliedCount, 0, 0, 0, null)),
         List.of(fastCount, slowCount));
   }
 }

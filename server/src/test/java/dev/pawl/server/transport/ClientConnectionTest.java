@@ -130,6 +130,21 @@ class ClientConnectionTest {
   }
 
   @Test
+  void closesStalledUploadOnlyWhileThePoolIsNearlyFull() throws Exception {
+    disconnect();
+    Address address = findFreeAddress();
+    node = new TestNode(new TransportConfig(1, address, address, "", null, 1, 1 << 20, 1_000), 2);
+    socket = openSocket(node.address);
+    ClientSession session = openSession();
+    writeLength(1 << 20);
+    Thread.sleep(2_500);
+    assertThat(session.isOpen()).isTrue();
+
+    node.pools.frames().charge(7, node.pools.frames().getCapacity() * 3 / 4);
+    assertClosed();
+  }
+
+  @Test
   void closesSessionWhoseTokenIsRevoked() throws Exception {
     ClientSession session = openSession();
 
