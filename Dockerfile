@@ -7,7 +7,7 @@ RUN mv /opt/pawl-* /opt/pawl \
     && install -d -o pawl -m 700 /var/lib/pawl
 
 ENV PATH=/opt/pawl/bin:$PATH
-USER pawl
+USER 7400
 WORKDIR /var/lib/pawl
 VOLUME /var/lib/pawl
 EXPOSE 7400

@@ -18,6 +18,12 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <!-- Kafka's OAuth login needs it, but does not depend on it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>dev.pawl</groupId>
       <artifactId>pawl-server</artifactId>
     </dependency>

@@ -3,8 +3,10 @@ package dev.pawl.cli;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.Principal;
+import dev.pawl.server.DurationConverter;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +39,13 @@ final class TokenCommand {
         description = "What it may do. A consumer reads, and also commits cursors.")
     private Principal.Role role;
 
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "Its lifetime, such as 12h or 90d (default: until it is revoked).")
+    private @Nullable Duration lifetime;
+
     @Override
     void validateArguments() {
       if (reachesAllTenants == (tenant != null)) {
@@ -46,7 +55,7 @@ final class TokenCommand {
 
     @Override
     void run(PawlClient client, Printer printer) {
-      IssuedToken issued = client.getAdmin().createToken(tenant, role);
+      IssuedToken issued = client.getAdmin().createToken(tenant, role, lifetime);
       printer.printRecord(Rows.describeToken(issued.token()).add("token", issued.secret()));
     }
   }

@@ -48,10 +48,12 @@ import dev.pawl.protocol.Request;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.TokenSecrets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -134,8 +136,16 @@ public final class Admin {
 
   /** Creates a token for one tenant or, with a null tenant, for the cluster. */
   public IssuedToken createToken(@Nullable String tenant, Principal.Role role) {
+    return createToken(tenant, role, null);
+  }
+
+  /** Creates a token that expires after {@code lifetime}, unless that is null. */
+  public IssuedToken createToken(
+      @Nullable String tenant, Principal.Role role, @Nullable Duration lifetime) {
+    Long lifetimeMillis = lifetime == null ? null : TimeUnit.MILLISECONDS.convert(lifetime);
     String secret = TokenSecrets.generateSecret(RandomIds::createLong);
-    return new IssuedToken(callCatalog(new CreateToken(tenant, role, secret)), secret);
+    return new IssuedToken(
+        callCatalog(new CreateToken(tenant, role, secret, lifetimeMillis)), secret);
   }
 
   public List<Token> listTokens(@Nullable String tenant) {

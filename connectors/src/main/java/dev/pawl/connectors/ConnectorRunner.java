@@ -9,13 +9,17 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,8 +76,11 @@ abstract class ConnectorRunner implements Callable<Integer> {
       if (e.getCause() instanceof PawlException listenerFailure) {
         throw listenerFailure;
       }
-      String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
-      throw new PawlException(ErrorCode.UNAVAILABLE, "Kafka: " + e.getMessage() + cause);
+      Set<String> messages = new LinkedHashSet<>();
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        messages.add(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+      }
+      throw new PawlException(ErrorCode.UNAVAILABLE, "Kafka: " + String.join(": ", messages));
     } finally {
       stopped.complete(true);
     }
@@ -94,6 +101,12 @@ abstract class ConnectorRunner implements Callable<Integer> {
     Map<String, Object> config = new HashMap<>();
     properties.forEach((key, value) -> config.put(key.toString(), value));
     config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    // Kafka 4 also wants the token endpoint in a list that only the JVM's owner can set.
+    String tokenUrl = properties.getProperty(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+    if (tokenUrl != null) {
+      System.getProperties()
+          .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
+    }
     return config;
   }
 }

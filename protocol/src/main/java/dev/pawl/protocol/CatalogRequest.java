@@ -77,8 +77,14 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *     a secret of its own to a retry
    */
   @Operation(roles = ADMIN, effect = CHANGE, awaitsEarlierChanges = false)
-  record CreateToken(@Nullable String tenant, Principal.Role role, String secret)
+  record CreateToken(
+      @Nullable String tenant, Principal.Role role, String secret, @Nullable Long lifetimeMillis)
       implements CatalogRequest<Token>, TenantChange {
+    /** Creates a token that does not expire. */
+    public CreateToken(@Nullable String tenant, Principal.Role role, String secret) {
+      this(tenant, role, secret, null);
+    }
+
     @Override
     public String toString() {
       return "CreateToken[tenant=" + tenant + ", role=" + role + "]";
@@ -100,7 +106,13 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /** Only a hash of {@code secret} is stored, so it is shown once. */
   record IssuedToken(Token token, String secret) {}
 
-  record Token(String id, @Nullable String tenant, Principal.Role role, long createdAtMillis) {}
+  /** {@code expiresAtMillis} is null if it does not expire. */
+  record Token(
+      String id,
+      @Nullable String tenant,
+      Principal.Role role,
+      long createdAtMillis,
+      @Nullable Long expiresAtMillis) {}
 
   record Tokens(List<Token> tokens) {}
 

@@ -1,8 +1,7 @@
 package dev.pawl.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.control.ControlConfig;
+import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
@@ -33,11 +32,11 @@ import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,7 +183,7 @@ final class NodeServer implements AutoCloseable {
         config.nodeId(),
         config.address(),
         config.bindAddress(),
-        config.clusterSecret(),
+        config.clusterSecrets(),
         config.tls(),
         resources.getIoThreadCount(),
         Math.clamp(resources.memoryBytes() / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES),
@@ -211,7 +211,7 @@ final class NodeServer implements AutoCloseable {
             ControlConfig.DEFAULT.maxMovesPerNode());
     return new NodeSettings(
         config.toSpec(),
-        config.operatorToken(),
+        config.operatorTokens(),
         resources.instanceMemoryBytes(),
         replication,
         control,
@@ -286,7 +286,12 @@ final class NodeServer implements AutoCloseable {
   }
 
   private final class NodeFrameHandler implements FrameHandler {
-    private final byte[] gatewayToken = HttpServer.deriveGatewayToken(config).getBytes(UTF_8);
+    /** Hashes are compared, so the time that it takes reveals nothing of a secret. */
+    private final Set<String> gatewayHashes =
+        config.clusterSecrets().stream()
+            .map(HttpServer::deriveGatewayToken)
+            .map(Secrets::computeSha256)
+            .collect(Collectors.toSet());
 
     @Override
     public long getClusterId() {
@@ -295,7 +300,7 @@ final class NodeServer implements AutoCloseable {
 
     @Override
     public CompletableFuture<Authentication> authenticate(String token) {
-      return MessageDigest.isEqual(token.getBytes(UTF_8), gatewayToken)
+      return gatewayHashes.contains(Secrets.computeSha256(token))
           ? CompletableFuture.completedFuture(Authentication.OPERATOR)
           : node.authenticate(token);
     }

@@ -38,12 +38,21 @@ public final class ClusterCommand {
               paramLabel = "DURATION",
               converter = DurationConverter.class,
               description = "First waits this long, such as 5m, for every replica to be normal.")
-          @Nullable Duration timeout,
+          @Nullable Duration waitTime,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              converter = DurationConverter.class,
+              defaultValue = "8s",
+              description = "How long to wait for a node to answer (default: ${DEFAULT-VALUE}).")
+          Duration timeout,
       @Option(names = "--json", description = "Prints JSON.") boolean isJson)
       throws IOException {
     ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
     ClusterStatus status =
-        timeout == null ? operator.getStatus() : operator.waitUntilReady(timeout, () -> {});
+        waitTime == null
+            ? operator.getStatus(timeout)
+            : operator.waitUntilReady(waitTime, () -> {});
     StatusReport.print(status, cluster.getDataDirectory(), getOut(), isJson);
   }
 

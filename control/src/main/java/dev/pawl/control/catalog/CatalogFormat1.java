@@ -137,6 +137,7 @@ public final class CatalogFormat1 {
         in.readString(),
         in.readBoolean() ? in.readString() : null,
         in.readEnum(ROLES),
-        in.readVarint());
+        in.readVarint(),
+        null);
   }
 }

@@ -17,6 +17,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.TokenSecrets;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests for tenants and their tokens. */
 final class TenantCommands {
   private static final int MAX_TOKENS_PER_TENANT = 1_000;
+  private static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(36_500);
 
   private final Transaction transaction;
   private final Catalog catalog;
@@ -125,9 +127,23 @@ final class TenantCommands {
     int tenantId = getTenantId(request.tenant());
     principal.require(Principal.Role.ADMIN, tenantId);
     Checks.requireRoom(getTokens(tenantId).size(), MAX_TOKENS_PER_TENANT, "tokens per tenant");
+    Long lifetimeMillis = request.lifetimeMillis();
+    if (lifetimeMillis != null
+        && (lifetimeMillis < 1 || lifetimeMillis > MAX_TOKEN_LIFETIME.toMillis())) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "a token's lifetime must be positive and at most "
+              + MAX_TOKEN_LIFETIME.toDays()
+              + " days");
+    }
     String secretSha256 = Secrets.computeSha256(request.secret());
     Token token =
-        new Token(Secrets.getTokenId(secretSha256), request.tenant(), request.role(), nowMillis);
+        new Token(
+            Secrets.getTokenId(secretSha256),
+            request.tenant(),
+            request.role(),
+            nowMillis,
+            lifetimeMillis == null ? null : nowMillis + lifetimeMillis);
     if (!TokenSecrets.isWellFormed(request.secret()) || catalog.findToken(token.id()) != null) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the secret is malformed or not random");
     }

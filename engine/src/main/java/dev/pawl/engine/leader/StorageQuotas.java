@@ -126,7 +126,9 @@ final class StorageQuotas {
   }
 
   boolean areTimersPaused(Tenant tenant) {
-    return areDeadLettersFull(tenant) || areOutboxesBacklogged(tenant) || checkConversion(tenant) != null;
+    return areDeadLettersFull(tenant)
+        || areOutboxesBacklogged(tenant)
+        || checkConversion(tenant) != null;
   }
 
   /**

@@ -12,6 +12,9 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +32,7 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -92,6 +96,31 @@ final class Certificates {
     }
   }
 
+  static void requireMatchingKey(KeyFiles files) throws IOException {
+    JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
+    PrivateKey key = converter.getPrivateKey(readPem(files.privateKey(), PrivateKeyInfo.class));
+    X509CertificateHolder certificate = readPem(files.certificate(), X509CertificateHolder.class);
+    String mismatch =
+        files.privateKey() + " is not the key of the certificate " + files.certificate();
+    try {
+      Signature signature =
+          Signature.getInstance(
+              switch (key) {
+                case ECKey _ -> "SHA256withECDSA";
+                case RSAKey _ -> "SHA256withRSA";
+                default -> key.getAlgorithm();
+              });
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(converter.getPublicKey(certificate.getSubjectPublicKeyInfo()));
+      if (!signature.verify(signed)) {
+        throw new IOException(mismatch);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(mismatch + ": " + e.getMessage(), e);
+    }
+  }
+
   private static KeyPair generateKeyPair() throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -136,11 +165,13 @@ final class Certificates {
   private static <T> T readPem(Path file, Class<T> type) throws IOException {
     try (Reader reader = Files.newBufferedReader(file);
         PEMParser parser = new PEMParser(reader)) {
-      Object value = parser.readObject();
-      if (!type.isInstance(value)) {
-        throw new IOException(file + " does not hold a PEM-encoded " + type.getSimpleName());
+      for (Object value; (value = parser.readObject()) != null; ) {
+        Object content = value instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : value;
+        if (type.isInstance(content)) {
+          return type.cast(content);
+        }
       }
-      return type.cast(value);
+      throw new IOException(file + " does not hold a PEM-encoded " + type.getSimpleName());
     }
   }
 }

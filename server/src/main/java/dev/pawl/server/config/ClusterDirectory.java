@@ -313,7 +313,7 @@ public record ClusterDirectory(Path root) {
   private void writeCredentials(List<Address> addresses, NodeConfig node) throws IOException {
     Map<String, String> values = new TreeMap<>();
     values.put("address", formatAddresses(addresses));
-    values.put("token", node.operatorToken());
+    values.put("token", node.operatorTokens().getFirst());
     if (node.tls() != null) {
       values.put("ca-certificate", CA_CERTIFICATE);
     }

@@ -5,6 +5,7 @@ import static dev.pawl.server.config.Settings.createIntegerParser;
 import dev.pawl.protocol.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param address where clients and peers reach the node
  * @param httpAddress where the HTTP API listens, or null for no HTTP API
  * @param peers the addresses that the node uses until it has a catalog
+ * @param clusterSecrets the one that the node presents, and then any other that it accepts; the
+ *     same holds for {@code operatorTokens}
  */
 public record NodeConfig(
     int nodeId,
@@ -25,8 +28,8 @@ public record NodeConfig(
     String zone,
     Path dataDirectory,
     Map<Integer, Address> peers,
-    String clusterSecret,
-    String operatorToken,
+    List<String> clusterSecrets,
+    List<String> operatorTokens,
     @Nullable TlsFiles tls,
     Resources resources,
     int replaceAfterSeconds) {
@@ -52,8 +55,8 @@ public record NodeConfig(
             settings.find("zone", text -> text).orElse(""),
             settings.require("data-directory", settings::resolvePath),
             settings.find("peers", NodeConfig::parsePeers).orElse(Map.of()),
-            settings.require("cluster-secret", NodeConfig::parseSecret),
-            settings.require("operator-token", NodeConfig::parseSecret),
+            parseSecrets(settings, "cluster-secret"),
+            parseSecrets(settings, "operator-token"),
             parseTls(settings),
             Resources.parse(settings),
             settings
@@ -103,6 +106,14 @@ public record NodeConfig(
       peers.put(createIntegerParser(1, MAX_NODE_ID).apply(parts[0]), Address.parse(parts[1]));
     }
     return peers;
+  }
+
+  private static List<String> parseSecrets(Settings settings, String key) {
+    String current = settings.require(key, NodeConfig::parseSecret);
+    return settings
+        .find("accepted-" + key, NodeConfig::parseSecret)
+        .map(accepted -> List.of(current, accepted))
+        .orElse(List.of(current));
   }
 
   private static String parseSecret(String text) {

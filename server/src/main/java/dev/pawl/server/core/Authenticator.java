@@ -3,25 +3,33 @@ package dev.pawl.server.core;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.TokenSecrets;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks tokens against the operator's and the catalog's. Thread-safe. */
 final class Authenticator {
-  private final String operatorSha256;
+  private final Set<String> operatorHashes;
+  private final Clock clock;
   private final CatalogCopy catalogCopy;
   private final Executor controlExecutor;
 
-  Authenticator(String operatorToken, CatalogCopy catalogCopy, Executor controlExecutor) {
-    if (operatorToken.isEmpty()) {
+  Authenticator(
+      List<String> operatorTokens, Clock clock, CatalogCopy catalogCopy, Executor controlExecutor) {
+    if (operatorTokens.contains("")) {
       throw new IllegalArgumentException("the operator token is empty");
     }
-    this.operatorSha256 = Secrets.computeSha256(operatorToken);
+    operatorHashes =
+        operatorTokens.stream().map(Secrets::computeSha256).collect(Collectors.toSet());
+    this.clock = clock;
     this.catalogCopy = catalogCopy;
     this.controlExecutor = controlExecutor;
   }
@@ -41,13 +49,20 @@ final class Authenticator {
   }
 
   @Nullable Authentication findToken(String tokenId) {
-    TokenRow row = catalogCopy.isTrusted() ? catalogCopy.getCatalog().findToken(tokenId) : null;
+    TokenRow row = catalogCopy.isTrusted() ? findUnexpired(tokenId) : null;
     return row == null ? null : toAuthentication(row);
   }
 
   boolean isValid(Authentication authentication) {
     return authentication.equals(Authentication.OPERATOR)
-        || catalogCopy.getCatalog().findToken(authentication.tokenId()) != null;
+        || findUnexpired(authentication.tokenId()) != null;
+  }
+
+  /** An expired token stays in the catalog, so that a wrong clock cannot end it for good. */
+  private @Nullable TokenRow findUnexpired(String tokenId) {
+    TokenRow row = catalogCopy.getCatalog().findToken(tokenId);
+    Long expiryMillis = row == null ? null : row.token().expiresAtMillis();
+    return expiryMillis != null && clock.getEpochMillis() >= expiryMillis ? null : row;
   }
 
   private void complete(CompletableFuture<Authentication> result, String sha256, boolean isFinal) {
@@ -56,7 +71,7 @@ final class Authenticator {
       result.complete(authentication);
     } else if (isFinal) {
       result.completeExceptionally(
-          new PawlException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked"));
+          new PawlException(ErrorCode.UNAUTHENTICATED, "the token is unknown, revoked or expired"));
     } else {
       result.completeExceptionally(
           new PawlException(
@@ -67,14 +82,14 @@ final class Authenticator {
 
   /** Only hashes are compared, so the time that it takes reveals nothing of a secret. */
   private @Nullable Authentication findAuthentication(String sha256) {
-    if (sha256.equals(operatorSha256)) {
+    if (operatorHashes.contains(sha256)) {
       return Authentication.OPERATOR;
     }
     if (!catalogCopy.isTrusted()) {
       // The copy may be from before the token's revocation.
       return null;
     }
-    TokenRow row = catalogCopy.getCatalog().findToken(Secrets.getTokenId(sha256));
+    TokenRow row = findUnexpired(Secrets.getTokenId(sha256));
     return row == null || !row.secretSha256().equals(sha256) ? null : toAuthentication(row);
   }
 

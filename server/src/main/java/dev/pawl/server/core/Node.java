@@ -87,7 +87,11 @@ public final class Node {
         new ControlLoop(
             settings, bootId, environment, loops.getFirst(), partitionLoops, modules, eventLog);
     authenticator =
-        new Authenticator(settings.operatorToken(), controlLoop.getCatalogCopy(), controlExecutor);
+        new Authenticator(
+            settings.operatorTokens(),
+            environment.getClock(),
+            controlLoop.getCatalogCopy(),
+            controlExecutor);
     controlExecutor.execute(controlLoop::start);
   }
 

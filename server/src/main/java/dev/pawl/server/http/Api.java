@@ -167,7 +167,12 @@ final class Api {
             Route.of("PATCH", TENANT + "/quotas", bindAdmin(QuotaEndpoints::changeQuotas))
                 .withInputs(BODY)
                 .allowRepeat(),
-            Route.of("POST", TENANT + "/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
+            Route.of(
+                "POST",
+                TENANT + "/tokens",
+                bindAdmin(CatalogEndpoints::createToken),
+                "role",
+                "expires_in_seconds"),
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
                 .allowRepeat(),
             Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
@@ -189,7 +194,12 @@ final class Api {
             Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage)),
             Route.of("GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens)),
             Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens)),
-            Route.of("POST", "/v1/tokens", bindAdmin(CatalogEndpoints::createToken), "role"),
+            Route.of(
+                "POST",
+                "/v1/tokens",
+                bindAdmin(CatalogEndpoints::createToken),
+                "role",
+                "expires_in_seconds"),
             Route.of("GET", "/v1/quotas", bindAdmin(QuotaEndpoints::getDefaultQuotas)),
             Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
                 .withInputs(BODY)

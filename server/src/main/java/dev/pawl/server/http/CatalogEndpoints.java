@@ -11,6 +11,7 @@ import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** Reads and changes tenants, tokens and modules. */
@@ -48,7 +49,16 @@ final class CatalogEndpoints {
               throw Problems.createInvalidArgument(
                   "the query parameter role must be send, read, consume or admin");
         };
-    IssuedToken issued = admin.createToken(exchange.findPathParameter("tenant"), role);
+    String seconds = exchange.findQueryParameter("expires_in_seconds");
+    if (seconds != null && !seconds.matches("[0-9]{1,12}")) {
+      throw Problems.createInvalidArgument(
+          "expires_in_seconds is '" + seconds + "', but must be a positive integer");
+    }
+    IssuedToken issued =
+        admin.createToken(
+            exchange.findPathParameter("tenant"),
+            role,
+            seconds == null ? null : Duration.ofSeconds(Long.parseLong(seconds)));
     return Responses.createJson(Rows.describeToken(issued.token()).add("secret", issued.secret()));
   }
 

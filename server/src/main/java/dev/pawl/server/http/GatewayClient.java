@@ -34,7 +34,8 @@ final class GatewayClient {
     TlsFiles tls = config.tls();
     options =
         ClientOptions.of(
-                List.of(config.address().toString()), HttpServer.deriveGatewayToken(config))
+                List.of(config.address().toString()),
+                HttpServer.deriveGatewayToken(config.clusterSecrets().getFirst()))
             .withCaCertificate(tls == null ? null : tls.caCertificate())
             .withTimeout(REQUEST_TIMEOUT);
     this.clusterId = clusterId;

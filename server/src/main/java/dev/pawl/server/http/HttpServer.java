@@ -53,8 +53,8 @@ public final class HttpServer {
    * Returns the token with which the nodes' HTTP ports reach each other as the operator. Unlike
    * {@code operator-token}, it is the same on all nodes even while that is being replaced.
    */
-  public static String deriveGatewayToken(NodeConfig config) {
-    return Secrets.computeSha256("pawl http gateway\n" + config.clusterSecret());
+  public static String deriveGatewayToken(String clusterSecret) {
+    return Secrets.computeSha256("pawl http gateway\n" + clusterSecret);
   }
 
   /** Serves {@code address} until {@code sockets} is closed. */

@@ -83,8 +83,12 @@ public final class ClusterOperator {
   }
 
   public ClusterStatus getStatus() {
+    return getStatus(STATUS_TIMEOUT);
+  }
+
+  public ClusterStatus getStatus(Duration timeout) {
     return PawlClient.callOnce(
-        credentials.toClientOptions().withTimeout(STATUS_TIMEOUT), new GetClusterStatus());
+        credentials.toClientOptions().withTimeout(timeout), new GetClusterStatus());
   }
 
   /** Waits until every node is up, every replica is normal and every group has a leader. */

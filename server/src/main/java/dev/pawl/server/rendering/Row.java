@@ -27,6 +27,13 @@ public final class Row {
     return add(name, Instant.ofEpochMilli(epochMillis));
   }
 
+  /** Like {@link #addTime(String, long)}. An absent time has the same name in JSON. */
+  public Row addTime(String name, @Nullable Long epochMillis) {
+    return epochMillis == null
+        ? add(name + "_millis", null)
+        : addTime(name, epochMillis.longValue());
+  }
+
   public Row addAll(Row other) {
     fields.addAll(other.fields);
     return this;

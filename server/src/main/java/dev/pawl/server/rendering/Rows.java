@@ -31,7 +31,8 @@ public final class Rows {
         .add("id", token.id())
         .add("tenant", token.tenant())
         .add("role", token.role().name().toLowerCase(Locale.ROOT))
-        .addTime("created_at", token.createdAtMillis());
+        .addTime("created_at", token.createdAtMillis())
+        .addTime("expires_at", token.expiresAtMillis());
   }
 
   public static Row describeSubscription(SubscriptionStatus status) {

@@ -61,8 +61,9 @@ final class InboundHandshake implements Connection.Listener {
     transport.requireNoRegisteredConnection(remote);
     nextStep =
         proof -> {
-          String secret = transport.getConfig().clusterSecret();
-          PeerGreeting.verifyProof(proof, secret, Side.CONNECTOR, remote, local);
+          String secret =
+              PeerGreeting.verifyProof(
+                  proof, transport.getConfig().clusterSecrets(), Side.CONNECTOR, remote, local);
           connection.writeHandshakeFrame(
               PeerGreeting.computeProof(secret, Side.ACCEPTOR, remote, local));
           transport.acceptPeer(remote, connection);

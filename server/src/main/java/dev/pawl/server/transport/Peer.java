@@ -4,6 +4,7 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -152,12 +153,12 @@ final class Peer {
         throw new IllegalStateException("that address belongs to node " + remote.nodeId());
       }
       local.requireCompatible(remote);
-      String secret = transport.getConfig().clusterSecret();
+      String secret = transport.getConfig().clusterSecrets().getFirst();
       pending.writeHandshakeFrame(PeerGreeting.computeProof(secret, Side.CONNECTOR, local, remote));
       closeReason = "it refused the handshake; both nodes must have the same cluster-secret";
       nextStep =
           proof -> {
-            PeerGreeting.verifyProof(proof, secret, Side.ACCEPTOR, local, remote);
+            PeerGreeting.verifyProof(proof, List.of(secret), Side.ACCEPTOR, local, remote);
             pending.completeHandshake(new Established());
             LOG.info("Connected to node {} at {}", nodeId, address);
             state = State.OPEN;

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -116,12 +117,19 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
     }
   }
 
-  /** Throws {@link IllegalStateException} unless {@code side} computed {@code proof}. */
-  static void verifyProof(
-      byte[] proof, String secret, Side side, PeerGreeting connector, PeerGreeting acceptor) {
-    if (!MessageDigest.isEqual(proof, computeProof(secret, side, connector, acceptor))) {
-      int nodeId = (side == Side.CONNECTOR ? connector : acceptor).nodeId;
-      throw new IllegalStateException("node " + nodeId + " has a different cluster-secret");
-    }
+  /** Returns the one of {@code secrets} that made the proof, or throws. */
+  static String verifyProof(
+      byte[] proof,
+      List<String> secrets,
+      Side side,
+      PeerGreeting connector,
+      PeerGreeting acceptor) {
+    int nodeId = (side == Side.CONNECTOR ? connector : acceptor).nodeId;
+    return secrets.stream()
+        .filter(
+            secret -> MessageDigest.isEqual(proof, computeProof(secret, side, connector, acceptor)))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalStateException("node " + nodeId + " has a different cluster-secret"));
   }
 }

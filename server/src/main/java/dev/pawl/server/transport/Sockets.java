@@ -65,6 +65,7 @@ public final class Sockets implements AutoCloseable {
       serverTls = null;
       clientTls = null;
     } else {
+      tls.requireMatchingKey();
       try {
         serverTls =
             SslContextBuilder.forServer(tls.certificate().toFile(), tls.privateKey().toFile())

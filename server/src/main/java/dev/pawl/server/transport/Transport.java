@@ -53,6 +53,11 @@ public final class Transport implements AutoCloseable {
   /** Starts to listen. It must precede the first frame that a loop sends. */
   public void start(FrameHandler frameHandler) throws IOException {
     handler = frameHandler;
+    // A token expires without a change of the catalog.
+    var _ =
+        sockets
+            .getNextIoThread()
+            .scheduleWithFixedDelay(this::closeRevokedSessions, 1, 1, TimeUnit.SECONDS);
     sockets.listen(
         config.bindAddress(),
         channel -> {

@@ -324,6 +324,7 @@ paths:
       summary: Creates a token, whose secret is shown only here.
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
+        - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -494,6 +495,7 @@ paths:
       summary: Creates a token for all tenants, whose secret is shown only here.
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
+        - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -742,6 +744,7 @@ components:
         tenant: { type: [string, "null"] }
         role: { type: string, enum: [send, read, consume, admin] }
         created_at_millis: { type: integer, format: int64 }
+        expires_at_millis: { type: [integer, "null"], format: int64 }
         secret: { type: string }
     Module:
       type: object
@@ -898,6 +901,7 @@ components:
         tenant: { type: [string, "null"] }
         role: { type: string }
         created_at_millis: { type: integer, format: int64 }
+        expires_at_millis: { type: [integer, "null"], format: int64 }
     Replay:
       type: object
       required: [key, matches, from_creation, skipped_count, step_count, replayed_state_base64, stored_state_base64, steps]

@@ -32,13 +32,13 @@ class ClusterDirectoryTest {
     NodeConfig added = configs.get(2);
     assertThat(configs).extracting(NodeConfig::zone).containsExactly("a", "b", "");
     assertThat(added.nodeId()).isEqualTo(3);
-    assertThat(added.clusterSecret()).isEqualTo(configs.getFirst().clusterSecret());
+    assertThat(added.clusterSecrets()).isEqualTo(configs.getFirst().clusterSecrets());
     assertThat(added.resources().loopCount()).isEqualTo(5);
     assertThat(added.dataDirectory()).isEqualTo(root.resolve("config/node-3/data"));
     assertThat(added.peers()).containsEntry(2, new Address("::1", 7402));
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(root.resolve("ca.pem"));
     assertThat(directory.readCredentials().addresses()).hasSize(3);
-    assertThat(directory.readCredentials().token()).isEqualTo(added.operatorToken());
+    assertThat(directory.readCredentials().token()).isEqualTo(added.operatorTokens().getFirst());
   }
 
   @ParameterizedTest

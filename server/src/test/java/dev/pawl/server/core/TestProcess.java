@@ -50,7 +50,7 @@ final class TestProcess implements NodeEnvironment {
     NodeSettings settings =
         new NodeSettings(
             spec,
-            TestCluster.OPERATOR_TOKEN,
+            List.of(TestCluster.OPERATOR_TOKEN),
             64 << 20,
             ReplicationConfig.DEFAULT,
             ControlConfig.DEFAULT,

@@ -22,6 +22,7 @@ import dev.pawl.server.local.Polling;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -122,7 +123,7 @@ class ClientConnectionTest {
   @Test
   void closesSilentConnectionAfterHandshakeTimeout() throws Exception {
     Address address = findFreeAddress();
-    TransportConfig config = new TransportConfig(1, address, address, "", null, 1, 1, 100);
+    TransportConfig config = new TransportConfig(1, address, address, List.of(""), null, 1, 1, 100);
     try (TestNode otherNode = new TestNode(config, 2);
         Socket silent = openSocket(otherNode.address)) {
       assertThat(silent.getInputStream().read()).isEqualTo(-1);
@@ -133,7 +134,9 @@ class ClientConnectionTest {
   void closesStalledUploadOnlyWhileThePoolIsNearlyFull() throws Exception {
     disconnect();
     Address address = findFreeAddress();
-    node = new TestNode(new TransportConfig(1, address, address, "", null, 1, 1 << 20, 1_000), 2);
+    node =
+        new TestNode(
+            new TransportConfig(1, address, address, List.of(""), null, 1, 1 << 20, 1_000), 2);
     socket = openSocket(node.address);
     ClientSession session = openSession();
     writeLength(1 << 20);

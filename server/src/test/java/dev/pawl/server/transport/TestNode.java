@@ -14,6 +14,7 @@ import dev.pawl.server.core.Authentication;
 import dev.pawl.server.local.Ports;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,7 +59,8 @@ final class TestNode implements FrameHandler, AutoCloseable {
   }
 
   static TransportConfig createConfig(int nodeId, Address address, String secret, TlsFiles tls) {
-    return new TransportConfig(nodeId, address, address, secret, tls, 1, MAX_QUEUED_BYTES, 60_000);
+    return new TransportConfig(
+        nodeId, address, address, List.of(secret), tls, 1, MAX_QUEUED_BYTES, 60_000);
   }
 
   static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {

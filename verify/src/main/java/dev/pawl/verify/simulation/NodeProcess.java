@@ -66,7 +66,7 @@ final class NodeProcess implements NodeEnvironment, Clock {
     NodeSettings settings =
         new NodeSettings(
             machine.getSpec(),
-            "operator-token",
+            List.of("operator-token"),
             scenario.memoryBudgetBytes(),
             scenario.replication(),
             scenario.control(),
