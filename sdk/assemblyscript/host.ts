@@ -9,6 +9,12 @@ export declare function input_read(destination: usize, offset: i32, length: i32)
 @external("pawl", "key_read")
 export declare function key_read(destination: usize, capacity: i32): i32;
 
+@external("pawl", "config_size")
+export declare function config_size(): i32;
+
+@external("pawl", "config_read")
+export declare function config_read(destination: usize, offset: i32, length: i32): void;
+
 @external("pawl", "state_size")
 export declare function state_size(): i32;
 

@@ -5,7 +5,7 @@
 // start from the module's image every time, so no garbage collector is needed. `throw` and a failed
 // `assert` trap, which discards all effects of the callback and records a dead letter.
 //
-// Top-level code runs once, before the image is taken, and may not call the functions below.
+// Top-level code runs once, before the image is taken, and may only call readConfig.
 
 import * as host from "./host";
 
@@ -22,6 +22,13 @@ export function readInput(): ArrayBuffer {
 /** Returns the payload, decoded as UTF-8. */
 export function readInputText(): string {
   return String.UTF8.decode(readInput());
+}
+
+/** Returns the module's configuration. Top-level code runs again when it changes. */
+export function readConfig(): ArrayBuffer {
+  const config = new ArrayBuffer(host.config_size());
+  host.config_read(changetype<usize>(config), 0, config.byteLength);
+  return config;
 }
 
 /** Returns the instance's key. */

@@ -27,7 +27,7 @@ __attribute__((export_name("on_upgrade"))) void on_upgrade(int32_t previous_vers
 
 /*
  * Runs the functions that have __attribute__((constructor)), and those of C++ objects. Pawl calls it
- * once, before it takes the module's image. It may not call any import except pawl_abort.
+ * once, before it takes the module's image. It may only read the configuration and abort.
  */
 void __wasm_call_ctors(void);
 __attribute__((weak, export_name("_initialize"))) void _initialize(void) { __wasm_call_ctors(); }
@@ -39,6 +39,11 @@ PAWL_IMPORT("input_read") void pawl_input_read(void *destination, int32_t offset
 
 /* Copies at most `capacity` bytes of the UTF-8 key and returns the copied length. */
 PAWL_IMPORT("key_read") int32_t pawl_key_read(void *destination, int32_t capacity);
+
+/* The module's configuration, of up to 1 MiB. Constructors may read it too. */
+
+PAWL_IMPORT("config_size") int32_t pawl_config_size(void);
+PAWL_IMPORT("config_read") void pawl_config_read(void *destination, int32_t offset, int32_t length);
 
 /* The state, which starts empty. A read or write outside it traps. */
 

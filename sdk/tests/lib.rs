@@ -2,7 +2,9 @@
 
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::OnceLock;
 
+static CONFIG: OnceLock<Vec<u8>> = OnceLock::new();
 static STEP_COUNT: AtomicU32 = AtomicU32::new(0);
 
 #[used]
@@ -10,8 +12,13 @@ static STEP_COUNT: AtomicU32 = AtomicU32::new(0);
 static CONSTRUCTOR: extern "C" fn() = count_steps;
 
 pawl::export_callbacks! {
-    initialize() = count_steps;
+    initialize() = load_config;
     on_message() = check_steps;
+}
+
+fn load_config() {
+    CONFIG.set(pawl::read_config()).unwrap();
+    count_steps();
 }
 
 extern "C" fn count_steps() {
@@ -22,6 +29,6 @@ extern "C" fn count_steps() {
 
 fn check_steps() {
     assert_eq!(STEP_COUNT.load(Relaxed), 3_000_000);
-    pawl::emit("initialized once");
+    pawl::emit(CONFIG.get().unwrap());
     pawl::send("sink", "total", "sent");
 }

@@ -2,12 +2,14 @@
 #include "pawl.h"
 
 static volatile uint32_t step_count;
+static char config[16];
 
 __attribute__((constructor)) static void count_steps(void) {
   for (int index = 0; index < 3000000; index++) step_count++;
+  pawl_config_read(config, 0, pawl_config_size());
 }
 
 void on_message(void) {
-  if (step_count == 3000000) pawl_emit("initialized once", 16);
+  if (step_count == 3000000) pawl_emit(config, pawl_config_size());
   pawl_send("sink", 4, "total", 5, "sent", 4);
 }

@@ -2,11 +2,12 @@
 
 import * as pawl from "./pawl/index";
 
+const config = pawl.readConfig();
 const stepCounts = new Uint32Array(1);
 for (let index = 0; index < 3_000_000; index++) stepCounts[0]++;
 
 export function on_message(): void {
   assert(stepCounts[0] == 3_000_000);
-  pawl.emitText("initialized once");
+  pawl.emit(config);
   pawl.send("sink", "total", String.UTF8.encode("sent"));
 }

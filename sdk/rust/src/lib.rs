@@ -13,6 +13,8 @@ mod host {
         pub fn input_size() -> usize;
         pub fn input_read(destination: *mut u8, offset: usize, length: usize);
         pub fn key_read(destination: *mut u8, capacity: usize) -> usize;
+        pub fn config_size() -> usize;
+        pub fn config_read(destination: *mut u8, offset: usize, length: usize);
         pub fn state_size() -> usize;
         pub fn state_resize(size: usize);
         pub fn state_read(destination: *mut u8, offset: usize, length: usize);
@@ -41,7 +43,8 @@ mod host {
 /// Exports functions as callbacks. `on_message` is required, and the others are optional.
 ///
 /// `initialize` comes first. It runs once, before the module's image is taken, so every callback
-/// finds the statics that it fills. Of this crate's functions, it may only call [`abort`].
+/// finds the statics that it fills. Of this crate's functions, it may only call [`read_config`]
+/// and [`abort`].
 ///
 /// ```ignore
 /// pawl::export_callbacks! {
@@ -95,6 +98,13 @@ pub fn read_input() -> Vec<u8> {
     let mut payload = vec![0; unsafe { host::input_size() }];
     unsafe { host::input_read(payload.as_mut_ptr(), 0, payload.len()) };
     payload
+}
+
+/// Returns the module's configuration. Parse it in `initialize`, which runs again when it changes.
+pub fn read_config() -> Vec<u8> {
+    let mut config = vec![0; unsafe { host::config_size() }];
+    unsafe { host::config_read(config.as_mut_ptr(), 0, config.len()) };
+    config
 }
 
 /// Returns the instance's key.

@@ -39,6 +39,11 @@ final class JsonPrinter extends Printer {
   }
 
   @Override
+  void printFile(byte[] bytes, Row row) {
+    writeRow(row);
+  }
+
+  @Override
   void writeRow(Row row) {
     try {
       row.writeJson(generator);

@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
       ModuleNewCommand.class,
       ModuleRunCommand.class,
       ModuleCommand.Deploy.class,
+      ModuleConfigCommand.class,
       ModuleCommand.ListAll.class,
       ModuleCommand.ListVersions.class,
       ModuleCommand.RollBack.class,
@@ -53,7 +54,7 @@ final class ModuleCommand {
       printer.printOutcome(
           deployment.isChanged()
               ? summary
-              : "Nothing changed: %s already runs that binary as version %d%s."
+              : "Nothing changed: %s already runs that binary and configuration as version %d%s."
                   .formatted(name, version.number(), origin),
           createRow(name, version).add("changed", deployment.isChanged()));
     }
@@ -85,13 +86,25 @@ final class ModuleCommand {
     @Option(names = "--reset-state", description = "Discards every instance's state and timers.")
     private boolean resetsState;
 
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description = "Replaces the configuration in the same change (default: keep it).")
+    private @Nullable Path configFile;
+
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
       byte[] wasm = ModuleFiles.readBinary(file);
       Deployment deployment =
           client
               .getAdmin()
-              .deployVersion(name.tenant(), name.stream(), name.module(), wasm, resetsState);
+              .deployVersion(
+                  name.tenant(),
+                  name.stream(),
+                  name.module(),
+                  wasm,
+                  resetsState,
+                  configFile == null ? null : ModuleFiles.readConfig(configFile));
       ModuleDefinition module = deployment.module();
       printDeployment(
           printer,
@@ -141,13 +154,13 @@ final class ModuleCommand {
   @Command(
       name = "rollback",
       description =
-          "Returns to an earlier version's binary, and keeps the state. A repeat changes nothing.")
+          "Returns to an earlier version's binary and configuration, and keeps the state. A repeat changes nothing.")
   static final class RollBack extends OneModule {
     @Parameters(
         index = "1",
         arity = "0..1",
         paramLabel = "VERSION",
-        description = "By default, the one before the last deploy.")
+        description = "By default, the one before the last deploy or change of configuration.")
     private int version;
 
     @Option(

@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 
-/** Reads a module from a {@code .wasm} or {@code .wat} file. */
+/** Reads a module from a {@code .wasm} or {@code .wat} file, and its configuration. */
 final class ModuleFiles {
   /** Text is several times larger than its binary. */
   private static final int MAX_TEXT_BYTES = 8 * Limits.MAX_MODULE_BYTES;
@@ -25,9 +25,9 @@ final class ModuleFiles {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a .wasm or .wat file");
     } else if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".wat")) {
-      return readBytes(file, Limits.MAX_MODULE_BYTES);
+      return readBytes(file, "module", Limits.MAX_MODULE_BYTES);
     }
-    String text = new String(readBytes(file, MAX_TEXT_BYTES), UTF_8);
+    String text = new String(readBytes(file, "module", MAX_TEXT_BYTES), UTF_8);
     try {
       return WatCompiler.compile(text.startsWith("\uFEFF") ? text.substring(1) : text);
     } catch (InvalidModuleException e) {
@@ -35,12 +35,21 @@ final class ModuleFiles {
     }
   }
 
-  private static byte[] readBytes(Path file, int maxBytes) throws IOException {
+  static byte[] readConfig(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a configuration file");
+    }
+    return readBytes(file, "configuration", Limits.MAX_CONFIG_BYTES);
+  }
+
+  private static byte[] readBytes(Path file, String subject, int maxBytes) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(maxBytes + 1);
       if (bytes.length > maxBytes) {
         throw new PawlException(
-            ErrorCode.TOO_LARGE, file + " exceeds the module limit of " + maxBytes + " bytes");
+            ErrorCode.TOO_LARGE,
+            file + " exceeds the " + subject + " limit of " + maxBytes + " bytes");
       }
       return bytes;
     }

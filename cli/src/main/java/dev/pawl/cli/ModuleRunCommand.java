@@ -2,8 +2,10 @@ package dev.pawl.cli;
 
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WasmRuntime;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -64,6 +67,9 @@ final class ModuleRunCommand implements Callable<Integer> {
       description = "How much further it advances at the end, to fire timers (default: 0s).")
   private Duration finalAdvance = Duration.ZERO;
 
+  @Option(names = "--config", paramLabel = "FILE", description = "The module's configuration.")
+  private @Nullable Path configFile;
+
   @Option(names = "--seed", paramLabel = "N", description = "Seeds random_u64 (default: 0).")
   private long seed;
 
@@ -105,7 +111,10 @@ final class ModuleRunCommand implements Callable<Integer> {
 
   private GuestModule loadModule(WasmRuntime runtime) throws IOException {
     try {
-      return runtime.load(ModuleFiles.readBinary(moduleFile));
+      return runtime.load(
+          ModuleFiles.readBinary(moduleFile),
+          ExecutionLevel.CURRENT,
+          configFile == null ? Bytes.EMPTY : ModuleFiles.readConfig(configFile));
     } catch (InvalidModuleException e) {
       throw new PawlException(ErrorCode.INVALID_MODULE, moduleFile + ": " + e.getMessage());
     }

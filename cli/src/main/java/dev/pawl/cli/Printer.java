@@ -30,6 +30,9 @@ public abstract sealed class Printer permits JsonPrinter, TextPrinter {
   /** Prints a confirmation: {@code sentence} as text, or {@code row} as JSON. */
   public abstract void printOutcome(String sentence, Row row);
 
+  /** Prints the contents of a user's file: {@code bytes} as text, or {@code row} as JSON. */
+  abstract void printFile(byte[] bytes, Row row) throws IOException;
+
   /** Prints one of a list of results, which all have the same fields. */
   public final void printRow(Row row) {
     writeRow(row);

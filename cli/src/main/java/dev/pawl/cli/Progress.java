@@ -55,7 +55,7 @@ public final class Progress implements AutoCloseable {
   }
 
   @SuppressWarnings("SystemConsoleNull") // It is null again in JDK 25, when output is redirected.
-  private static boolean isTerminal() {
+  static boolean isTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();
   }

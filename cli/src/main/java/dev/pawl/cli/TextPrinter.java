@@ -1,9 +1,15 @@
 package dev.pawl.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.server.rendering.Row;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -44,6 +50,19 @@ final class TextPrinter extends Printer {
   @Override
   public void printOutcome(String sentence, Row row) {
     out.println(TerminalText.escape(sentence));
+  }
+
+  /** Writes the exact bytes, except to a terminal. */
+  @Override
+  void printFile(byte[] bytes, Row row) throws IOException {
+    String text = new String(bytes, UTF_8);
+    if (Progress.isTerminal()) {
+      text.lines().forEach(line -> out.println(TerminalText.escape(line)));
+    } else if (Arrays.equals(text.getBytes(UTF_8), bytes)) {
+      out.print(text);
+    } else {
+      new FileOutputStream(FileDescriptor.out).write(bytes); // The writer takes only characters.
+    }
   }
 
   @Override

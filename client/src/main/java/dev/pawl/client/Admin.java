@@ -10,16 +10,19 @@ import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
+import dev.pawl.protocol.CatalogRequest.ModuleConfig;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
@@ -166,6 +169,26 @@ public final class Admin {
   public Deployment deployVersion(
       String tenant, String stream, String module, byte[] wasm, boolean resetState) {
     return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState));
+  }
+
+  /** Like the other {@code deployVersion}. A null {@code config} keeps the module's. */
+  public Deployment deployVersion(
+      String tenant,
+      String stream,
+      String module,
+      byte[] wasm,
+      boolean resetState,
+      byte @Nullable [] config) {
+    return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState, config));
+  }
+
+  /** See {@link SetModuleConfig}. */
+  public Deployment setModuleConfig(String tenant, String stream, String module, byte[] config) {
+    return callCatalog(new SetModuleConfig(tenant, stream, module, config));
+  }
+
+  public ModuleConfig getModuleConfig(String tenant, String stream, String module) {
+    return callCatalog(new GetModuleConfig(tenant, stream, module));
   }
 
   /** Like {@link #restoreVersion}, without force. */

@@ -1,10 +1,11 @@
 package dev.pawl.engine;
 
+import dev.pawl.protocol.CodeId;
 import dev.pawl.sandbox.GuestModule;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the compiled form of the catalog's modules. Thread-safe. */
 public interface ModuleProvider {
   /** Returns the module, or null while it is being compiled; the caller asks again later. */
-  @Nullable GuestModule findModule(String sha256, int executionLevel);
+  @Nullable GuestModule findModule(CodeId code);
 }

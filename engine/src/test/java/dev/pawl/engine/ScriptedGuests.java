@@ -2,6 +2,7 @@ package dev.pawl.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.protocol.CodeId;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestExecutor;
@@ -32,13 +33,13 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   private Trap lastTrap;
 
   @Override
-  public GuestModule load(byte[] wasm, ExecutionLevel level) {
+  public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config) {
     return new Module(new String(wasm, UTF_8));
   }
 
   @Override
-  public GuestModule findModule(String sha256, int executionLevel) {
-    return new Module(sha256);
+  public GuestModule findModule(CodeId code) {
+    return new Module(code.sha256());
   }
 
   @Override

@@ -118,26 +118,60 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   /**
    * Deploys a module, and creates its stream if needed. Without {@code resetState}, a deploy of the
-   * current binary changes nothing.
+   * current binary and configuration changes nothing.
+   *
+   * @param config the new version's configuration, or null to keep the module's
    */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record DeployModule(String tenant, String stream, String module, byte[] wasm, boolean resetState)
+  record DeployModule(
+      String tenant,
+      String stream,
+      String module,
+      byte[] wasm,
+      boolean resetState,
+      byte @Nullable [] config)
       implements CatalogRequest<Deployment>, ModuleChange {
     private static final int BYTES_PER_CHANGE = 128 << 10;
+
+    public DeployModule(
+        String tenant, String stream, String module, byte[] wasm, boolean resetState) {
+      this(tenant, stream, module, wasm, resetState, null);
+    }
 
     /** Every node compiles the module, so a large one costs more. */
     @Override
     public int getCost() {
-      return 1 + wasm.length / BYTES_PER_CHANGE;
+      return 1 + (wasm.length + (config == null ? 0 : config.length)) / BYTES_PER_CHANGE;
     }
   }
 
   /**
-   * Returns to an earlier version's binary, as a new version. A repeat changes nothing. Unless
-   * {@code isForced}, an instance that a later layout converted or created stays on the last
-   * version of that layout.
+   * Gives a module's current binary another configuration, as a new version with the same layout. A
+   * repeat changes nothing.
+   */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record SetModuleConfig(String tenant, String stream, String module, byte[] config)
+      implements CatalogRequest<Deployment>, ModuleChange {
+    @Override
+    public int getCost() {
+      return 1 + config.length / DeployModule.BYTES_PER_CHANGE;
+    }
+  }
+
+  @Operation(roles = READ, effect = NONE)
+  record GetModuleConfig(String tenant, String stream, String module)
+      implements CatalogRequest<ModuleConfig> {}
+
+  /** The configuration of a module's current {@code version}. */
+  record ModuleConfig(int version, byte[] config) {}
+
+  /**
+   * Returns to an earlier version's binary and configuration, as a new version. A repeat changes
+   * nothing. Unless {@code isForced}, an instance that a later layout converted or created stays on
+   * the last version of that layout.
    *
-   * @param version the version to return to, or 0 to undo the last deploy
+   * @param version the version to return to, or 0 to undo the last deploy or change of
+   *     configuration
    * @param isForced whether instances that have a later layout return too, with their state
    *     unchanged
    */

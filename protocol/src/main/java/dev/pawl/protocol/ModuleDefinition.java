@@ -12,7 +12,7 @@ import java.util.Optional;
  */
 public record ModuleDefinition(int id, String name, List<Version> versions) {
   /**
-   * One deploy or rollback.
+   * One deploy, change of configuration or rollback.
    *
    * @param sha256 of the binary, in lower-case hexadecimal
    * @param layout identifies the form of the state that the binary reads and writes. It is the
@@ -21,6 +21,9 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
    * @param imageBytes the size of the memory that each callback starts from
    * @param restoredNumber the version that a rollback returned to, or 0 after a deploy
    * @param isForced whether the rollback also takes the states of later layouts, unchanged
+   * @param configSha256 of the configuration, or {@link CodeId#NO_CONFIG}
+   * @param expiredCount 0, unless the configuration is no longer retained. The version then cannot
+   *     run, and stands for this many consecutive versions of its binary.
    */
   public record Version(
       int number,
@@ -31,7 +34,69 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
       int executionLevel,
       int imageBytes,
       int restoredNumber,
-      boolean isForced) {
+      boolean isForced,
+      String configSha256,
+      int configBytes,
+      int expiredCount) {
+    /** Creates a version that has no configuration. */
+    public Version(
+        int number,
+        String sha256,
+        int sizeBytes,
+        long deployedAtMillis,
+        int layout,
+        int executionLevel,
+        int imageBytes,
+        int restoredNumber,
+        boolean isForced) {
+      this(
+          number,
+          sha256,
+          sizeBytes,
+          deployedAtMillis,
+          layout,
+          executionLevel,
+          imageBytes,
+          restoredNumber,
+          isForced,
+          CodeId.NO_CONFIG,
+          0,
+          0);
+    }
+
+    public CodeId getCodeId() {
+      return new CodeId(sha256, executionLevel, configSha256);
+    }
+
+    /** Returns the hashes of the catalog's binaries that this version needs. */
+    public List<String> listBinaryHashes() {
+      return configBytes == 0 ? List.of(sha256) : List.of(sha256, configSha256);
+    }
+
+    public boolean isExpired() {
+      return expiredCount > 0;
+    }
+
+    public int getLastNumber() {
+      return number + Math.max(expiredCount - 1, 0);
+    }
+
+    public Version withExpiredCount(int count) {
+      return new Version(
+          number,
+          sha256,
+          sizeBytes,
+          deployedAtMillis,
+          layout,
+          executionLevel,
+          0,
+          restoredNumber,
+          isForced,
+          CodeId.NO_CONFIG,
+          0,
+          count);
+    }
+
     public boolean isRollback() {
       return restoredNumber != 0;
     }
@@ -46,7 +111,9 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
   }
 
   public Optional<Version> findVersion(int number) {
-    return versions.stream().filter(version -> version.number() == number).findFirst();
+    return versions.stream()
+        .filter(version -> version.number() <= number && number <= version.getLastNumber())
+        .findFirst();
   }
 
   /** Returns a retained version, or throws {@link ErrorCode#NOT_FOUND}. */

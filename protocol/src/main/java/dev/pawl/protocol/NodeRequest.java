@@ -167,6 +167,10 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
   record ReadCatalogBinary(long version, String sha256) implements NodeRequest<CatalogPage> {}
 
+  /** Loads a deployed binary with its next configuration, and is answered once that has ended. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record PreloadModule(int tenantId, CodeId code, byte[] config) implements NodeRequest<Done> {}
+
   /**
    * Tells this node the address of a member, when so many have moved that the catalog can elect no
    * leader. The node uses the addresses once it has been told that of every member.

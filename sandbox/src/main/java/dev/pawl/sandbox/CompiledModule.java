@@ -28,6 +28,7 @@ record CompiledModule(
     int[] functionTypeIds,
     int[][] tables,
     byte[][] dataSegments,
+    byte[] config,
     CodePrefetcher.Profile profile)
     implements GuestModule {
   /** The header of an array, and the reference to it. */
@@ -84,6 +85,7 @@ record CompiledModule(
         functionTypeIds,
         tables,
         dataSegments,
+        config,
         profile);
   }
 }

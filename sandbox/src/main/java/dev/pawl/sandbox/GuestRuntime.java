@@ -2,12 +2,16 @@ package dev.pawl.sandbox;
 
 /** Loads and runs tenants' modules. Thread-safe. */
 public interface GuestRuntime {
-  /** Validates, compiles and initializes a WebAssembly binary that follows the guest ABI. */
-  GuestModule load(byte[] wasm, ExecutionLevel level) throws InvalidModuleException;
+  /**
+   * Validates, compiles and initializes a WebAssembly binary that follows the guest ABI.
+   *
+   * @param config what {@code config_read} returns. The module keeps the array.
+   */
+  GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config) throws InvalidModuleException;
 
-  /** Loads a binary that is not deployed yet. A deployed version has its own level. */
+  /** Loads a binary with no configuration. A deployed version has its own level. */
   default GuestModule load(byte[] wasm) throws InvalidModuleException {
-    return load(wasm, ExecutionLevel.CURRENT);
+    return load(wasm, ExecutionLevel.CURRENT, new byte[0]);
   }
 
   /** Creates the stacks and linear memory on which one thread runs callbacks of any module. */

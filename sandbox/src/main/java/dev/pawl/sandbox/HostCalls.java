@@ -20,7 +20,7 @@ final class HostCalls {
   private HostCalls() {}
 
   /** Executes a {@link Op#CALL_HOST} word. {@code host} is null during initialization. */
-  static void execute(Machine machine, long word, @Nullable GuestHost host) {
+  static void execute(Machine machine, CompiledModule module, long word, @Nullable GuestHost host) {
     HostFunction function = FUNCTIONS[Instruction.getD(word)];
     int result = Instruction.getA(word);
     int first = (int) machine.getRegister(Instruction.getB(word));
@@ -34,6 +34,15 @@ final class HostCalls {
       throw new Trap(
           "abort: %s at %s:%d"
               .formatted(readString(machine, first), readString(machine, second), third));
+    }
+    if (function == HostFunction.CONFIG_SIZE) {
+      machine.charge(CALL_WORDS);
+      machine.setRegister(result, module.config().length);
+      return;
+    }
+    if (function == HostFunction.CONFIG_READ) {
+      readConfig(machine, module.config(), first, second, third);
+      return;
     }
     if (host == null) {
       throw new Trap(
@@ -78,6 +87,14 @@ final class HostCalls {
     machine.accessMemory(key, keyLength);
     host.send(
         machine.accessMemory(source, length), stream, streamLength, key, keyLength, source, length);
+  }
+
+  private static void readConfig(
+      Machine machine, byte[] config, int destination, int offset, int length) {
+    machine.charge(CALL_WORDS);
+    byte[] memory = machine.accessMemory(destination, length);
+    Trap.checkRange("config_read", offset, length, config.length);
+    System.arraycopy(config, offset, memory, destination, length);
   }
 
   private static Trap createAbortTrap(Machine machine, int address, int length) {

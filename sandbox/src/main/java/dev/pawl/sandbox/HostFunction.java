@@ -16,6 +16,8 @@ enum HostFunction {
   STATE_RESIZE("pawl.state_resize", List.of(I32), List.of()),
   STATE_READ("pawl.state_read", List.of(I32, I32, I32), List.of()),
   STATE_WRITE("pawl.state_write", List.of(I32, I32, I32), List.of()),
+  CONFIG_SIZE("pawl.config_size", List.of(), List.of(I32)),
+  CONFIG_READ("pawl.config_read", List.of(I32, I32, I32), List.of()),
   EMIT("pawl.emit", List.of(I32, I32), List.of()),
   NOW_MILLIS("pawl.now_millis", List.of(), List.of(I64)),
   RANDOM_U64("pawl.random_u64", List.of(), List.of(I64)),

@@ -183,7 +183,7 @@ final class Interpreter implements GuestExecutor {
       }
       machine.charge(0);
       switch (op) {
-        case Op.CALL_HOST -> HostCalls.execute(machine, word, host);
+        case Op.CALL_HOST -> HostCalls.execute(machine, module, word, host);
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
           prefetcher.onEnd();

@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 final class ModuleCompiler {
   private ModuleCompiler() {}
 
-  static CompiledModule compile(ModuleDefinition module, WorkBudget budget, int pageLimit)
+  static CompiledModule compile(
+      ModuleDefinition module, WorkBudget budget, int pageLimit, byte[] config)
       throws InvalidModuleException {
     long[] code = compileFunctions(module, budget);
     if (module.initialPages > pageLimit) {
@@ -40,6 +41,7 @@ final class ModuleCompiler {
         module.functionTypeIds.stream().mapToInt(Integer::intValue).toArray(),
         module.tables.stream().map(Table::entries).toArray(int[][]::new),
         segments,
+        config,
         new CodePrefetcher.Profile());
   }
 

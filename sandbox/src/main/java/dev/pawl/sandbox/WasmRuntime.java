@@ -12,7 +12,8 @@ public final class WasmRuntime implements GuestRuntime {
       new FunctionType(List.of(ValueType.I32), List.of());
 
   @Override
-  public GuestModule load(byte[] wasm, ExecutionLevel level) throws InvalidModuleException {
+  public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config)
+      throws InvalidModuleException {
     if (wasm.length > MAX_MODULE_BYTES) {
       throw new InvalidModuleException(
           "module of " + wasm.length + " bytes exceeds the limit of 4 MiB");
@@ -20,7 +21,7 @@ public final class WasmRuntime implements GuestRuntime {
     WorkBudget budget = new WorkBudget(wasm.length);
     ModuleDefinition module = new ModuleDecoder(budget).decode(wasm);
     CompiledModule compiled =
-        ModuleCompiler.compile(module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES);
+        ModuleCompiler.compile(module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES, config);
     checkAbi(module);
     return ModuleInitializer.initialize(module, compiled, level);
   }

@@ -7,6 +7,8 @@ final class Guests {
       (import "pawl" "input_size" (func $input_size (result i32)))
       (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
       (import "pawl" "key_read" (func $key_read (param i32 i32) (result i32)))
+      (import "pawl" "config_size" (func $config_size (result i32)))
+      (import "pawl" "config_read" (func $config_read (param i32 i32 i32)))
       (import "pawl" "state_size" (func $state_size (result i32)))
       (import "pawl" "state_resize" (func $state_resize (param i32)))
       (import "pawl" "state_read" (func $state_read (param i32 i32 i32)))

@@ -33,7 +33,8 @@ class InitializationTest {
       throws InvalidModuleException {
     String body = "(call $append (i32.const 0x6d)) (call $emit (i32.const 0) (global.get $length))";
     WasmRuntime runtime = new WasmRuntime();
-    GuestModule module = runtime.load(Guests.compile(1, APPEND_FUNCTION + fields, body), level);
+    GuestModule module =
+        runtime.load(Guests.compile(1, APPEND_FUNCTION + fields, body), level, new byte[0]);
     GuestExecutor executor = runtime.createExecutor();
     RecordingHost host = new RecordingHost();
     for (int i = 0; i < 2; i++) {
@@ -87,10 +88,30 @@ class InitializationTest {
     assertThat(module.getImageBytes()).isEqualTo(4 << 20);
   }
 
+  @Test
+  void configurationIsReadableDuringInitializationAndInCallbacks() throws InvalidModuleException {
+    String fields =
+        "(func (export \"_initialize\") (call $config_read (i32.const 0) (i32.const 1) (i32.const 2)))";
+    String body =
+        """
+        (call $config_read (i32.const 2) (i32.const 0) (call $config_size))
+        (call $emit (i32.const 0) (i32.const 5))
+        (call $config_read (i32.const 0) (i32.const -1) (i32.const 1))
+        """;
+    WasmRuntime runtime = new WasmRuntime();
+    GuestModule module =
+        runtime.load(Guests.compile(1, fields, body), ExecutionLevel.CURRENT, new byte[] {1, 2, 3});
+    RecordingHost host = new RecordingHost();
+
+    assertThat(runtime.createExecutor().run(module, Callback.MESSAGE, 0, 10_000, host))
+        .hasMessage("config_read: offset -1 and length 1 exceed the size 3");
+    assertThat(host.outputs).containsExactly(new byte[] {2, 3, 1, 2, 3});
+  }
+
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"ABORT", "ASSEMBLYSCRIPT_ABORT"})
+      names = {"ABORT", "ASSEMBLYSCRIPT_ABORT", "CONFIG_SIZE", "CONFIG_READ"})
   void refusesHostCalls(HostFunction function) {
     StringBuilder body = new StringBuilder();
     function.type.parameters().forEach(type -> body.append(type).append(".const 0 "));

@@ -15,8 +15,9 @@ import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.Definitions;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
@@ -215,6 +216,13 @@ public final class Catalog implements Definitions {
     return binaries.get(sha256);
   }
 
+  /** Returns the configuration of a retained version. */
+  public byte[] getConfig(CodeId code) {
+    return code.hasConfig()
+        ? requireNonNull(binaries.get(code.configSha256())).wasm()
+        : Bytes.EMPTY;
+  }
+
   /** Returns the hash of every binary that a version of a module names. */
   public Set<String> getReferencedBinaries() {
     return binaryReferenceCounts.keySet();
@@ -333,12 +341,12 @@ public final class Catalog implements Definitions {
     if (stream == null) {
       return;
     }
-    for (ModuleDefinition.Version version : stream.getVersions()) {
-      int count = binaryReferenceCounts.getOrDefault(version.sha256(), 0) + delta;
+    for (String sha256 : stream.listBinaryHashes()) {
+      int count = binaryReferenceCounts.getOrDefault(sha256, 0) + delta;
       binaryReferenceCounts =
           count == 0
-              ? binaryReferenceCounts.minus(version.sha256())
-              : binaryReferenceCounts.plus(version.sha256(), count);
+              ? binaryReferenceCounts.minus(sha256)
+              : binaryReferenceCounts.plus(sha256, count);
     }
   }
 

@@ -157,6 +157,12 @@ public sealed interface Row
       return definition.modules().stream().flatMap(module -> module.versions().stream()).toList();
     }
 
+    public List<String> listBinaryHashes() {
+      return getVersions().stream()
+          .flatMap(version -> version.listBinaryHashes().stream())
+          .toList();
+    }
+
     private StreamRow with(
         boolean isHeld, List<ModuleDefinition> modules, List<Subscription> subscriptions) {
       return new StreamRow(
@@ -173,7 +179,7 @@ public sealed interface Row
 
   record TokenRow(Token token, int tenantId, String secretSha256) implements Row {}
 
-  /** A module's bytes, shared by every version that has them. */
+  /** A module's binary or configuration, shared by every version that has them. */
   record BinaryRow(String sha256, byte[] wasm) implements Row {}
 
   /** A subscription to every stream of every tenant. */

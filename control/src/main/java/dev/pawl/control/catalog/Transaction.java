@@ -13,7 +13,6 @@ import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Quotas;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,8 +167,7 @@ public final class Transaction {
     if (replaced == null) {
       return;
     }
-    for (ModuleDefinition.Version version : replaced.getVersions()) {
-      String sha256 = version.sha256();
+    for (String sha256 : replaced.listBinaryHashes()) {
       if (!catalog.isBinaryReferenced(sha256) && catalog.findBinary(sha256) != null) {
         delete(new BinaryRow(sha256, Bytes.EMPTY));
       }

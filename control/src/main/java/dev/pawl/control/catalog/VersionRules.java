@@ -1,26 +1,44 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides which version a deploy or a rollback adds to a module, if any. Partitions derive from the
  * versions what happens to each instance.
  */
 public final class VersionRules {
-  /** What the rules need to know of a valid binary. */
+  /** What the rules need to know of a valid binary and its configuration. */
   public record Code(
-      String sha256, int sizeBytes, int executionLevel, int imageBytes, boolean exportsUpgrade) {}
+      CodeId id, int sizeBytes, int configBytes, int imageBytes, boolean exportsUpgrade) {
+    /** Describes a binary that has no configuration. */
+    public Code(
+        String sha256, int sizeBytes, int executionLevel, int imageBytes, boolean exportsUpgrade) {
+      this(
+          new CodeId(sha256, executionLevel, CodeId.NO_CONFIG),
+          sizeBytes,
+          0,
+          imageBytes,
+          exportsUpgrade);
+    }
+  }
+
+  /** The newest versions keep their configuration, for replay and rollback. */
+  public static final int RECENT_VERSION_COUNT = 8;
 
   private VersionRules() {}
 
   /** Returns whether a deploy of {@code code} that keeps the state would change nothing. */
   public static boolean isCurrent(ModuleDefinition module, Code code) {
-    return hasCode(module.getCurrentVersion(), code.sha256(), code.executionLevel());
+    return module.getCurrentVersion().getCodeId().equals(code.id());
   }
 
   /** Returns the version {@code number} that deploys {@code code} after {@code versions}. */
@@ -30,14 +48,17 @@ public final class VersionRules {
         versions.isEmpty() || code.exportsUpgrade() ? number : versions.getLast().layout();
     return new Version(
         number,
-        code.sha256(),
+        code.id().sha256(),
         code.sizeBytes(),
         nowMillis,
-        findVersion(versions, code.sha256()).map(Version::layout).orElse(newBinaryLayout),
-        code.executionLevel(),
+        findVersion(versions, code.id().sha256()).map(Version::layout).orElse(newBinaryLayout),
+        code.id().executionLevel(),
         code.imageBytes(),
         0,
-        false);
+        false,
+        code.id().configSha256(),
+        code.configBytes(),
+        0);
   }
 
   /**
@@ -50,8 +71,13 @@ public final class VersionRules {
       ModuleDefinition module, int number, int targetNumber, boolean isForced, long nowMillis) {
     Version current = module.getCurrentVersion();
     Version target = targetNumber == 0 ? getDefaultTarget(module) : module.getVersion(targetNumber);
-    if (hasCode(current, target.sha256(), target.executionLevel())
-        && (current.isForced() || !isForced)) {
+    if (target.isExpired()) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "module %s no longer retains the configuration of version %d; name one of its last %d versions, or the last version of a binary"
+              .formatted(module.name(), targetNumber, RECENT_VERSION_COUNT));
+    }
+    if (current.getCodeId().equals(target.getCodeId()) && (current.isForced() || !isForced)) {
       return Optional.empty();
     }
     return Optional.of(restoreVersion(target, number, isForced, nowMillis));
@@ -67,7 +93,45 @@ public final class VersionRules {
         target.executionLevel(),
         target.imageBytes(),
         target.number(),
-        isForced);
+        isForced,
+        target.configSha256(),
+        target.configBytes(),
+        0);
+  }
+
+  /**
+   * Drops the configurations that only old versions have, so that changing one daily takes bounded
+   * space. Instances run only on the last version of a binary, which is always kept.
+   */
+  public static List<Version> expireConfigs(List<Version> versions) {
+    Set<CodeId> seenBinaries = new HashSet<>();
+    Set<CodeId> retained = new HashSet<>();
+    for (int age = 0; age < versions.size(); age++) {
+      CodeId code = versions.get(versions.size() - 1 - age).getCodeId();
+      if (seenBinaries.add(code.withoutConfig()) || age < RECENT_VERSION_COUNT) {
+        retained.add(code);
+      }
+    }
+    List<Version> result = new ArrayList<>();
+    for (Version version : versions) {
+      if (!version.isExpired() && retained.contains(version.getCodeId())) {
+        result.add(version);
+      } else if (!result.isEmpty() && canMerge(result.getLast(), version)) {
+        Version first = result.removeLast();
+        result.add(first.withExpiredCount(version.getLastNumber() - first.number() + 1));
+      } else {
+        result.add(version.withExpiredCount(Math.max(version.expiredCount(), 1)));
+      }
+    }
+    return List.copyOf(result);
+  }
+
+  /** A forced rollback affects instances' layouts, and a gap in the numbers marks lost versions. */
+  private static boolean canMerge(Version previous, Version next) {
+    return previous.isExpired()
+        && previous.sha256().equals(next.sha256())
+        && previous.getLastNumber() + 1 == next.number()
+        && !next.isForced();
   }
 
   /** Finds the first version that has a binary. */
@@ -82,17 +146,13 @@ public final class VersionRules {
       return module.getVersion(current.restoredNumber());
     }
     return module.versions().reversed().stream()
-        .filter(version -> !hasCode(version, current.sha256(), current.executionLevel()))
+        .filter(version -> !version.isExpired() && !version.getCodeId().equals(current.getCodeId()))
         .findFirst()
         .orElseThrow(
             () ->
                 new PawlException(
                     ErrorCode.NOT_FOUND,
-                    "module %s has had no other binary than that of version %d since its state was last reset"
+                    "module %s has had no other binary or configuration than that of version %d since its state was last reset"
                         .formatted(module.name(), current.number())));
-  }
-
-  private static boolean hasCode(Version version, String sha256, int executionLevel) {
-    return version.sha256().equals(sha256) && version.executionLevel() == executionLevel;
   }
 }

@@ -11,6 +11,8 @@ import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.ChangeExecutor.Attempt;
+import dev.pawl.control.service.ModuleValidator.Source;
+import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
@@ -24,6 +26,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.CatalogRequest.GetDefaultQuotas;
+import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
@@ -37,6 +40,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
+import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetNodeAddress;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.ChangeId;
@@ -45,10 +49,12 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -71,6 +77,7 @@ public final class CatalogService {
   private final Clock clock;
   private final RandomGenerator random;
   private final ModuleValidator validator;
+  private final ModulePreloader preloader;
   private final NodeProbe nodeProbe;
   private final RevisionRounds rounds;
   private final Enforcer enforcer;
@@ -91,6 +98,7 @@ public final class CatalogService {
     this.random = random;
     this.validator = validator;
     this.nodeProbe = nodeProbe;
+    preloader = new ModulePreloader(writer, peers);
     RevisionBarrier barrier = new RevisionBarrier(writer, timers, peers);
     rounds = new RevisionRounds(writer, barrier);
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
@@ -131,6 +139,7 @@ public final class CatalogService {
             attempt, transaction -> execute(transaction, principal, attempt.request()));
     switch (attempt.request()) {
       case DeployModule deploy -> deployModule(attempt, deploy);
+      case SetModuleConfig set -> setModuleConfig(attempt, set);
       case RollBackModule rollBack -> changeModule(attempt, rollBack, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
@@ -153,7 +162,9 @@ public final class CatalogService {
       case CreateToken create -> tenants.createToken(create, clock.getEpochMillis());
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
       case ListTokens list -> tenants.listTokens(list.tenant());
-      case DeployModule _ -> throw new IllegalArgumentException("the module is not validated");
+      case DeployModule _, SetModuleConfig _ ->
+          throw new IllegalArgumentException("the module is not validated");
+      case GetModuleConfig get -> modules.getConfig(get);
       case RollBackModule rollBack -> modules.rollBack(rollBack, clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
       case RemoveStream(String tenant, String stream) -> modules.removeStream(tenant, stream);
@@ -182,29 +193,64 @@ public final class CatalogService {
   }
 
   private void deployModule(Attempt attempt, DeployModule request) {
+    validateModule(
+        attempt,
+        request,
+        commands -> commands.getSource(request),
+        (commands, valid) -> commands.deploy(request, valid, clock.getEpochMillis()));
+  }
+
+  private void setModuleConfig(Attempt attempt, SetModuleConfig request) {
+    validateModule(
+        attempt,
+        request,
+        commands -> commands.getSource(request),
+        (commands, valid) -> commands.setConfig(request, valid, clock.getEpochMillis()));
+  }
+
+  /** Validates the source of a new version, and then runs {@code addVersion} as a module change. */
+  private void validateModule(
+      Attempt attempt,
+      ModuleChange target,
+      Function<ModuleCommands, Source> getSource,
+      BiFunction<ModuleCommands, ValidModule, Record> addVersion) {
     Principal principal = attempt.responder().getPrincipal();
+    ModuleCommands commands = new ModuleCommands(new Transaction(writer.getCatalog()), principal);
     TenantRow tenant;
+    Source source;
     try {
-      tenant =
-          new ModuleCommands(new Transaction(writer.getCatalog()), principal).authorize(request);
+      tenant = commands.authorize(target);
+      source = getSource.apply(commands);
     } catch (PawlException refusal) {
       changes.refuse(attempt, refusal.toFailure());
       return;
     }
+    long startNanos = clock.getMonotonicNanos();
     validator.validate(
         tenant.id(),
-        request.wasm(),
+        source,
         attempt.responder(),
-        (valid, observed) ->
-            changeModule(
-                new Attempt(observed, request, attempt.changeId()),
-                request,
-                excludeNamesakes(
-                    attempt,
-                    transaction ->
-                        new ModuleCommands(transaction, principal)
-                            .deploy(
-                                request, valid, request.resetState(), clock.getEpochMillis()))));
+        (valid, observed) -> {
+          Function<Transaction, Record> command =
+              excludeNamesakes(
+                  attempt,
+                  transaction ->
+                      addVersion.apply(new ModuleCommands(transaction, principal), valid));
+          Runnable change =
+              () ->
+                  changeModule(
+                      new Attempt(observed, attempt.request(), attempt.changeId()),
+                      target,
+                      command);
+          if (target instanceof SetModuleConfig && wouldChange(command)) {
+            preloader.preload(
+                new PreloadModule(tenant.id(), valid.code().id(), source.config()),
+                clock.getMonotonicNanos() - startNanos,
+                change);
+          } else {
+            change.run();
+          }
+        });
   }
 
   /** A new stream needs no round, because a partition waits for a stream that it does not know. */

@@ -1,17 +1,27 @@
 package dev.pawl.control.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.control.service.ModuleValidator.Source;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
+import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
+import dev.pawl.protocol.CatalogRequest.ModuleConfig;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.ModuleDefinition;
@@ -20,7 +30,9 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
+import dev.pawl.sandbox.ExecutionLevel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +64,58 @@ final class ModuleCommands {
     return tenant;
   }
 
-  Deployment deploy(ModuleChange target, ValidModule valid, boolean resetState, long nowMillis) {
+  /** Completes a deploy with the module's configuration, unless the request has its own. */
+  Source getSource(DeployModule request) {
+    byte[] config = request.config();
+    if (config == null) {
+      StreamRow stream = catalog.findStreamRow(request.tenant(), request.stream());
+      ModuleDefinition module = stream == null ? null : findModule(stream, request.module());
+      config =
+          module == null ? Bytes.EMPTY : catalog.getConfig(module.getCurrentVersion().getCodeId());
+    }
+    return new Source(request.wasm(), ExecutionLevel.CURRENT, config);
+  }
+
+  /** Completes a change of configuration with the module's binary. */
+  Source getSource(SetModuleConfig request) {
+    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
+    ModuleDefinition.Version current = getModule(stream, request.module()).getCurrentVersion();
+    return new Source(
+        requireNonNull(catalog.findBinary(current.sha256())).wasm(),
+        ExecutionLevel.values()[current.executionLevel()],
+        request.config());
+  }
+
+  ModuleConfig getConfig(GetModuleConfig request) {
+    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
+    ModuleDefinition.Version current = getModule(stream, request.module()).getCurrentVersion();
+    return new ModuleConfig(current.number(), catalog.getConfig(current.getCodeId()));
+  }
+
+  Deployment deploy(DeployModule request, ValidModule valid, long nowMillis) {
+    authorize(request);
+    requireUnchanged(valid.source(), getSource(request));
+    return addCode(request, valid, request.resetState(), nowMillis);
+  }
+
+  Deployment setConfig(SetModuleConfig request, ValidModule valid, long nowMillis) {
+    requireUnchanged(valid.source(), getSource(request));
+    return addCode(request, valid, /* resetState= */ false, nowMillis);
+  }
+
+  /** Another change may have replaced the part of a source that came from the catalog. */
+  private static void requireUnchanged(Source validated, Source current) {
+    if (!Arrays.equals(validated.wasm(), current.wasm())
+        || validated.level() != current.level()
+        || !Arrays.equals(validated.config(), current.config())) {
+      throw new PawlException(
+          ErrorCode.CHANGE_EXPIRED,
+          "the module's binary or configuration changed while this request was validated");
+    }
+  }
+
+  private Deployment addCode(
+      ModuleChange target, ValidModule valid, boolean resetState, long nowMillis) {
     TenantRow tenant = authorize(target);
     StreamRow stream = catalog.findStreamRow(target.tenant(), target.stream());
     if (stream == null) {
@@ -67,8 +130,10 @@ final class ModuleCommands {
         previous == null || resetState
             ? new ModuleDefinition(transaction.allocateObjectId(), target.module(), List.of())
             : previous;
-    if (catalog.findBinary(valid.binary().sha256()) == null) {
-      transaction.put(valid.binary());
+    CodeId code = valid.code().id();
+    putBinary(code.sha256(), valid.source().wasm());
+    if (code.hasConfig()) {
+      putBinary(code.configSha256(), valid.source().config());
     }
     Deployment deployment =
         addVersion(
@@ -77,6 +142,12 @@ final class ModuleCommands {
             VersionRules.createDeploy(base.versions(), number, valid.code(), nowMillis));
     requireModuleQuota(tenant);
     return deployment;
+  }
+
+  private void putBinary(String sha256, byte[] bytes) {
+    if (catalog.findBinary(sha256) == null) {
+      transaction.put(new BinaryRow(sha256, bytes));
+    }
   }
 
   /** Adds no binary, so a tenant that is over its quota can still roll back. */
@@ -104,7 +175,8 @@ final class ModuleCommands {
         MAX_VERSIONS_PER_MODULE,
         "versions since the module's state was reset");
     ModuleDefinition module =
-        new ModuleDefinition(base.id(), base.name(), append(base.versions(), version));
+        new ModuleDefinition(
+            base.id(), base.name(), VersionRules.expireConfigs(append(base.versions(), version)));
     List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
     ModuleDefinition previous = findModule(stream, module.name());
     if (previous == null) {
@@ -164,20 +236,20 @@ final class ModuleCommands {
             subscriptions));
   }
 
-  /** Counts a binary once, however many versions have it: its size, or its image's if larger. */
+  /** Counts each distinct pair of a binary, or its image if larger, and a configuration. */
   private void requireModuleQuota(TenantRow tenant) {
-    Map<String, Integer> sizesBySha256 = new HashMap<>();
+    Map<CodeId, Integer> sizesByCode = new HashMap<>();
     for (StreamRow stream : transaction.getCatalog().getStreams(tenant)) {
-      stream
-          .getVersions()
+      stream.getVersions().stream()
+          .filter(version -> !version.isExpired())
           .forEach(
               version ->
-                  sizesBySha256.merge(
-                      version.sha256(),
-                      Math.max(version.sizeBytes(), version.imageBytes()),
+                  sizesByCode.merge(
+                      version.getCodeId(),
+                      Math.max(version.sizeBytes(), version.imageBytes()) + version.configBytes(),
                       Math::max));
     }
-    long totalBytes = sizesBySha256.values().stream().mapToLong(Integer::longValue).sum();
+    long totalBytes = sizesByCode.values().stream().mapToLong(Integer::longValue).sum();
     if (totalBytes > tenant.quotas().moduleBytes()) {
       throw new PawlException(
           ErrorCode.QUOTA_EXCEEDED,

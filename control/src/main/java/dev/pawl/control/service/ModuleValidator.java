@@ -1,9 +1,9 @@
 package dev.pawl.control.service;
 
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
@@ -28,10 +28,20 @@ public final class ModuleValidator {
   private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-  record ValidModule(BinaryRow binary, VersionRules.Code code) {}
+  /** What a version is loaded from. */
+  record Source(byte[] wasm, ExecutionLevel level, byte[] config) {
+    int getSizeBytes() {
+      return wasm.length + config.length;
+    }
+  }
+
+  record ValidModule(Source source, VersionRules.Code code) {}
 
   private record Upload(
-      int tenantId, byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {}
+      int tenantId,
+      Source source,
+      Responder responder,
+      BiConsumer<ValidModule, Responder> onValid) {}
 
   /** A tenant's deployments that have no answer yet. */
   private static final class Backlog {
@@ -60,16 +70,16 @@ public final class ModuleValidator {
    * cannot fill the background executor.
    */
   void validate(
-      int tenantId, byte[] wasm, Responder responder, BiConsumer<ValidModule, Responder> onValid) {
-    if (wasm.length > Limits.MAX_MODULE_BYTES) {
-      responder.fail(
-          ErrorCode.TOO_LARGE,
-          "the module has %d bytes, over the limit of %d"
-              .formatted(wasm.length, Limits.MAX_MODULE_BYTES));
+      int tenantId,
+      Source source,
+      Responder responder,
+      BiConsumer<ValidModule, Responder> onValid) {
+    if (refuseIfTooLarge(responder, "module", source.wasm(), Limits.MAX_MODULE_BYTES)
+        || refuseIfTooLarge(responder, "configuration", source.config(), Limits.MAX_CONFIG_BYTES)) {
       return;
     }
     Backlog backlog = backlogsByTenant.computeIfAbsent(tenantId, _ -> new Backlog());
-    int costBytes = wasm.length + REQUEST_OVERHEAD_BYTES;
+    int costBytes = source.getSizeBytes() + REQUEST_OVERHEAD_BYTES;
     if (backlog.unansweredBytes + costBytes > MAX_UNANSWERED_BYTES_PER_TENANT) {
       responder.fail(
           ErrorCode.UNAVAILABLE, "too many of this tenant's deployments are in progress");
@@ -83,10 +93,20 @@ public final class ModuleValidator {
             backlogsByTenant.remove(tenantId);
           }
         };
-    backlog.unvalidated.add(new Upload(tenantId, wasm, responder.whenAnswered(release), onValid));
+    backlog.unvalidated.add(new Upload(tenantId, source, responder.whenAnswered(release), onValid));
     if (backlog.unvalidated.size() == 1) {
       validateFirst(backlog.unvalidated);
     }
+  }
+
+  private static boolean refuseIfTooLarge(
+      Responder responder, String subject, byte[] bytes, int maxBytes) {
+    if (bytes.length > maxBytes) {
+      responder.fail(
+          ErrorCode.TOO_LARGE,
+          "the %s has %d bytes, over the limit of %d".formatted(subject, bytes.length, maxBytes));
+    }
+    return bytes.length > maxBytes;
   }
 
   private void validateFirst(Queue<Upload> uploads) {
@@ -109,16 +129,21 @@ public final class ModuleValidator {
   private Runnable load(Upload upload) {
     Responder responder = upload.responder();
     try {
-      GuestModule module = runtime.load(upload.wasm(), ExecutionLevel.CURRENT);
-      BinaryRow binary = new BinaryRow(Secrets.computeSha256(upload.wasm()), upload.wasm());
+      Source source = upload.source();
+      GuestModule module = runtime.load(source.wasm(), source.level(), source.config());
       var code =
           new VersionRules.Code(
-              binary.sha256(),
-              upload.wasm().length,
-              ExecutionLevel.CURRENT.ordinal(),
+              new CodeId(
+                  Secrets.computeSha256(source.wasm()),
+                  source.level().ordinal(),
+                  source.config().length == 0
+                      ? CodeId.NO_CONFIG
+                      : Secrets.computeSha256(source.config())),
+              source.wasm().length,
+              source.config().length,
               module.getImageBytes(),
               module.hasCallback(Callback.UPGRADE));
-      long sizeBytes = upload.wasm().length + module.getLoadedBytes();
+      long sizeBytes = source.getSizeBytes() + module.getLoadedBytes();
       Failure refusal = pool.acquireOrRefuse(upload.tenantId(), sizeBytes);
       if (refusal != null) {
         return () ->
@@ -128,7 +153,7 @@ public final class ModuleValidator {
       }
       Runnable release = () -> pool.release(upload.tenantId(), sizeBytes);
       return () ->
-          upload.onValid().accept(new ValidModule(binary, code), responder.whenAnswered(release));
+          upload.onValid().accept(new ValidModule(source, code), responder.whenAnswered(release));
     } catch (InvalidModuleException e) {
       return () -> responder.fail(ErrorCode.INVALID_MODULE, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.VersionRules.Code;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.StreamDefinition;
@@ -80,6 +81,44 @@ class VersionRulesTest {
     assertThat(migrated).map(Version::layout).containsExactly(1, 2, 2, 2, 5, 2);
     assertThat(migrated).map(Version::restoredNumber).containsExactly(0, 0, 0, 0, 0, 4);
     assertThat(migrated).map(Version::executionLevel).containsOnly(0);
+  }
+
+  @Test
+  void oldConfigurationsExpireAndTheirVersionsMerge() {
+    deploy("a");
+    configure("a", 3);
+    deploy("up1");
+    configure("up1", 2_000);
+
+    // The last version of binary a keeps its configuration, since instances may stay on it.
+    assertThat(versions).map(Version::number).startsWith(1, 4, 5, 1_998).hasSize(11);
+    assertThat(versions).map(Version::expiredCount).startsWith(3, 0, 1_993, 0);
+    assertThat(getModule().getVersion(3).layout()).isOne();
+    assertThat(getModule().getVersion(1_997).layout()).isEqualTo(5);
+    assertThat(versions.stream().flatMap(version -> version.listBinaryHashes().stream()).distinct())
+        .hasSize(2 + 1 + VersionRules.RECENT_VERSION_COUNT);
+    assertThatThrownBy(() -> rollBack(3, false)).hasMessageContaining("configuration of version 3");
+    assertThat(rollBack(4, false)).map(Version::configSha256).hasValue("config-4");
+  }
+
+  @Test
+  void versionsWithoutAConfigurationNeverExpire() {
+    for (int index = 0; index < 20; index++) {
+      deploy("a" + index % 12);
+    }
+
+    assertThat(VersionRules.expireConfigs(versions)).isEqualTo(versions);
+  }
+
+  private void configure(String name, int count) {
+    for (int index = 0; index < count; index++) {
+      int number = versions.getLast().number() + 1;
+      Code code = new Code(new CodeId(name, 0, "config-" + number), 0, 1, 0, name.startsWith("up"));
+      versions.add(VersionRules.createDeploy(versions, number, code, 0));
+      List<Version> retained = VersionRules.expireConfigs(versions);
+      versions.clear();
+      versions.addAll(retained);
+    }
   }
 
   private void deploy(String... names) {

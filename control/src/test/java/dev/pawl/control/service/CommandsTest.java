@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
-import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.Tenant;
@@ -21,6 +20,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.TokenSecrets;
+import dev.pawl.sandbox.ExecutionLevel;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
@@ -212,13 +212,12 @@ class CommandsTest {
 
   private ModuleDefinition deploy(
       String tenantName, String stream, int sizeBytes, boolean resetState) {
-    ModuleChange target = new RollBackModule(tenantName, stream, "m", 0, false);
-    BinaryRow binary = new BinaryRow("size-" + sizeBytes, new byte[sizeBytes]);
+    var target = new DeployModule(tenantName, stream, "m", new byte[sizeBytes], resetState);
     var valid =
-        new ValidModule(binary, new VersionRules.Code(binary.sha256(), sizeBytes, 0, 0, false));
-    return commit(
-            transaction ->
-                new ModuleCommands(transaction, OPERATOR).deploy(target, valid, resetState, 0))
+        new ValidModule(
+            new ModuleValidator.Source(target.wasm(), ExecutionLevel.CURRENT, new byte[0]),
+            new VersionRules.Code("size-" + sizeBytes, sizeBytes, 0, 0, false));
+    return commit(transaction -> new ModuleCommands(transaction, OPERATOR).deploy(target, valid, 0))
         .module();
   }
 

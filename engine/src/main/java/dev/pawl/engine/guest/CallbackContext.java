@@ -1,5 +1,6 @@
 package dev.pawl.engine.guest;
 
+import static dev.pawl.sandbox.Trap.checkRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Checkpoint;
@@ -326,12 +327,5 @@ public final class CallbackContext implements GuestHost {
   @Override
   public void log(byte[] memory, int source, int length) {
     logSink.accept(logLine.wrap(memory, source, Math.min(length, MAX_LOG_LINE_BYTES)));
-  }
-
-  private static void checkRange(String hostCall, int offset, int length, int size) {
-    if (offset < 0 || length < 0 || length > size - offset) {
-      throw new Trap(
-          hostCall + ": offset " + offset + " and length " + length + " exceed the size " + size);
-    }
   }
 }

@@ -45,9 +45,15 @@ final class ActiveModule {
 
   private @Nullable GuestModule findProvidedCode(int number) {
     ModuleDefinition.Version version = definition.findVersion(number).orElse(null);
-    return version == null
+    return version == null || version.isExpired()
         ? LostModule.INSTANCE
-        : provider.findModule(version.sha256(), version.executionLevel());
+        : provider.findModule(version.getCodeId());
+  }
+
+  /** Returns whether the catalog has dropped the configuration with which {@code version} ran. */
+  boolean isExpired(int version) {
+    return version != currentVersion
+        && definition.findVersion(version).filter(ModuleDefinition.Version::isExpired).isPresent();
   }
 
   UpgradePlan getUpgradePlan() {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,23 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     pendingParts.clear();
   }
 
+  /** Starts the history after the newest callback whose module version can no longer run. */
+  void skipExpiredVersions(IntPredicate isExpired) {
+    int expiredCount = 0;
+    int visitedCount = 0;
+    for (Checkpoint checkpoint : checkpoints) {
+      visitedCount++;
+      if (isExpired.test(checkpoint.invocation().getModuleVersion())) {
+        expiredCount = visitedCount;
+      }
+    }
+    for (int index = 0; index < expiredCount; index++) {
+      checkpoints.removeFirst();
+    }
+    skippedCount += expiredCount;
+    isFromCreation &= expiredCount == 0;
+  }
+
   private void collectPartsWithInputs() {
     while (collectedBytes < MAX_BYTES
         && !pendingParts.isEmpty()
@@ -158,7 +176,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return isFromCreation;
   }
 
-  /** Returns how many retained callbacks cannot be replayed for lack of inputs. */
+  /** Returns how many retained callbacks cannot be replayed for lack of inputs or code. */
   long getSkippedCount() {
     return skippedCount;
   }

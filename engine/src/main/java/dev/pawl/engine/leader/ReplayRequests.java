@@ -63,7 +63,7 @@ final class ReplayRequests {
               .readHistory(
                   leader.replica().getAppliedIndex(),
                   run.history,
-                  () -> call.runOrFail(() -> run.fetchInputs(stream)));
+                  () -> call.runOrFail(() -> run.fetchInputs(stream, module)));
         });
   }
 
@@ -89,10 +89,11 @@ final class ReplayRequests {
       instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
     }
 
-    void fetchInputs(ActiveStream stream) {
+    void fetchInputs(ActiveStream stream, ActiveModule initialModule) {
       Runnable startSteps =
           () -> {
             history.finish();
+            history.skipExpiredVersions(initialModule::isExpired);
             RequestTask.submit(leader, call, stream, this::runStep);
           };
       leader
@@ -114,7 +115,7 @@ final class ReplayRequests {
         if (history.getCheckpoints().isEmpty() && history.getSkippedCount() > 0) {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
-              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback"
+              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
                   .formatted(leader.partitionId()));
         }
         if (history.getCheckpoints().isEmpty()) {
@@ -163,6 +164,13 @@ final class ReplayRequests {
       }
       Invocation invocation =
           recorded.invocation().setRouter(new RecordedRouter(recorded.effects()));
+      if (module.isExpired(invocation.getModuleVersion())) {
+        throw new PawlException(
+            ErrorCode.HISTORY_EXPIRED,
+            "the configuration of version "
+                + invocation.getModuleVersion()
+                + " was dropped during the replay");
+      }
       GuestModule code = module.findCode(invocation.getModuleVersion());
       if (code == null) {
         return Task.Progress.BLOCKED;

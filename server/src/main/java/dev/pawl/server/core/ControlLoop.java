@@ -6,7 +6,6 @@ import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.Mutation;
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.TokenRow;
@@ -147,6 +146,8 @@ final class ControlLoop implements NodeLoop {
             new AddressProposals(identities, formation),
             catalogCopy,
             new CatalogSource(catalogCopy, timers),
+            modules,
+            timers,
             formation,
             statusService,
             new OverrideService(
@@ -286,9 +287,8 @@ final class ControlLoop implements NodeLoop {
     boolean hasRevokedToken = false;
     for (Mutation mutation : mutations) {
       switch (mutation.row()) {
-        case BinaryRow binary when mutation.isDeletion() -> modules.removeBinary(binary.sha256());
-        case StreamRow stream when !mutation.isDeletion() ->
-            modules.addVersions(stream, catalogCopy.getCatalog());
+        case StreamRow stream ->
+            modules.updateStream(stream.definition().id(), catalogCopy.getCatalog());
         case TokenRow _ -> hasRevokedToken |= mutation.isDeletion();
         case NodeRow _ -> hasNodeChanged = true;
         default -> {}

@@ -1,16 +1,26 @@
 package dev.pawl.server.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.engine.ModuleProvider;
+import dev.pawl.protocol.CodeId;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.NodeRequest.PreloadModule;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.InvalidModuleException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +28,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compiles each of the catalog's binaries once per execution level, in the background. Thread-safe.
+ * Loads each {@link CodeId} of the catalog once, in the background. Any thread may call {@link
+ * #findModule}, and only the control loop the other methods.
  */
 final class ModuleCache implements ModuleProvider {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
+  private static final long PRELOAD_RETENTION_MILLIS = 30_000;
+  private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
 
-  /** A binary that tenants share is charged to the first. */
+  /** A module that tenants share is charged to the first. */
   private final class Slot {
     final int tenantId;
+    final CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
+    int referenceCount;
     volatile @Nullable GuestModule module;
     private long chargedBytes;
     private boolean isRemoved;
@@ -34,9 +49,9 @@ final class ModuleCache implements ModuleProvider {
       this.tenantId = tenantId;
     }
 
-    synchronized void setModule(GuestModule loaded, int binaryBytes) {
+    synchronized void setModule(GuestModule loaded, int sourceBytes) {
       module = loaded;
-      chargedBytes = isRemoved ? 0 : binaryBytes + loaded.getLoadedBytes();
+      chargedBytes = isRemoved ? 0 : sourceBytes + loaded.getLoadedBytes();
       pool.charge(tenantId, chargedBytes);
     }
 
@@ -46,14 +61,12 @@ final class ModuleCache implements ModuleProvider {
     }
   }
 
-  private record Key(String sha256, ExecutionLevel level) {}
-
-  private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
-
   private final GuestRuntime runtime;
   private final Pool pool;
   private final Executor backgroundExecutor;
-  private final Map<Key, Slot> slotsByKey = new ConcurrentHashMap<>();
+  private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
+  private final Map<Integer, List<CodeId>> codesByStreamId = new HashMap<>();
+  private final Map<Integer, CodeId> preloadsByTenantId = new HashMap<>();
 
   ModuleCache(GuestRuntime runtime, Pool pool, Executor backgroundExecutor) {
     this.pool = pool;
@@ -62,39 +75,83 @@ final class ModuleCache implements ModuleProvider {
   }
 
   @Override
-  public @Nullable GuestModule findModule(String sha256, int executionLevel) {
-    Slot slot = slotsByKey.get(new Key(sha256, LEVELS[executionLevel]));
+  public @Nullable GuestModule findModule(CodeId code) {
+    Slot slot = slotsByCode.get(code);
     return slot == null ? null : slot.module;
   }
 
   /**
-   * Compiles the versions of {@code stream}, except those that {@code catalog} has dropped since.
+   * Loads the versions that a stream has in {@code catalog}, newest first, and drops its others.
    */
-  void addVersions(StreamRow stream, Catalog catalog) {
-    for (ModuleDefinition.Version version : stream.getVersions()) {
-      Key key = new Key(version.sha256(), LEVELS[version.executionLevel()]);
-      BinaryRow binary = catalog.findBinary(version.sha256());
-      Slot slot = new Slot(stream.definition().tenantId());
-      if (binary != null && slotsByKey.putIfAbsent(key, slot) == null) {
-        backgroundExecutor.execute(() -> compile(binary, key.level(), slot));
+  void updateStream(int streamId, Catalog catalog) {
+    List<CodeId> previousCodes = codesByStreamId.remove(streamId);
+    StreamRow stream = catalog.findStreamRow(streamId);
+    if (stream != null) {
+      List<CodeId> codes =
+          stream.getVersions().reversed().stream()
+              .filter(version -> !version.isExpired())
+              .map(ModuleDefinition.Version::getCodeId)
+              .toList();
+      for (CodeId code : codes) {
+        BinaryRow binary = requireNonNull(catalog.findBinary(code.sha256()));
+        retain(stream.definition().tenantId(), code, binary, catalog.getConfig(code));
       }
+      codesByStreamId.put(streamId, codes);
+    }
+    if (previousCodes != null) {
+      previousCodes.forEach(this::release);
     }
   }
 
-  void removeBinary(String sha256) {
-    for (ExecutionLevel level : LEVELS) {
-      Slot slot = slotsByKey.remove(new Key(sha256, level));
-      if (slot != null) {
-        slot.release();
-      }
+  /**
+   * Loads a version that the catalog is about to get, in place of the tenant's previous such one.
+   *
+   * @param onEnd may run on any thread
+   */
+  void preload(PreloadModule request, Catalog catalog, Timers timers, Runnable onEnd) {
+    CodeId code = request.code();
+    BinaryRow binary = catalog.findBinary(code.sha256());
+    if (binary == null) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "this node lacks binary " + code.sha256());
+    }
+    var _ = retain(request.tenantId(), code, binary, request.config()).loadEnd.thenRun(onEnd);
+    CodeId previous = preloadsByTenantId.put(request.tenantId(), code);
+    if (previous != null) {
+      release(previous);
+    }
+    int tenantId = request.tenantId();
+    timers.schedule(
+        PRELOAD_RETENTION_MILLIS,
+        () -> {
+          if (preloadsByTenantId.remove(tenantId, code)) {
+            release(code);
+          }
+        });
+  }
+
+  private Slot retain(int tenantId, CodeId code, BinaryRow binary, byte[] config) {
+    Slot slot = slotsByCode.computeIfAbsent(code, _ -> new Slot(tenantId));
+    if (slot.referenceCount++ == 0) {
+      backgroundExecutor.execute(() -> load(code, binary.wasm(), config, slot));
+    }
+    return slot;
+  }
+
+  private void release(CodeId code) {
+    Slot slot = requireNonNull(slotsByCode.get(code));
+    if (--slot.referenceCount == 0) {
+      slotsByCode.remove(code);
+      slot.release();
     }
   }
 
-  private void compile(BinaryRow binary, ExecutionLevel level, Slot slot) {
+  private void load(CodeId code, byte[] wasm, byte[] config, Slot slot) {
     try {
-      slot.setModule(runtime.load(binary.wasm(), level), binary.wasm().length);
+      slot.setModule(
+          runtime.load(wasm, LEVELS[code.executionLevel()], config), wasm.length + config.length);
     } catch (InvalidModuleException e) {
-      LOG.error("This build refuses deployed module {}, so its messages wait", binary.sha256(), e);
+      LOG.error("This build refuses deployed module {}, so its messages wait", code, e);
     }
+    slot.loadEnd.complete(null);
   }
 }

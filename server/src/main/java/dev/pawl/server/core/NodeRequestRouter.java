@@ -8,6 +8,7 @@ import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.OverrideService;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.service.Checks;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest;
@@ -22,6 +23,7 @@ import dev.pawl.protocol.NodeRequest.GetTraffic;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeRequest.ProposeNodeAddress;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
@@ -37,6 +39,8 @@ final class NodeRequestRouter {
   private final AddressProposals addressProposals;
   private final CatalogCopy catalogCopy;
   private final CatalogSource catalogSource;
+  private final ModuleCache modules;
+  private final Timers timers;
   private final Formation formation;
   private final StatusService statusService;
   private final OverrideService overrideService;
@@ -50,6 +54,8 @@ final class NodeRequestRouter {
       AddressProposals addressProposals,
       CatalogCopy catalogCopy,
       CatalogSource catalogSource,
+      ModuleCache modules,
+      Timers timers,
       Formation formation,
       StatusService statusService,
       OverrideService overrideService,
@@ -60,6 +66,8 @@ final class NodeRequestRouter {
     this.addressProposals = addressProposals;
     this.catalogCopy = catalogCopy;
     this.catalogSource = catalogSource;
+    this.modules = modules;
+    this.timers = timers;
     this.formation = formation;
     this.statusService = statusService;
     this.overrideService = overrideService;
@@ -70,7 +78,8 @@ final class NodeRequestRouter {
     Principal principal = responder.getPrincipal();
     if (request instanceof AwaitCatalog
         || request instanceof ReadCatalog
-        || request instanceof ReadCatalogBinary) {
+        || request instanceof ReadCatalogBinary
+        || request instanceof PreloadModule) {
       requirePeer(responder);
     }
     switch (request) {
@@ -94,6 +103,9 @@ final class NodeRequestRouter {
       case AwaitCatalog(long version) -> catalogSource.awaitCatalog(responder, version);
       case ReadCatalog read -> responder.reply(catalogSource.readCatalog(read));
       case ReadCatalogBinary read -> responder.reply(catalogSource.readBinary(read));
+      case PreloadModule preload ->
+          modules.preload(
+              preload, catalogCopy.getCatalog(), timers, () -> responder.reply(new Done()));
       case InitCluster init -> formation.onInit(responder, init);
       case GetNodeStatus _ -> statusService.getNodeStatus(responder);
       case GetClusterStatus _ -> statusService.getClusterStatus(responder);
@@ -138,7 +150,7 @@ final class NodeRequestRouter {
   private static void requirePeer(Responder responder) {
     if (!responder.isFromPeer()) {
       throw new PawlException(
-          ErrorCode.PERMISSION_DENIED, "only another node may read a node's copy of the catalog");
+          ErrorCode.PERMISSION_DENIED, "only another node may send this request");
     }
   }
 }

@@ -188,6 +188,10 @@ final class Api {
                     "version",
                     "force")
                 .allowRepeatIf(hasParameter("version")),
+            Route.of("GET", MODULE + "/config", bindAdmin(CatalogEndpoints::getModuleConfig)),
+            Route.of("PUT", MODULE + "/config", bindAdmin(CatalogEndpoints::setModuleConfig))
+                .withInputs(BODY)
+                .allowRepeat(),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
             Route.of("DELETE", STREAM, bindAdmin(CatalogEndpoints::removeStream)),
             Route.of("GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions)),

@@ -117,6 +117,18 @@ final class CatalogEndpoints {
             path.tenant(), path.stream(), path.module(), exchange.readBody(), resetsState));
   }
 
+  static FullHttpResponse setModuleConfig(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    return describeDeployment(
+        admin.setModuleConfig(path.tenant(), path.stream(), path.module(), exchange.readBody()));
+  }
+
+  static FullHttpResponse getModuleConfig(Exchange exchange, Admin admin) {
+    ModulePath path = ModulePath.of(exchange);
+    return Responses.createBinary(
+        admin.getModuleConfig(path.tenant(), path.stream(), path.module()).config());
+  }
+
   static FullHttpResponse rollBackModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     String version = exchange.findQueryParameter("version");

@@ -44,9 +44,17 @@ final class Responses {
   }
 
   static FullHttpResponse createText(HttpResponseStatus status, String contentType, String body) {
+    return createResponse(status, contentType, body.getBytes(UTF_8));
+  }
+
+  static FullHttpResponse createBinary(byte[] body) {
+    return createResponse(HttpResponseStatus.OK, "application/octet-stream", body);
+  }
+
+  private static FullHttpResponse createResponse(
+      HttpResponseStatus status, String contentType, byte[] body) {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.getBytes(UTF_8)));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
     return response;
   }

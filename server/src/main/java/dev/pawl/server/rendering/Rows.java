@@ -51,6 +51,7 @@ public final class Rows {
         .addTime("deployed_at", version.deployedAtMillis())
         .add("layout", version.layout())
         .add("rollback_to", version.isRollback() ? version.restoredNumber() : null)
+        .add("config_bytes", version.isExpired() ? null : version.configBytes())
         .add("sha256", version.sha256());
   }
 

@@ -382,6 +382,29 @@ paths:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/config:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getModuleConfig
+      x-commands: [module config get]
+      summary: Returns the configuration of a module's current version.
+      responses:
+        "200": { description: Success, content: { application/octet-stream: { schema: { type: string, format: binary } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: setModuleConfig
+      x-commands: [module config set]
+      summary: Replaces a module's configuration, as a new version that keeps all state. A repeat changes nothing.
+      requestBody:
+        description: Up to 1 MiB.
+        content:
+          application/octet-stream: { schema: { type: string, format: binary } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/rollback:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -390,10 +413,10 @@ paths:
     post:
       operationId: rollBackModule
       x-commands: [module rollback]
-      summary: Returns to an earlier version's binary, as a new version. A repeat changes nothing.
+      summary: Returns to an earlier version's binary and configuration, as a new version. A repeat changes nothing.
       description: Without `force`, an instance that a later layout converted or created stays on the last version of that layout.
       parameters:
-        - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy." }
+        - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy or change of configuration." }
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
@@ -748,7 +771,7 @@ components:
         secret: { type: string }
     Module:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, config_bytes]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
@@ -757,9 +780,10 @@ components:
         deployed_at_millis: { type: integer, format: int64 }
         layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
+        config_bytes: { type: integer, format: int64 }
     Deployment:
       type: object
-      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, changed]
+      required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, config_bytes, changed]
       properties:
         name: { type: string }
         version: { type: integer, format: int64 }
@@ -768,7 +792,8 @@ components:
         deployed_at_millis: { type: integer, format: int64 }
         layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
-        changed: { type: boolean, description: "False if the module had this binary already, so that no version was added." }
+        config_bytes: { type: integer, format: int64 }
+        changed: { type: boolean, description: "False if the module had this binary and configuration already, so that no version was added." }
     Stream:
       type: object
       required: [name, modules]

@@ -48,6 +48,19 @@ class HttpApiTest extends HttpTestBase {
   }
 
   @Test
+  void configurationIsSetReadAndEmptied() throws Exception {
+    Caller caller = createTenant("configs");
+
+    assertThat(caller.callSuccessfully("PUT", "/modules/echo/config", "{\"limit\": 1}"))
+        .contains("\"version\":2", "\"config_bytes\":12");
+    assertThat(caller.callSuccessfully("GET", "/modules/echo/config", ""))
+        .isEqualTo("{\"limit\": 1}");
+    assertThat(caller.callSuccessfully("PUT", "/modules/echo/config", ""))
+        .contains("\"version\":3", "\"config_bytes\":0");
+    assertProblem(caller.call("PUT", "/modules/other/config", "x"), 404, "NOT_FOUND");
+  }
+
+  @Test
   void payloadsArriveAsFromTheCommandLineAndInstancesCanBeManaged() throws Exception {
     Caller caller = createTenant("instances");
     String body =

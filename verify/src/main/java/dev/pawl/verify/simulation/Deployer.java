@@ -4,6 +4,7 @@ import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.verify.simulation.History.Deployment;
@@ -12,11 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Deploys, rolls back and repeats those commands on one module, each until it succeeds. It predicts
- * every answer from the documented rules, and shares no code with the catalog.
+ * Deploys, configures, rolls back and repeats those commands on one module, each until it succeeds.
+ * It predicts every answer from the documented rules, and shares no code with the catalog.
  */
 final class Deployer {
   private static final int MAX_VERSION = 12;
+  private static final int MAX_CONFIGURED_VERSION = 8;
   private static final long MAX_INTERVAL_MILLIS = 30_000;
   private static final long MIN_INTERVAL_MILLIS = 200;
 
@@ -48,10 +50,16 @@ final class Deployer {
     workload.repeat(
         environment.drawLogUniform(MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS),
         () -> {
-          if (!isDeploying && deployments.size() < MAX_VERSION) {
+          if (!isDeploying && deployments.size() < getMaxVersion()) {
             runRandomCommand();
           }
         });
+  }
+
+  /** No configuration expires, so every callback must replay. */
+  private int getMaxVersion() {
+    boolean hasConfig = deployments.stream().anyMatch(done -> done.version().hasConfig());
+    return hasConfig ? MAX_CONFIGURED_VERSION : MAX_VERSION;
   }
 
   boolean isDeploying() {
@@ -66,7 +74,8 @@ final class Deployer {
     boolean keepsLayout =
         number > 1 && !binary.resetsState() && upgrade == GuestVersion.Upgrade.NOT_EXPORTED;
     call(
-        new DeployModule(tenant, stream, module, binary.getWasm(), binary.resetsState()),
+        new DeployModule(
+            tenant, stream, module, binary.getWasm(), binary.resetsState(), binary.getConfig()),
         binary,
         keepsLayout ? deployments.getLast().layout() : number,
         Kind.DEPLOY);
@@ -79,6 +88,13 @@ final class Deployer {
     boolean isForced = environment.drawBoolean(0.3);
     switch (environment.getRandom().nextInt(retained.size() == 1 ? 5 : 10)) {
       case 0 -> deployAgain(current);
+      case 1 -> {
+        if (deployments.size() < MAX_CONFIGURED_VERSION) {
+          setConfig(current);
+        } else {
+          deployNextVersion();
+        }
+      }
       case 5 -> deployAgain(earlier);
       case 6, 7 -> rollBack(earlier.number(), earlier, isForced);
       case 8, 9 ->
@@ -101,9 +117,18 @@ final class Deployer {
   private void deployAgain(Deployment earlier) {
     GuestVersion binary = earlier.version();
     call(
-        new DeployModule(tenant, stream, module, binary.getWasm(), false),
+        new DeployModule(tenant, stream, module, binary.getWasm(), false, binary.getConfig()),
         binary,
         earlier.layout(),
+        Kind.DEPLOY);
+  }
+
+  private void setConfig(Deployment current) {
+    GuestVersion next = current.version().withConfig(deployments.size() + 1);
+    call(
+        new SetModuleConfig(tenant, stream, module, next.getConfig()),
+        next,
+        current.layout(),
         Kind.DEPLOY);
   }
 
@@ -139,6 +164,7 @@ final class Deployer {
               answer.isChanged() == addsVersion
                   && current.number() == number
                   && current.layout() == layout
+                  && current.configBytes() == binary.getConfig().length
                   && current.sha256().equals(Secrets.computeSha256(binary.getWasm())),
               "the %s returned %s",
               description,

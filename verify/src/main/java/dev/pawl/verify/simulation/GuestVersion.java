@@ -10,8 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A binary of {@code guest.wat}, and the version that first deploys it. Thread-safe. */
-record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
+/**
+ * A binary of {@code guest.wat} with a configuration. Thread-safe.
+ *
+ * @param number the first version that has both, which the guest reports
+ * @param binaryNumber the first version that has the binary
+ */
+record GuestVersion(int number, int binaryNumber, Upgrade upgrade, boolean resetsState) {
   private static final Map<String, byte[]> BINARIES_BY_TEXT = new ConcurrentHashMap<>();
   private static final String TEMPLATE = readResource("guest.wat");
 
@@ -22,10 +27,26 @@ record GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
     TRAPS_ON_ODD_KEYS
   }
 
+  GuestVersion(int number, Upgrade upgrade, boolean resetsState) {
+    this(number, number, upgrade, resetsState);
+  }
+
+  GuestVersion withConfig(int newNumber) {
+    return new GuestVersion(newNumber, binaryNumber, upgrade, false);
+  }
+
+  boolean hasConfig() {
+    return number != binaryNumber;
+  }
+
+  byte[] getConfig() {
+    return hasConfig() ? new byte[] {(byte) number} : new byte[0];
+  }
+
   byte[] getWasm() {
     String text =
         TEMPLATE
-            .replace("${version}", Integer.toString(number))
+            .replace("${version}", Integer.toString(binaryNumber))
             .replace(
                 "${upgrade_export}",
                 upgrade == Upgrade.NOT_EXPORTED ? "" : "(export \"on_upgrade\")")

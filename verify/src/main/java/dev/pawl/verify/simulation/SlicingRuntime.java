@@ -19,8 +19,9 @@ record SlicingRuntime(GuestRuntime runtime, long seed) implements GuestRuntime {
   private static final int MAX_SLICE_FUEL = 100;
 
   @Override
-  public GuestModule load(byte[] wasm, ExecutionLevel level) throws InvalidModuleException {
-    return runtime.load(wasm, level);
+  public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config)
+      throws InvalidModuleException {
+    return runtime.load(wasm, level, config);
   }
 
   @Override

@@ -88,7 +88,7 @@ final class VersionChecker {
     }
   }
 
-  /** A guest reports the number of its binary's first version. */
+  /** A guest reports the first version that had its binary and configuration. */
   private boolean isStepExplained(Step step, @Nullable Step previous, int current) {
     GuestOutput content = step.getContent();
     int binary = content.version();
@@ -122,7 +122,7 @@ final class VersionChecker {
 
   /** An upgrade runs on an older layout, unless it is withdrawn, and skips only those that trap. */
   private boolean canConvert(int layout, GuestOutput upgrade, String key, int current) {
-    int binary = upgrade.version();
+    int binary = getDeployment(upgrade.version()).version().binaryNumber();
     return layout < binary
         && upgrade.argument() < binary
         && getLayout(upgrade.argument()) == layout

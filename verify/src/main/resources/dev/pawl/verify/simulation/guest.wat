@@ -15,10 +15,17 @@
   (import "pawl" "random_u64" (func $random_u64 (result i64)))
   (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
   (import "pawl" "timer_cancel" (func $timer_cancel (param i32)))
+  (import "pawl" "config_size" (func $config_size (result i32)))
+  (import "pawl" "config_read" (func $config_read (param i32 i32 i32)))
   (memory (export "memory") 2)
   (global $random (mut i64) (i64.const 0))
   (global $digest (mut i64) (i64.const 0))
   (global $key_length (mut i32) (i32.const 0))
+
+  ;; The version that every output reports: the configuration, or else that of the binary.
+  (func (export "_initialize")
+    (i32.store (i32.const 56) (i32.const ${version}))
+    (call $config_read (i32.const 56) (i32.const 0) (call $config_size)))
 
   (func $mix (param $hash i64) (param $word i64) (result i64)
     (i64.rotl
@@ -58,7 +65,6 @@
     (i64.store (i32.const 32) (i64.load (i32.const 1032)))
     (i32.store (i32.const 48) (local.get $callback))
     (i32.store (i32.const 52) (local.get $argument))
-    (i32.store (i32.const 56) (i32.const ${version}))
     (global.set $digest
       (call $hash
         (call $hash

@@ -1,0 +1,113 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ModuleConfigTest extends ClientCommandsTestBase {
+  /**
+   * Appends the first byte of its configuration to the state, or {@code -} if there is none.
+   * Initialization traps on {@code !}, and {@code on_upgrade} always does.
+   */
+  private static final String GUEST =
+      """
+      (module
+        (import "pawl" "config_size" (func $config_size (result i32)))
+        (import "pawl" "config_read" (func $config_read (param i32 i32 i32)))
+        (import "pawl" "state_size" (func $state_size (result i32)))
+        (import "pawl" "state_resize" (func $state_resize (param i32)))
+        (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+        (memory (export "memory") 17)
+        (data (i32.const 0) "-")
+        (func (export "_initialize")
+          (call $config_read (i32.const 0) (i32.const 0) (call $config_size))
+          (if (i32.eq (i32.load8_u (i32.const 0)) (i32.const 33)) (then unreachable)))
+        (func (export "on_upgrade") (param i32) unreachable)
+        (func (export "on_message") (local $offset i32)
+          (local.set $offset (call $state_size))
+          (call $state_resize (i32.add (local.get $offset) (i32.const 1)))
+          (call $state_write (local.get $offset) (i32.const 0) (i32.const 1))))
+      """;
+
+  @Test
+  void changeKeepsStateReplaysAndRollsBack() throws IOException {
+    deployGuest().assertSuccess();
+    sendPayloads("truck", "x");
+    assertThat(setConfig("a\né").parseRecord().get("changed").asBoolean()).isTrue();
+    assertThat(setConfig("a\né").parseRecord().get("changed").asBoolean()).isFalse();
+    sendPayloads("truck", "x");
+    setConfig("b".repeat(1 << 20)).assertSuccess();
+    sendPayloads("truck", "x");
+    run("module", "rollback", module).assertSuccess();
+    sendPayloads("truck", "x");
+
+    assertThat(getState("truck")).isEqualTo("-aba");
+    assertThat(getConfig()).isEqualTo("a\né");
+    assertThat(run("dead-letter", "list", stream, "--json").parseRows()).isEmpty();
+    JsonNode replay = run("instance", "replay", module, "truck", "--json").parseRecord();
+    assertThat(replay.get("from_creation").asBoolean()).isTrue();
+    assertThat(decodeField(replay, "replayed_state_base64")).isEqualTo("-aba");
+  }
+
+  @Test
+  void refusedConfigurationChangesNothing() throws IOException {
+    deployGuest("--config", writeFile("first", "a").toString()).assertSuccess();
+
+    assertThat(setConfig("!").err()).contains("_initialize trapped");
+    assertThat(setConfig("b".repeat((1 << 20) + 1)).err()).contains("configuration limit");
+    assertThat(run("module", "config", "get", stream + "/other").err()).contains("does not exist");
+    sendPayloads("truck", "x");
+    assertThat(getState("truck")).isEqualTo("a");
+
+    deployGuest().assertSuccess();
+    assertThat(getConfig()).isEqualTo("a");
+  }
+
+  @Test
+  void idleInstanceOutlivesItsConfiguration() throws IOException {
+    deployGuest().assertSuccess();
+    setConfig("a").assertSuccess();
+    sendPayloads("truck", "x");
+    for (char config = 'b'; config <= 'k'; config++) {
+      setConfig(String.valueOf(config)).assertSuccess();
+    }
+    sendPayloads("truck", "x");
+
+    assertThat(getState("truck")).isEqualTo("ak");
+    JsonNode replay = run("instance", "replay", module, "truck", "--json").parseRecord();
+    assertThat(replay.get("from_creation").asBoolean()).isFalse();
+    assertThat(replay.get("skipped_count").asInt()).isOne();
+    assertThat(run("module", "rollback", module, "3").err()).contains("no longer retains");
+  }
+
+  @Test
+  void moduleRunTakesAConfiguration() throws IOException {
+    CommandResult result =
+        CommandResult.execute(
+            "module",
+            "run",
+            writeFile("guest.wat", GUEST).toString(),
+            "--input",
+            writeFile("input.jsonl", "{\"key\": \"truck\", \"payload\": \"x\"}").toString(),
+            "--config",
+            writeFile("config", "a").toString());
+
+    assertThat(result.out()).contains("truck: a");
+  }
+
+  private CommandResult deployGuest(String... options) throws IOException {
+    String file = writeFile("guest.wat", GUEST).toString();
+    return run(
+        concatenate(new String[] {"module", "deploy", module, file, "--reset-state"}, options));
+  }
+
+  private CommandResult setConfig(String config) throws IOException {
+    return run("module", "config", "set", module, writeFile("config", config).toString(), "--json");
+  }
+
+  private String getConfig() {
+    return run("module", "config", "get", module).out();
+  }
+}
