@@ -165,21 +165,44 @@ class ForwardingTest {
     assertThat(getNextState("d")).isEqualTo("ab");
   }
 
+  @Test
+  void marksLeaveWithTheSendingStreamWhoseLateMessagesAreRefused() {
+    forwardDirectly(Sources.NO_SEQUENCE, 10, "append a");
+    fixture.changeCatalog(catalog -> catalog.removeStream(1));
+    runFor(2_000);
+    forwardDirectly(Sources.NO_SEQUENCE, 10, "append a");
+    fixture.flush();
+
+    assertThat(getNextState("d")).isEqualTo("a");
+    assertThat(fixture.replica.rows).allSatisfy((rowKey, row) -> assertThat(rowKey[0] == 'm' && row.length > 0).isFalse());
+  }
+
+  @Test
+  void marksOfOutboxesAreBounded() {
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 70);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    for (int partition = 2; partition < 100; partition++) {
+      fixture.forwardFrames.add(encodeFrame(partition, Sources.NO_SEQUENCE, 10, "append a"));
+    }
+    runFor(25);
+    assertThat(getNextState("d")).hasSize(70);
+  }
+
   private void forwardDirectly(long previousSequence, long sequence, String script) {
-    fixture.forwardFrames.add(encodeFrame(previousSequence, sequence, script));
+    fixture.forwardFrames.add(encodeFrame(2, previousSequence, sequence, script));
     runFor(25);
   }
 
-  private static byte[] encodeFrame(long previousSequence, long sequence, String script) {
-    WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, 2, 1);
-    long outboxId = ForwardFrames.getOutboxId(1, 2);
+  private static byte[] encodeFrame(int partition, long previousSequence, long sequence, String script) {
+    WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, partition, 1);
+    long outboxId = ForwardFrames.getOutboxId(1, partition);
     MessageCursor.writeHeader(frame, NEXT_STREAM_ID, outboxId, 1, previousSequence, sequence, 0);
     return frame.writeString("d").writeString(script).toByteArray();
   }
 
   @Test
   void clientCannotPassAsAnOutbox() {
-    fixture.engine.onClientFrame(fixture, encodeFrame(Sources.NO_SEQUENCE, 10, "append x"));
+    fixture.engine.onClientFrame(fixture, encodeFrame(2, Sources.NO_SEQUENCE, 10, "append x"));
     assertThat(fixture.getOutcome(2)).startsWith("INVALID_ARGUMENT");
   }
 }

@@ -17,18 +17,11 @@ import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Sends a partition's outbox queues that go to one other partition, or to itself, to the node that
- * leads it. The queues share frames and a bound on the bytes in flight, of which a tenant may hold
- * no more than is free. So a tenant whose messages wait at the destination delays no other.
+ * leads it. The queues share frames. A tenant has its own bound on the bytes in flight, so one whose messages wait at the destination delays no other.
  */
 final class ForwardLink {
-  /** What the links of one partition may have in flight together, within the next two bounds. */
-  private static final int PARTITION_IN_FLIGHT_BYTES = 16 << 20;
-
-  private static final int MIN_IN_FLIGHT_BYTES = 256 << 10;
-  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
-
-  /** Up to this, a tenant with nothing in flight may send one message beyond the bound. */
-  private static final int MAX_OVERDRAWN_BYTES = 8 << 20;
+  /** Leaves most of a tenant's {@link ForwardBudget} to other links while this one is stalled. */
+  private static final int MAX_TENANT_IN_FLIGHT_BYTES = 256 << 10;
 
   private static final int FULL_FRAME_BYTES = 256 << 10;
   private static final int LOAD_BYTES = 64 << 10;
@@ -39,10 +32,8 @@ final class ForwardLink {
   private final OutboxWaits waits;
   private final Map<OutboxQueue.Id, Delivery> deliveriesById = new LinkedHashMap<>();
   private final Deque<Delivery> readyDeliveries = new ArrayDeque<>();
-  private final Int2IntHashMap inFlightBytesByTenantId = new Int2IntHashMap(0);
-  private final int maxInFlightBytes;
+  private final InFlightBytes inFlight = new InFlightBytes();
   private WireWriter frame = new WireWriter();
-  private long inFlightBytes;
   private int loadCount;
   private int nodeId = Replica.NO_NODE;
   private int failureCount;
@@ -56,11 +47,6 @@ final class ForwardLink {
     this.leader = leader;
     this.partition = partition;
     this.waits = waits;
-    int partitionCount =
-        leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
-    maxInFlightBytes =
-        Math.clamp(
-            PARTITION_IN_FLIGHT_BYTES / partitionCount, MIN_IN_FLIGHT_BYTES, MAX_IN_FLIGHT_BYTES);
     selectNode(Replica.NO_NODE);
   }
 
@@ -126,9 +112,8 @@ final class ForwardLink {
   }
 
   private boolean hasRoom(Delivery delivery) {
-    int tenantBytes = inFlightBytesByTenantId.get(delivery.queue.getTenantId());
-    return tenantBytes
-        < (tenantBytes == 0 ? MAX_OVERDRAWN_BYTES : maxInFlightBytes) - inFlightBytes;
+    int tenantId = delivery.queue.getTenantId();
+    return inFlight.get(tenantId) < MAX_TENANT_IN_FLIGHT_BYTES && leader.loop().forwardBudget().hasRoom(tenantId);
   }
 
   private void loadMessages(Delivery delivery, long committedPosition) {
@@ -182,19 +167,15 @@ final class ForwardLink {
   }
 
   private void addInFlightBytes(Delivery delivery, long bytes) {
-    inFlightBytes += bytes;
-    int tenantId = delivery.queue.getTenantId();
-    int tenantBytes = inFlightBytesByTenantId.remove(tenantId) + (int) bytes;
-    if (tenantBytes > 0) {
-      inFlightBytesByTenantId.put(tenantId, tenantBytes);
-    }
+    inFlight.add(delivery.queue.getTenantId(), bytes);
+    leader.loop().forwardBudget().add(delivery.queue.getTenantId(), bytes);
     hasNewWork |= bytes < 0 && !readyDeliveries.isEmpty();
   }
 
   /** Handles a FAILURE or SEND_RESULT frame, which may answer any earlier attempt or leader. */
   void onAnswer(int fromNodeId, byte[] answer) {
     if (Frames.getType(answer) == Frames.FAILURE) {
-      if (fromNodeId == nodeId && inFlightBytes > 0) {
+      if (fromNodeId == nodeId && inFlight.getTotal() > 0) {
         selectNode(Frames.decodeFailure(answer).leaderId());
         resumeNanos = getNowNanos() + Delivery.getBackoffNanos(failureCount++);
       }
@@ -285,6 +266,7 @@ final class ForwardLink {
 
   /** Handles timeouts, the ends of backoffs, and removed streams. */
   void poll() {
+    hasNewWork |= !readyDeliveries.isEmpty(); // Other links may have freed the loop's budget.
     for (Delivery delivery : List.copyOf(deliveriesById.values())) {
       if (removeIfEmpty(delivery)) {
         continue;
@@ -309,6 +291,11 @@ final class ForwardLink {
     return leader.isCatalogCurrent()
         && !leader.replica().isHandingOver()
         && directory.find(queue.getId().destinationStreamId()) == null;
+  }
+
+  /** Returns the bytes in flight to the loop's budget. */
+  void close() {
+    deliveriesById.values().forEach(this::rewind);
   }
 
   private long getNowNanos() {

@@ -107,5 +107,6 @@ final class Forwarder {
 
   void close() {
     leader.state().getOutboxes().setAppendListener(null);
+    links.forEach(ForwardLink::close);
   }
 }

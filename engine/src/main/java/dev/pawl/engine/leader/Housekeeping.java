@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.state.Resource;
+
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
@@ -99,6 +101,23 @@ final class Housekeeping {
     leader.state().getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
     expireSources();
     logs.dropRemovedStreams();
+    dropForwardMarks();
+  }
+
+  /** Intake refuses a removed stream's messages that have no mark, so none can apply again. */
+  private void dropForwardMarks() {
+    if (leader.state().getStreams().getTotal().get(Resource.FORWARD_MARKS) == 0) {
+      return;
+    }
+    for (int streamId : leader.state().getMarks().listSendingStreamIds(this::isDefined)) {
+      if (!isDefined(streamId)) {
+        leader.log().append(RecordType.DROP_FORWARD_MARKS, 0, 0, streamId, 0);
+      }
+    }
+  }
+
+  private boolean isDefined(int streamId) {
+    return directory.getDefinitions().findStream(streamId) != null;
   }
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */

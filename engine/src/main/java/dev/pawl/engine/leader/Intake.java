@@ -199,7 +199,7 @@ final class Intake {
     } else if (batch.isForwarded()) {
       long markedSequence = marks.getForwardedSequence(stream.id(), message.getSourceId());
       isDuplicate = message.getSequence() <= markedSequence;
-      rejection = SourceCheck.checkForwarded(message, markedSequence);
+      rejection = sourceCheck.checkForwarded(message, tenant, markedSequence);
     } else {
       int mark = sourceCheck.findOrOpenMark(message, tenant);
       rejection = sourceCheck.checkMessage(message, tenant, mark);

@@ -19,6 +19,7 @@ public record LoopServices(
     StreamDirectory directory,
     MemoryBudget budget,
     QueueBudget queueBudget,
+    ForwardBudget forwardBudget,
     EngineMetrics metrics,
     ForwardTransport transport) {
   public static LoopServices create(
@@ -39,6 +40,7 @@ public record LoopServices(
         directory,
         new MemoryBudget(memoryBudgetBytes),
         new QueueBudget(memoryBudgetBytes),
+        new ForwardBudget(memoryBudgetBytes),
         metrics,
         transport);
   }

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.ForwardFrames;
+
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.SourceMarks;
@@ -97,8 +99,17 @@ final class SourceCheck {
    * Like {@link #checkMessage}, for a forwarded message. Its previous one is the last that is still
    * in its outbox. An accepted loss on either side can leave the mark above that, but not below.
    */
-  static @Nullable Failure checkForwarded(MessageCursor message, long markedSequence) {
-    return message.getPreviousSequence() <= markedSequence ? null : OUT_OF_ORDER;
+  @Nullable Failure checkForwarded(MessageCursor message, Tenant tenant, long markedSequence) {
+    if (message.getPreviousSequence() > markedSequence) {
+      return OUT_OF_ORDER;
+    } else if (markedSequence != Sources.NO_SEQUENCE) {
+      return null;
+    }
+    StreamDirectory directory = leader.loop().directory();
+    int sendingStreamId = ForwardFrames.getStreamId(message.getSourceId());
+    return directory.find(sendingStreamId) == null
+        ? directory.explainMissing(sendingStreamId)
+        : quotas.checkNewForwardMark(tenant);
   }
 
   /**

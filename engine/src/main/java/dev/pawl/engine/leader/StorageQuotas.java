@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a tenant's usage in one partition against that partition's share of its quotas. */
 final class StorageQuotas {
+  private static final int SHARES_PER_OUTBOX = 2;
+  private static final int OUTBOX_SHARES_PER_TENANT = 8;
+
+  /** This many pairs of streams can forward to each other whatever the quota of sources. */
+  private static final int MIN_STREAM_PAIR_COUNT = 64;
+
   private final LeaderContext leader;
   private final Streams streams;
 
@@ -45,12 +51,26 @@ final class StorageQuotas {
   /**
    * Returns whether forwarded messages must wait for a stream's outbox. Clients can fill only half
    * of it, so that a stream which forwards to itself does not fill it under their load alone.
+   * Once the tenant's outboxes are too large together, each is full unless it is empty.
    */
   boolean isOutboxFull(ActiveStream stream) {
     StreamState held = streams.find(stream.id());
-    return held != null
-        && held.getUsage().get(Resource.OUTBOX_BYTES) * getPartitionCount() / 2
-            >= stream.tenant().getQuotas().backlogBytes();
+    long outboxBytes = held == null ? 0 : held.getUsage().get(Resource.OUTBOX_BYTES);
+    if (outboxBytes == 0) {
+      return false;
+    }
+    long tenantBytes = streams.getTenantUsage(stream.tenant().getId()).get(Resource.OUTBOX_BYTES);
+    return Math.max(outboxBytes / SHARES_PER_OUTBOX, tenantBytes / OUTBOX_SHARES_PER_TENANT) * getPartitionCount()
+        >= stream.tenant().getQuotas().backlogBytes();
+  }
+
+  /** Returns why a stream may not take the first message from another outbox, or null. */
+  @Nullable Failure checkNewForwardMark(Tenant tenant) {
+    long limit =
+        Math.max(tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
+    return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) < limit
+        ? null
+        : Tenant.describeQuota("source-count", limit);
   }
 
   private @Nullable Failure checkDeadLetters(Tenant tenant) {

@@ -88,5 +88,7 @@ public enum RecordType {
    */
   FORWARD_MARK,
   /** {@code tenant, stream, id, value}: removes messages from an outbox; see {@code Outboxes}. */
-  TRIM_OUTBOX
+  TRIM_OUTBOX,
+  /** {@code tenant, stream, id, value}: drops the marks of messages from the removed stream {@code id}. */
+  DROP_FORWARD_MARKS
 }

@@ -132,8 +132,12 @@ public final class RecordApplier {
     state.position += record.getPositionStep();
     switch (record.getType()) {
       case MARK -> moveMark(record, record.getChecksum());
-      case FORWARD_MARK ->
-          marks.setForwardedSequence(editStream(record).getId(), record.getId(), record.getValue());
+      case FORWARD_MARK -> {
+        if (marks.setForwardedSequence(record.getStreamId(), record.getId(), record.getValue())) {
+          editStream(record).getUsage().add(Resource.FORWARD_MARKS, 1);
+        }
+      }
+      case DROP_FORWARD_MARKS -> dropForwardMarks((int) record.getId());
       case TRIM_OUTBOX ->
           state.getOutboxes().trim(editStream(record), record.getId(), record.getValue());
       case KEY_SEQUENCE -> sequenceRows.apply(record, entry);
@@ -192,6 +196,18 @@ public final class RecordApplier {
     }
     streams.edit(tenantId, streamId).getUsage().add(Resource.SOURCES, 1);
     return marks.insert(streamId, sourceId);
+  }
+
+  private void dropForwardMarks(int sendingStreamId) {
+    marks.retain(
+        slot -> {
+          if (marks.getSendingStreamId(slot) != sendingStreamId) {
+            return true;
+          }
+          StreamState stream = requireNonNull(streams.find(-marks.getStreamId(slot)));
+          streams.edit(stream).getUsage().add(Resource.FORWARD_MARKS, -1);
+          return false;
+        });
   }
 
   private void expireSources(long beforeMillis) {

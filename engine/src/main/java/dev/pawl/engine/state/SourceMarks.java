@@ -1,5 +1,8 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.ForwardFrames;
+import org.agrona.collections.IntHashSet;
+
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Sources;
@@ -18,7 +21,7 @@ import java.util.function.IntPredicate;
  * </pre>
  *
  * <p>The marks of forwarded messages have the negated stream id, which no client can name. They
- * never expire, and count toward no quota.
+ * stay until one of the two streams is removed.
  */
 public final class SourceMarks implements RowKind {
   public static final int NO_SLOT = -1;
@@ -60,9 +63,28 @@ public final class SourceMarks implements RowKind {
     return slot == NO_SLOT ? Sources.NO_SEQUENCE : getSequence(slot);
   }
 
-  void setForwardedSequence(int streamId, long outboxId, long sequence) {
+  /** Returns whether the mark is new. */
+  boolean setForwardedSequence(int streamId, long outboxId, long sequence) {
     int slot = find(-streamId, outboxId);
     setMessage(slot == NO_SLOT ? insert(-streamId, outboxId) : slot, sequence, 0, 0);
+    return slot == NO_SLOT;
+  }
+
+  /** Returns the stream that forwarded the messages of a slot's mark, or 0 if none did. */
+  int getSendingStreamId(int slot) {
+    return getStreamId(slot) < 0 ? ForwardFrames.getStreamId(getSourceId(slot)) : 0;
+  }
+
+  /** Returns the streams from which a stream that passes {@code isDestination} has marks. */
+  public IntHashSet listSendingStreamIds(IntPredicate isDestination) {
+    IntHashSet streamIds = new IntHashSet();
+    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+      int sendingStreamId = getSendingStreamId(slot);
+      if (sendingStreamId != 0 && !streamIds.contains(sendingStreamId) && isDestination.test(-getStreamId(slot))) {
+        streamIds.add(sendingStreamId);
+      }
+    }
+    return streamIds;
   }
 
   int getHomeSlot(int streamId, long sourceId) {
@@ -163,6 +185,7 @@ public final class SourceMarks implements RowKind {
   public void dropStream(StreamState stream) {
     retain(slot -> Math.abs(getStreamId(slot)) != stream.getId());
     stream.getUsage().add(Resource.SOURCES, -stream.getUsage().get(Resource.SOURCES));
+    stream.getUsage().add(Resource.FORWARD_MARKS, -stream.getUsage().get(Resource.FORWARD_MARKS));
   }
 
   @Override
