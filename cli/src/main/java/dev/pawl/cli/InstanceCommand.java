@@ -1,12 +1,18 @@
 package dev.pawl.cli;
 
+import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
+import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +26,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       InstanceCommand.ListAll.class,
       InstanceCommand.Get.class,
+      InstanceCommand.Put.class,
+      InstanceCommand.Import.class,
       InstanceCommand.Reset.class,
       InstanceCommand.Delete.class,
       InstanceCommand.Evict.class,
@@ -112,6 +120,72 @@ final class InstanceCommand {
       printer.printRecord(
           Rows.describeInstance(
               client.getAdmin().getInstance(name.tenant(), name.stream(), name.module(), key)));
+    }
+  }
+
+  @Command(name = "put", description = "Replaces an instance's state, or creates the instance.")
+  static final class Put extends OneInstance {
+    @Option(
+        names = "--state-file",
+        required = true,
+        paramLabel = "FILE",
+        description = "The state's bytes.")
+    private Path stateFile;
+
+    @Option(
+        names = "--if-generation",
+        paramLabel = "N",
+        description =
+            "Fails if the instance was created, reset, put or converted after generation N.")
+    private @Nullable Long ifGeneration;
+
+    @Override
+    void run(PawlClient client, Printer printer) throws IOException {
+      byte[] state = ModuleFiles.readBytes(stateFile, "state", Limits.MAX_STATE_BYTES);
+      client
+          .getAdmin()
+          .putInstance(name.tenant(), name.stream(), name.module(), key, state, ifGeneration);
+      printer.printOutcome(
+          "Put " + state.length + " bytes into instance " + key + " of " + name + ".",
+          new Row().add("key", key).add("change", "put"));
+    }
+  }
+
+  @Command(name = "import", description = "Replaces the states of many instances, or creates them.")
+  static final class Import extends ClientCommand {
+    @Parameters(paramLabel = ModuleName.LABEL, description = "The module.")
+    private ModuleName name;
+
+    @Option(
+        names = "--file",
+        required = true,
+        paramLabel = "FILE",
+        description =
+            "JSON Lines with key and state_base64, as 'instance list --json' prints them.")
+    private Path file;
+
+    @Override
+    void run(PawlClient client, Printer printer) throws IOException {
+      if (Files.exists(file) && !Files.isRegularFile(file)) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT,
+            file + " must be a regular file, because it is checked before it is imported");
+      }
+      long totalCount = InstanceStateReader.readAll(Files.newInputStream(file), _ -> {});
+      client.getAdmin().getModule(name.tenant(), name.stream(), name.module());
+      InstanceImport states =
+          client.getAdmin().startImport(name.tenant(), name.stream(), name.module());
+      try (var _ =
+          Progress.start(
+              getErr(),
+              () ->
+                  "%,d of %,d states imported".formatted(states.getImportedCount(), totalCount))) {
+        InstanceStateReader.readAll(Files.newInputStream(file), states::add);
+        states.finish();
+      }
+      printer.printOutcome(
+          "Imported %,d states into %s.".formatted(states.getImportedCount(), name),
+          new Row().add("imported_count", states.getImportedCount()));
     }
   }
 

@@ -43,7 +43,7 @@ final class ModuleFiles {
     return readBytes(file, "configuration", Limits.MAX_CONFIG_BYTES);
   }
 
-  private static byte[] readBytes(Path file, String subject, int maxBytes) throws IOException {
+  static byte[] readBytes(Path file, String subject, int maxBytes) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(maxBytes + 1);
       if (bytes.length > maxBytes) {

@@ -31,6 +31,33 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void listedStatesCanBeImportedAndOneCanBePut() throws IOException {
+    sendCsv(0, 200).assertSuccess();
+    String listed = run("instance", "list", module, "--json").assertSuccess().out();
+    String state = getState("bus-3");
+    String stateFile = writeFile("state.bin", "put").toString();
+    run("instance", "put", module, "bus-3", "--state-file", stateFile).assertSuccess();
+    sendPayloads("bus-3", "+");
+    assertThat(getState("bus-3")).isEqualTo("put+");
+    run("instance", "replay", module, "bus-3").assertSuccess();
+
+    String bad = writeFile("bad.jsonl", listed + "{\"key\": \"x\"}\n").toString();
+    assertThat(run("instance", "import", module, "--file", bad).err())
+        .contains("INVALID_ARGUMENT: line 38");
+    assertThat(getState("bus-3")).isEqualTo("put+");
+
+    StringBuilder lines = new StringBuilder(listed);
+    for (int index = 0; index < 5_000; index++) {
+      lines.append("{\"key\": \"new-%d\", \"state_base64\": \"bmV3\"}\n".formatted(index));
+    }
+    String file = writeFile("states.jsonl", lines.toString()).toString();
+    JsonNode result = run("instance", "import", module, "--file", file, "--json").parseRecord();
+    assertThat(result.get("imported_count").asLong()).isEqualTo(5_037);
+    assertThat(getState("bus-3") + getState("new-4999")).isEqualTo(state + "new");
+    assertThat(getUsage("instance_count")).isEqualTo(5_037);
+  }
+
+  @Test
   void messageSentRightAfterADeployRunsTheNewVersionOnConvertedState() throws IOException {
     sendPayloads("truck", "a");
     sendPayloads("van", "b");

@@ -342,6 +342,32 @@ public final class Admin {
     }
   }
 
+  /**
+   * Replaces an instance's state, or creates the instance. It keeps its timers, and gets a new
+   * generation on the module's current version.
+   *
+   * @param ifGeneration the generation that the caller read, or null for no condition
+   */
+  public void putInstance(
+      String tenant,
+      String stream,
+      String module,
+      String key,
+      byte[] state,
+      @Nullable Long ifGeneration) {
+    var instance = new PartitionRequest.InstanceState(key, state);
+    instance.checkSize();
+    int streamId = findStreamId(tenant, stream);
+    call(
+        getPartition(streamId, key),
+        new PartitionRequest.PutInstances(streamId, module, List.of(instance), ifGeneration));
+  }
+
+  /** Starts to do {@link #putInstance} for many keys. */
+  public InstanceImport startImport(String tenant, String stream, String module) {
+    return new InstanceImport(client, findStreamId(tenant, stream), module);
+  }
+
   /** Executes an instance's retained history again, and compares it with what was recorded. */
   public Replay replayInstance(String tenant, String stream, String module, String key) {
     int streamId = findStreamId(tenant, stream);

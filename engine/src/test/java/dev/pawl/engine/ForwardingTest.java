@@ -174,7 +174,8 @@ class ForwardingTest {
     fixture.flush();
 
     assertThat(getNextState("d")).isEqualTo("a");
-    assertThat(fixture.replica.rows).allSatisfy((rowKey, row) -> assertThat(rowKey[0] == 'm' && row.length > 0).isFalse());
+    assertThat(fixture.replica.rows)
+        .allSatisfy((rowKey, row) -> assertThat(rowKey[0] == 'm' && row.length > 0).isFalse());
   }
 
   @Test
@@ -193,7 +194,8 @@ class ForwardingTest {
     runFor(25);
   }
 
-  private static byte[] encodeFrame(int partition, long previousSequence, long sequence, String script) {
+  private static byte[] encodeFrame(
+      int partition, long previousSequence, long sequence, String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), ForwardFrames.MESSAGES, partition, 1);
     long outboxId = ForwardFrames.getOutboxId(1, partition);
     MessageCursor.writeHeader(frame, NEXT_STREAM_ID, outboxId, 1, previousSequence, sequence, 0);

@@ -104,6 +104,36 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       int streamId, String module, String key, Change change, @Nullable Long ifGeneration)
       implements PartitionRequest<Done> {}
 
+  /**
+   * Replaces the states of up to {@link #MAX_COUNT} instances, atomically, and creates those that
+   * do not exist. Each starts a new lifetime on the module's current version, and keeps its timers.
+   *
+   * @param ifGeneration as in {@link ChangeInstance}, for each of them
+   */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record PutInstances(
+      int streamId, String module, List<InstanceState> instances, @Nullable Long ifGeneration)
+      implements PartitionRequest<Done> {
+    public static final int MAX_COUNT = 256;
+
+    /** Of all keys and states together. */
+    public static final int MAX_BYTES = 1 << 20;
+  }
+
+  record InstanceState(String key, byte[] state) {
+    /** Returns the size of the key and the state, or throws if either is past its limit. */
+    public int checkSize() {
+      int keyBytes = Utf8.encode(key, "the key").length;
+      if (keyBytes > Limits.MAX_KEY_BYTES || state.length > Limits.MAX_STATE_BYTES) {
+        throw new PawlException(
+            ErrorCode.TOO_LARGE,
+            "the key has %d bytes and the state %d, but the limits are %d and %d"
+                .formatted(keyBytes, state.length, Limits.MAX_KEY_BYTES, Limits.MAX_STATE_BYTES));
+      }
+      return keyBytes + state.length;
+    }
+  }
+
   /** An administrative write. A reset leaves an empty instance; a delete leaves none. */
   enum Change {
     RESET,

@@ -36,7 +36,7 @@ public final class CallbackContext implements GuestHost {
   private static final int MAX_STREAM_NAME_BYTES = 256;
 
   // What the host's own work costs, in fuel, besides one per byte.
-  private static final long CHECKPOINT_FUEL = 300;
+  public static final long CHECKPOINT_FUEL = 300;
   private static final long TYPED_EFFECT_FUEL = 600;
   private static final long TIMER_FUEL = 2_000;
 

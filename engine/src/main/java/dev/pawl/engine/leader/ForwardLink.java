@@ -13,11 +13,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Sends a partition's outbox queues that go to one other partition, or to itself, to the node that
- * leads it. The queues share frames. A tenant has its own bound on the bytes in flight, so one whose messages wait at the destination delays no other.
+ * leads it. The queues share frames. A tenant has its own bound on the bytes in flight, so one
+ * whose messages wait at the destination delays no other.
  */
 final class ForwardLink {
   /** Leaves most of a tenant's {@link ForwardBudget} to other links while this one is stalled. */
@@ -113,7 +113,8 @@ final class ForwardLink {
 
   private boolean hasRoom(Delivery delivery) {
     int tenantId = delivery.queue.getTenantId();
-    return inFlight.get(tenantId) < MAX_TENANT_IN_FLIGHT_BYTES && leader.loop().forwardBudget().hasRoom(tenantId);
+    return inFlight.get(tenantId) < MAX_TENANT_IN_FLIGHT_BYTES
+        && leader.loop().forwardBudget().hasRoom(tenantId);
   }
 
   private void loadMessages(Delivery delivery, long committedPosition) {

@@ -1,8 +1,7 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.state.Resource;
-
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.InputCursor;
 import dev.pawl.engine.log.Invocation;
@@ -7,11 +8,14 @@ import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -19,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects an instance's checkpoints from the partition's retained log, newest first, back to its
- * creation or reset. It visits the local history on a background thread. The loop then adds the
- * entries that this replica holds without their inputs, and calls {@link #finish}.
+ * creation, reset or put. It visits the local history on a background thread. The loop then adds
+ * the entries that this replica holds without their inputs, and calls {@link #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
   /** One recorded callback. */
@@ -45,6 +49,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private final Deque<EntryPart> pendingParts = new ArrayDeque<>();
 
   private boolean isFromCreation;
+  private byte @Nullable [] putEffects;
   private long skippedCount;
   private long visitedBytes;
   private long collectedBytes;
@@ -142,9 +147,12 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
           || !cursor.getKey().hasSameBytes(key.getArray(), key.getOffset(), key.getLength())) {
         continue;
       }
-      if (cursor.getType() == RecordType.RESET
+      boolean isPut = cursor.getType() == RecordType.PUT;
+      if (isPut
+          || cursor.getType() == RecordType.RESET
           || cursor.getGeneration() == Instances.NO_GENERATION) {
         isFromCreation = true;
+        putEffects = isPut ? cursor.getEffects().toByteArray() : null;
         found.clear();
         callbackCount = 0;
       }
@@ -174,6 +182,17 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
 
   boolean isFromCreation() {
     return isFromCreation;
+  }
+
+  /** Returns the instance at the start of a history that {@link #isFromCreation}. */
+  DetachedInstance createFirstInstance() {
+    if (putEffects == null) {
+      return new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
+    }
+    WireReader reader = new WireReader(putEffects);
+    byte[] state = reader.readSized();
+    return new DetachedInstance(
+        state, Arrays.copyOfRange(putEffects, reader.getPosition(), putEffects.length));
   }
 
   /** Returns how many retained callbacks cannot be replayed for lack of inputs or code. */

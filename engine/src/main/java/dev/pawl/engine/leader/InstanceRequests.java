@@ -64,7 +64,7 @@ final class InstanceRequests {
         });
   }
 
-  private void checkGeneration(long expected, byte[] instance) {
+  void checkGeneration(long expected, byte[] instance) {
     long current = leader.state().getPublishedGeneration(instance);
     if (expected < Instances.getFirstGeneration(instance)
         || expected > current
@@ -80,19 +80,7 @@ final class InstanceRequests {
 
   /** Runs {@code action} in the tenant's turn, or fails the call if there is no such instance. */
   void submit(Call call, ActiveStream target, String moduleName, String keyText, Action action) {
-    Slice key = Slice.of(keyText.getBytes(UTF_8));
-    int partition =
-        leader
-            .loop()
-            .directory()
-            .getDefinitions()
-            .getPartitioner()
-            .getPartition(target.id(), key.getArray());
-    if (partition != leader.partitionId() || key.getLength() > Limits.MAX_KEY_BYTES) {
-      throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the key is too long, or does not belong to partition " + leader.partitionId());
-    }
+    Slice key = encodeKey(target, keyText);
     RequestTask.submit(
         leader,
         call,
@@ -111,6 +99,24 @@ final class InstanceRequests {
           }
           return progress;
         });
+  }
+
+  /** Returns the bytes of a key, or throws if this partition cannot have it. */
+  Slice encodeKey(ActiveStream target, String keyText) {
+    Slice key = Slice.of(keyText.getBytes(UTF_8));
+    int partition =
+        leader
+            .loop()
+            .directory()
+            .getDefinitions()
+            .getPartitioner()
+            .getPartition(target.id(), key.getArray());
+    if (partition != leader.partitionId() || key.getLength() > Limits.MAX_KEY_BYTES) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the key is too long, or does not belong to partition " + leader.partitionId());
+    }
+    return key;
   }
 
   static Instance describe(PartitionState state, Slice key, byte[] instance) {

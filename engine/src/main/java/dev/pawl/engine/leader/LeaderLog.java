@@ -6,6 +6,7 @@ import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
@@ -155,6 +156,21 @@ final class LeaderLog {
     proposeIfFull();
     appendSubject(stream, key, NO_INPUT);
     apply(entry.advancePosition().writeInstanceRecord(type, moduleId, generation, version));
+  }
+
+  /** Replaces the state of an instance, which may be absent, in the open entry. */
+  void appendPut(
+      ActiveStream stream, ActiveModule module, Slice key, byte[] instance, byte[] newState) {
+    appendSubject(stream, key, NO_INPUT);
+    apply(
+        entry
+            .advancePosition()
+            .writePut(
+                module.getId(),
+                Instances.getGeneration(instance),
+                module.getCurrentVersion(),
+                newState,
+                Instances.viewTimers(instance, new Slice())));
   }
 
   /** Appends the result of an administrative change, in the same entry as its effects. */

@@ -94,6 +94,7 @@ final class ReplayRequests {
           () -> {
             history.finish();
             history.skipExpiredVersions(initialModule::isExpired);
+            instance = history.createFirstInstance();
             RequestTask.submit(leader, call, stream, this::runStep);
           };
       leader

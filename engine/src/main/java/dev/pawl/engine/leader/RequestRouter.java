@@ -23,6 +23,7 @@ import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
@@ -47,6 +48,7 @@ final class RequestRouter {
   private final SourceRequests sources;
   private final UsageRequests usage;
   private final InstanceRequests instances;
+  private final PutRequests puts;
   private final ReplayRequests replays;
   private final DeadLetterRequests deadLetters;
   private final Changes changes;
@@ -70,6 +72,7 @@ final class RequestRouter {
     changes = new Changes(leader);
     usage = new UsageRequests(leader, housekeeping);
     instances = new InstanceRequests(leader, callbacks);
+    puts = new PutRequests(leader, instances, quotas);
     replays = new ReplayRequests(leader, instances);
     deadLetters = new DeadLetterRequests(leader, callbacks, quotas);
   }
@@ -122,6 +125,8 @@ final class RequestRouter {
               new InstanceListing(leader, callbacks, call, request)::runStep);
       case ChangeInstance request ->
           instances.changeInstance(call, authorize(call, request.streamId()), request);
+      case PutInstances request ->
+          puts.putInstances(call, authorize(call, request.streamId()), request);
       case ReplayInstance request ->
           replays.replayInstance(call, authorize(call, request.streamId()), request);
       case ReadOutputs request -> {

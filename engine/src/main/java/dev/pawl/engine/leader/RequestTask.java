@@ -7,7 +7,11 @@ import java.util.function.Function;
 
 /** A call that needs instances, and so waits for its tenant's turn like a message. */
 record RequestTask(
-    LeaderContext leader, Call call, int streamId, Function<ActiveStream, Task.Progress> step)
+    LeaderContext leader,
+    Call call,
+    int streamId,
+    int heldBytes,
+    Function<ActiveStream, Task.Progress> step)
     implements Task {
   /** Also covers what a task holds between steps, such as a page of keys. */
   private static final int SIZE_BYTES = 16 << 10;
@@ -15,9 +19,22 @@ record RequestTask(
   /** Queues {@code step}, which runs until it is done. A {@link PawlException} fails the call. */
   static void submit(
       LeaderContext leader, Call call, ActiveStream stream, Function<ActiveStream, Progress> step) {
+    submit(leader, call, stream, 0, step);
+  }
+
+  /** {@code heldBytes} is the size of a large request, which the task holds while it waits. */
+  static void submit(
+      LeaderContext leader,
+      Call call,
+      ActiveStream stream,
+      int heldBytes,
+      Function<ActiveStream, Progress> step) {
     leader
         .waiting()
-        .add(WaitingWork.Kind.REQUESTS, stream, new RequestTask(leader, call, stream.id(), step));
+        .add(
+            WaitingWork.Kind.REQUESTS,
+            stream,
+            new RequestTask(leader, call, stream.id(), heldBytes, step));
   }
 
   @Override
@@ -42,6 +59,6 @@ record RequestTask(
 
   @Override
   public int getSizeBytes() {
-    return SIZE_BYTES;
+    return SIZE_BYTES + heldBytes;
   }
 }

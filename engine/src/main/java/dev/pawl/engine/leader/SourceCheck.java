@@ -1,7 +1,6 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ForwardFrames;
-
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.SourceMarks;

@@ -50,8 +50,8 @@ final class StorageQuotas {
 
   /**
    * Returns whether forwarded messages must wait for a stream's outbox. Clients can fill only half
-   * of it, so that a stream which forwards to itself does not fill it under their load alone.
-   * Once the tenant's outboxes are too large together, each is full unless it is empty.
+   * of it, so that a stream which forwards to itself does not fill it under their load alone. Once
+   * the tenant's outboxes are too large together, each is full unless it is empty.
    */
   boolean isOutboxFull(ActiveStream stream) {
     StreamState held = streams.find(stream.id());
@@ -60,14 +60,16 @@ final class StorageQuotas {
       return false;
     }
     long tenantBytes = streams.getTenantUsage(stream.tenant().getId()).get(Resource.OUTBOX_BYTES);
-    return Math.max(outboxBytes / SHARES_PER_OUTBOX, tenantBytes / OUTBOX_SHARES_PER_TENANT) * getPartitionCount()
+    return Math.max(outboxBytes / SHARES_PER_OUTBOX, tenantBytes / OUTBOX_SHARES_PER_TENANT)
+            * getPartitionCount()
         >= stream.tenant().getQuotas().backlogBytes();
   }
 
   /** Returns why a stream may not take the first message from another outbox, or null. */
   @Nullable Failure checkNewForwardMark(Tenant tenant) {
     long limit =
-        Math.max(tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
+        Math.max(
+            tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
     return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) < limit
         ? null
         : Tenant.describeQuota("source-count", limit);
@@ -128,6 +130,17 @@ final class StorageQuotas {
       return describeShare("instance-count", quotas.instanceCount(), "");
     }
     return null;
+  }
+
+  /** Returns the quota that a put must be refused for, or null. */
+  @Nullable Failure checkPut(Tenant tenant, boolean addsInstance, boolean addsState) {
+    Quotas quotas = tenant.getQuotas();
+    if (addsState && hasReached(tenant, Resource.STATE_BYTES, quotas.stateBytes())) {
+      return describeShare("state-bytes", quotas.stateBytes(), "");
+    }
+    return addsInstance && hasReached(tenant, Resource.INSTANCES, quotas.instanceCount())
+        ? describeShare("instance-count", quotas.instanceCount(), "")
+        : null;
   }
 
   @Nullable Failure checkNewSource(Tenant tenant) {

@@ -174,6 +174,15 @@ public final class EntryWriter {
     return last;
   }
 
+  public LogRecord writePut(
+      int moduleId, long generation, int version, byte[] state, Slice timers) {
+    writeInstanceRecord(RecordType.PUT, moduleId, generation, version);
+    WireWriter effects = new WireWriter().writeSized(state);
+    effects.writeRaw(timers.getArray(), timers.getOffset(), timers.getLength());
+    writeEffects(effects.getArray(), effects.getSize());
+    return last;
+  }
+
   /** Writes a record of a type that has the fields {@code tenant, stream, id, value}. */
   public LogRecord writeStreamRecord(
       RecordType type, int tenantId, int streamId, long id, long value) {

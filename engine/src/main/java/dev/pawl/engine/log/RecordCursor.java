@@ -69,6 +69,11 @@ public final class RecordCursor extends LogRecord {
         readInstance(head);
         moduleVersion = reader.readCount();
       }
+      case PUT -> {
+        readInstance(head);
+        moduleVersion = reader.readCount();
+        readEffects();
+      }
       case DECIDE_CHANGE -> {
         id = reader.readLong();
         readEffects();

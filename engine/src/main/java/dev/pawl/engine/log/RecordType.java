@@ -89,6 +89,14 @@ public enum RecordType {
   FORWARD_MARK,
   /** {@code tenant, stream, id, value}: removes messages from an outbox; see {@code Outboxes}. */
   TRIM_OUTBOX,
-  /** {@code tenant, stream, id, value}: drops the marks of messages from the removed stream {@code id}. */
-  DROP_FORWARD_MARKS
+  /**
+   * {@code tenant, stream, id, value}: drops the marks of messages from the removed stream {@code
+   * id}.
+   */
+  DROP_FORWARD_MARKS,
+  /**
+   * {@code module, generation, version, effects}: starts a new lifetime. The effects are its state,
+   * sized, and then the timers that it keeps, so that a replay can start here.
+   */
+  PUT
 }

@@ -54,6 +54,7 @@ final class InstanceRecordApplier {
     switch (record.getType()) {
       case CHECKPOINT -> applyCheckpoint(record, entry, slot);
       case RESET -> startLifetime(resize(slot, 0, 0), record.getModuleVersion());
+      case PUT -> applyPut(record, entry, slot);
       case ADOPT -> startLifetime(before, record.getModuleVersion());
       case DELETE -> endLifetime(slot);
       case EVICT -> {
@@ -148,6 +149,14 @@ final class InstanceRecordApplier {
     if (Instances.isEmpty(instance)) {
       endLifetime(slot);
     }
+  }
+
+  private void applyPut(LogRecord record, byte[] entry, int slot) {
+    int stateSize = record.openEffects(entry, effects).readCount();
+    byte[] instance = resize(slot, stateSize, Instances.getTimersSize(table.get(slot)));
+    System.arraycopy(
+        entry, effects.skip(stateSize), instance, Instances.getStateOffset(instance), stateSize);
+    startLifetime(markDirty(instance, Delta.getPages(0, stateSize)), record.getModuleVersion());
   }
 
   private void applyEffect(LogRecord record, long generation) {

@@ -146,7 +146,7 @@ public final class RecordApplier {
           moveMark(record, 0);
         }
       }
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT ->
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT ->
           instanceApplier.apply(record, entry, InstanceTable.NO_SLOT);
       case OPEN_SOURCE ->
           marks.setEpoch(

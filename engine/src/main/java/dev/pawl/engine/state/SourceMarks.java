@@ -1,8 +1,6 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.ForwardFrames;
-import org.agrona.collections.IntHashSet;
-
 import dev.pawl.engine.log.SplitMix;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Sources;
@@ -11,6 +9,7 @@ import dev.pawl.storage.WriteBatch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
 
 /**
  * The last applied message of each source in a partition: a hash table in one array, so that a
@@ -80,7 +79,9 @@ public final class SourceMarks implements RowKind {
     IntHashSet streamIds = new IntHashSet();
     for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
       int sendingStreamId = getSendingStreamId(slot);
-      if (sendingStreamId != 0 && !streamIds.contains(sendingStreamId) && isDestination.test(-getStreamId(slot))) {
+      if (sendingStreamId != 0
+          && !streamIds.contains(sendingStreamId)
+          && isDestination.test(-getStreamId(slot))) {
         streamIds.add(sendingStreamId);
       }
     }

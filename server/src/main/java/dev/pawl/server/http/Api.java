@@ -137,6 +137,11 @@ final class Api {
                 MODULE + "/instances",
                 bindAdmin(InstanceEndpoints::listInstances),
                 "page_token"),
+            Route.of("POST", MODULE + "/instances", bindAdmin(InstanceEndpoints::importInstances))
+                .withInputs(BODY),
+            Route.of("PUT", INSTANCE, bindAdmin(InstanceEndpoints::putInstance), "if_generation")
+                .withInputs(BODY)
+                .allowRepeatIf(hasParameter("if_generation")),
             Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance)),
             Route.of(
                     "DELETE",

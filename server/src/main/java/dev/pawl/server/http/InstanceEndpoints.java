@@ -1,11 +1,14 @@
 package dev.pawl.server.http;
 
 import dev.pawl.client.Admin;
+import dev.pawl.client.InstanceImport;
+import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,28 @@ final class InstanceEndpoints {
         new Row()
             .add("instances", page.instances().stream().map(Rows::describeInstance).toList())
             .add("next_page_token", page.nextPageToken()));
+  }
+
+  static FullHttpResponse putInstance(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    admin.putInstance(
+        path.tenant(),
+        path.stream(),
+        path.module(),
+        exchange.getPathParameter("key"),
+        exchange.readBody(),
+        findGeneration(exchange));
+    return Responses.createEmpty();
+  }
+
+  static FullHttpResponse importInstances(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    byte[] body = exchange.readBody();
+    InstanceStateReader.readAll(new ByteArrayInputStream(body), _ -> {});
+    InstanceImport states = admin.startImport(path.tenant(), path.stream(), path.module());
+    InstanceStateReader.readAll(new ByteArrayInputStream(body), states::add);
+    states.finish();
+    return Responses.createJson(new Row().add("imported_count", states.getImportedCount()));
   }
 
   static FullHttpResponse resetInstance(Exchange exchange, Admin admin) {

@@ -171,6 +171,17 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/InstancePage" } } } }
         default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: importInstances
+      summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key and state_base64.
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: { schema: { type: string, format: binary } }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { type: object, required: [imported_count], properties: { imported_count: { type: integer, format: int64 } } } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -183,6 +194,19 @@ paths:
       summary: Reads an instance linearizably.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Instance" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: putInstance
+      summary: Replaces an instance's state with the body, or creates the instance.
+      parameters:
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put or converted after this generation." }
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: { schema: { type: string, format: binary } }
+      responses:
+        "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: deleteInstance

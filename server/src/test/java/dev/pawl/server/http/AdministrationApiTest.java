@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,26 @@ class AdministrationApiTest extends HttpTestBase {
     assertThat(quotas.get("timer_count").asLong()).isEqualTo(7);
     assertThat(quotas.get("source_count").asLong()).isEqualTo(8);
     assertThat(quotas.get("state_bytes").asLong()).isEqualTo(Quotas.DEFAULT.stateBytes());
+  }
+
+  @Test
+  void onlyAnAdministratorPutsAndImportsStates() throws Exception {
+    Caller admin = createTenant("repair");
+    Caller reader =
+        new Caller(1, createToken("repair", "read").get("secret").asText(), admin.prefix());
+    String path = "/modules/echo/instances";
+    String lines = "{\"key\": \"a\", \"state_base64\": \"AQI=\"}\n";
+
+    admin.callSuccessfully("PUT", path + "/b", "text");
+    admin.callSuccessfully("POST", path, lines);
+    assertProblem(
+        admin.call("PUT", path + "/b?if_generation=0", "late"), 409, "GENERATION_MISMATCH");
+    assertProblem(
+        admin.call("POST", path, lines.replace("AQI=", "AQ==") + "{"), 400, "INVALID_ARGUMENT");
+    assertProblem(reader.call("PUT", path + "/b", "other"), 403, "PERMISSION_DENIED");
+    assertProblem(reader.call("POST", path, lines), 403, "PERMISSION_DENIED");
+    assertThat(getState(admin, "a")).containsExactly(1, 2);
+    assertThat(getState(admin, "b")).asString(UTF_8).isEqualTo("text");
   }
 
   @Test

@@ -1,0 +1,110 @@
+package dev.pawl.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.InstanceCache;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import java.util.List;
+
+/**
+ * Replaces the states of instances, all of a request in one entry, so that it applies at most once.
+ */
+final class PutRequests {
+  private final LeaderContext leader;
+  private final InstanceRequests instanceRequests;
+  private final StorageQuotas quotas;
+  private final InstanceCache instances;
+
+  PutRequests(LeaderContext leader, InstanceRequests instanceRequests, StorageQuotas quotas) {
+    this.leader = leader;
+    this.instanceRequests = instanceRequests;
+    this.quotas = quotas;
+    instances = leader.state().getInstances();
+  }
+
+  void putInstances(Call call, ActiveStream target, PutInstances request) {
+    int sizeBytes = request.instances().stream().mapToInt(InstanceState::checkSize).sum();
+    if (request.instances().size() > PutInstances.MAX_COUNT || sizeBytes > PutInstances.MAX_BYTES) {
+      throw new PawlException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d instances with %d bytes, but the limits are %d and %d"
+              .formatted(
+                  request.instances().size(),
+                  sizeBytes,
+                  PutInstances.MAX_COUNT,
+                  PutInstances.MAX_BYTES));
+    }
+    List<Slice> keys =
+        request.instances().stream()
+            .map(instance -> instanceRequests.encodeKey(target, instance.key()))
+            .toList();
+    RequestTask.submit(
+        leader, call, target, sizeBytes, stream -> runStep(call, stream, request, keys));
+  }
+
+  private Task.Progress runStep(
+      Call call, ActiveStream stream, PutInstances request, List<Slice> keys) {
+    ActiveModule module = stream.getModule(request.module());
+    boolean areAllLoaded = true;
+    for (Slice key : keys) {
+      areAllLoaded &= instances.find(module.getId(), key) != null;
+    }
+    if (!areAllLoaded || !leader.canRunCallbacks()) {
+      return Task.Progress.BLOCKED;
+    }
+    checkRequest(stream, module, request, keys);
+    leader.log().proposeIfFull();
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] state = request.instances().get(index).state();
+      leader
+          .log()
+          .appendPut(stream, module, keys.get(index), getInstance(module, keys.get(index)), state);
+      leader
+          .loop()
+          .scheduler()
+          .chargeCallback(stream.tenant(), 0, CallbackContext.CHECKPOINT_FUEL + state.length);
+    }
+    call.replyAfterCommit(new Done());
+    return Task.Progress.DONE;
+  }
+
+  private void checkRequest(
+      ActiveStream stream, ActiveModule module, PutInstances request, List<Slice> keys) {
+    boolean addsInstance = false;
+    boolean addsState = false;
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] instance = getInstance(module, keys.get(index));
+      if (request.ifGeneration() != null && !Instances.exists(instance)) {
+        throw new PawlException(
+            ErrorCode.NOT_FOUND,
+            "module "
+                + request.module()
+                + " has no instance for key "
+                + keys.get(index).decodeText());
+      } else if (request.ifGeneration() != null) {
+        instanceRequests.checkGeneration(request.ifGeneration(), instance);
+      }
+      addsInstance |= !Instances.exists(instance);
+      addsState |=
+          request.instances().get(index).state().length
+              > Instances.viewState(instance, new Slice()).getLength();
+    }
+    Failure refusal = quotas.checkPut(stream.tenant(), addsInstance, addsState);
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+  }
+
+  private byte[] getInstance(ActiveModule module, Slice key) {
+    return requireNonNull(instances.find(module.getId(), key));
+  }
+}

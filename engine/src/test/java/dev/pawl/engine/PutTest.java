@@ -1,0 +1,112 @@
+package dev.pawl.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.Replay;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.Quotas;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the replacement of states. */
+class PutTest {
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  private static PutInstances createPut(Long ifGeneration, String... keysAndStates) {
+    List<InstanceState> instances = new ArrayList<>();
+    for (int index = 0; index < keysAndStates.length; index += 2) {
+      instances.add(
+          new InstanceState(keysAndStates[index], keysAndStates[index + 1].getBytes(UTF_8)));
+    }
+    return new PutInstances(1, "m", instances, ifGeneration);
+  }
+
+  @Test
+  void startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts() {
+    fixture.send(1, "k", "append damaged; timer 7 1000");
+    long oldGeneration = fixture.getInstance("k").generation();
+    fixture.changeCatalog(catalog -> catalog.replaceModule(1, "append U"));
+    fixture.call(createPut(oldGeneration, "k", "ok"));
+    fixture.send(1, "k", "append +");
+    fixture.advanceMillis(3_000);
+
+    assertThat(fixture.getState("k")).isEqualTo("ok+");
+    assertThat(fixture.getInstance("k").moduleVersion()).isEqualTo(2);
+    assertThat(fixture.readOutputs()).containsExactly("timer7");
+    Replay replay = fixture.call(new ReplayInstance(1, "m", "k"));
+    assertThat(replay)
+        .extracting(Replay::isMatch, Replay::isFromCreation, Replay::stepCount)
+        .containsExactly(true, true, 2L);
+    assertThat(fixture.getError(createPut(oldGeneration, "k", "late")))
+        .isEqualTo(ErrorCode.GENERATION_MISMATCH);
+    assertThat(fixture.getError(createPut(oldGeneration, "new", "x")))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void repeatAfterAFailoverDoesNotUndoALaterMessage() {
+    ChangeId changeId = fixture.call(new BeginPartitionChange());
+    assertThat(fixture.awaitFailure(fixture.submitChange(createPut(null, "k", "a"), changeId)))
+        .isNull();
+    fixture.send(1, "k", "append b");
+    fixture.restart();
+
+    assertThat(fixture.awaitFailure(fixture.submitChange(createPut(null, "k", "a"), changeId)))
+        .isNull();
+    assertThat(fixture.getState("k")).isEqualTo("ab");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1 << 20})
+  void statesOfAnySizeSurviveEvictionsFlushesAndRestarts(long memoryBudgetBytes) {
+    PartitionFixture partition = new PartitionFixture(memoryBudgetBytes);
+    Random random = new Random(1);
+    Map<String, String> expected = new TreeMap<>();
+    for (int step = 0; step < 200; step++) {
+      String[] keysAndStates = new String[2 * (1 + random.nextInt(8))];
+      for (int index = 0; index < keysAndStates.length; index += 2) {
+        keysAndStates[index] = "k" + random.nextInt(12);
+        keysAndStates[index + 1] =
+            Character.toString('a' + step % 26).repeat(random.nextInt(1 << random.nextInt(17)));
+        expected.put(keysAndStates[index], keysAndStates[index + 1]);
+      }
+      partition.call(createPut(null, keysAndStates));
+      if (random.nextInt(5) == 0) {
+        partition.flush();
+      } else if (random.nextInt(5) == 0) {
+        partition.restart();
+        expected.forEach((key, state) -> assertThat(partition.getState(key)).isEqualTo(state));
+      }
+    }
+    assertThat(partition.getUsage().instanceCount()).isEqualTo(expected.size());
+    assertThat(partition.getUsage().stateBytes())
+        .isEqualTo(expected.values().stream().mapToLong(String::length).sum());
+  }
+
+  @Test
+  void refusalLeavesEveryInstanceOfTheRequestAlone() {
+    fixture.call(createPut(null, "k", "full"));
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.STATE_BYTES, 4);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+
+    assertThat(fixture.getError(createPut(null, "k", "x", "other", "y")))
+        .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+    assertThat(fixture.getError(createPut(null, "k", "x", "other", "y".repeat(65_537))))
+        .isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(fixture.getState("k")).isEqualTo("full");
+    fixture.call(createPut(null, "k", "x"));
+    assertThat(fixture.getState("k")).isEqualTo("x");
+  }
+}
