@@ -27,7 +27,7 @@ public final class InstanceImport {
   private static final class Batches {
     final List<InstanceState> instances = new ArrayList<>();
     int sizeBytes;
-    CompletableFuture<?> lastCall = CompletableFuture.completedFuture(null);
+    CompletableFuture<?> lastCall = CompletableFuture.allOf();
   }
 
   private final PawlClient client;
