@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class PipelineRecorder {
   private static final String FIRST_STREAM = "reports";
   private static final String SECOND_STREAM = "depots";
+  private static final String MODULE = "relay";
   private static final int KEYS_PER_GATEWAY = 2000;
   private static final int BATCH_SIZE = 100;
   private static final int REPEATS_PER_BATCH = 10;
@@ -40,6 +41,7 @@ final class PipelineRecorder {
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(2);
 
   final PipelineChecker checker;
+  final ConfigChecker configChecker;
   private final Workload workload;
   private final HttpApi api;
   private final String token;
@@ -47,11 +49,14 @@ final class PipelineRecorder {
   private final int secondStreamId;
   private final AtomicInteger gatewayCount = new AtomicInteger();
 
+  private int lastConfigNumber;
+
   PipelineRecorder(Workload workload, HttpApi api, String token) {
     this.workload = workload;
     this.api = api;
     this.token = token;
     checker = new PipelineChecker(workload.history.violations);
+    configChecker = new ConfigChecker(workload.history.violations);
     secondStreamId = deployRelay(SECOND_STREAM);
     firstStreamId = deployRelay(FIRST_STREAM);
   }
@@ -82,12 +87,27 @@ final class PipelineRecorder {
     }
   }
 
+  /** Gives the first stage its next configuration. Only one thread may call this. */
+  void changeConfig() {
+    byte[] config = Report.encodeConfig(++lastConfigNumber);
+    Outcome outcome = Outcome.CONFIRMED;
+    try {
+      workload.client.getAdmin().setModuleConfig(workload.tenant, FIRST_STREAM, MODULE, config);
+    } catch (PawlException e) {
+      outcome = workload.recordError("config", e);
+    }
+    configChecker.addChange(lastConfigNumber, outcome);
+    workload.history.incrementCounter("config." + outcome);
+  }
+
   void consumeFirstStage() {
     workload.consumeOutputs(
         firstStreamId,
         Subscription.DEFAULT_NAME,
         output -> {
           checker.addFirstStageOutput(output.key(), output.payload());
+          configChecker.addOutput(
+              Report.decode(output.payload()), Report.decodeConfigNumber(output.payload()));
           workload.history.incrementCounter("output.sequenced");
         });
   }
@@ -104,12 +124,12 @@ final class PipelineRecorder {
 
   private int deployRelay(String stream) {
     byte[] wasm = GuestCompiler.compileResource("relay.wat", Map.of());
-    workload.client.getAdmin().deployModule(workload.tenant, stream, "relay", wasm, false);
+    workload.client.getAdmin().deployModule(workload.tenant, stream, MODULE, wasm, false);
     return workload.client.findStream(workload.tenant, stream).id();
   }
 
   /** Returns the next backlogs of some keys, and some of their earlier reports again. */
-  private static List<Report> drawReports(int firstKeyIndex, int[] nextSequences) {
+  private List<Report> drawReports(int firstKeyIndex, int[] nextSequences) {
     List<Report> reports = new ArrayList<>();
     for (int count = 0; count < REPEATS_PER_BATCH; count++) {
       int index = Workload.drawBelow(nextSequences.length);
@@ -121,6 +141,7 @@ final class PipelineRecorder {
       int index = Workload.drawBelow(nextSequences.length);
       for (int count = 1 + Workload.drawBelow(MAX_BACKLOG_SIZE); count > 0; count--) {
         reports.add(new Report(firstKeyIndex + index, nextSequences[index]++));
+        configChecker.addReport(reports.getLast());
       }
     }
     return reports;

@@ -34,6 +34,8 @@ enum Promise {
   RESET_APPLIES_ONCE,
   /** A replacement converts or discards each state, and the old version never runs after it. */
   ATOMIC_REPLACEMENT,
+  /** Once a configuration is confirmed, or any key has run with it, none runs with an older one. */
+  ATOMIC_CONFIGURATION,
   /** Every reader gets the same outputs with the same ids, once and in order. */
   ORDERED_OUTPUTS,
   /** A reader that retains nothing gets every output after its cursor, or an error. */

@@ -93,6 +93,7 @@ final class Recording implements AutoCloseable {
     }
     startLoop("replayer", 200, admin::replayInstance);
     startLoop("deployer", settings.deployInterval().toMillis(), admin::replaceModule);
+    startLoop("configurer", settings.deployInterval().toMillis() / 2, pipeline::changeConfig);
     startAdministration();
     writers.add(startThread("lagging-reader", new LaggingReader(workload)::readOutputs));
     WatchdogRecorder watchdog = new WatchdogRecorder(workload, WatchdogRecorder.TIMEOUT);
@@ -115,6 +116,7 @@ final class Recording implements AutoCloseable {
       waitUntil(deadlineNanos, consumer.getName() + " reaches the end", () -> !consumer.isAlive());
     }
     pipeline.checker.checkCompleteness();
+    pipeline.configChecker.checkRejectedChanges();
     for (Channel channel : history.channels) {
       waitUntil(
           deadlineNanos,

@@ -23,6 +23,15 @@ record Report(int keyIndex, int sequence) {
     return wrapBytes(output).getInt(PAYLOAD_BYTES + stage * Integer.BYTES);
   }
 
+  /** Returns the number of the configuration with which the first stage emitted {@code output}. */
+  static int decodeConfigNumber(byte[] output) {
+    return wrapBytes(output).getInt(PAYLOAD_BYTES + Integer.BYTES);
+  }
+
+  static byte[] encodeConfig(int number) {
+    return wrapBytes(new byte[Integer.BYTES]).putInt(number).array();
+  }
+
   String getKey() {
     return History.formatKey(keyIndex);
   }

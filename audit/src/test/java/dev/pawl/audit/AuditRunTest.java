@@ -22,6 +22,7 @@ class AuditRunTest {
           "sequenced.DUPLICATE",
           "sequenced.http_batch",
           "output.forwarded",
+          "config.CONFIRMED",
           "callback.TIMER",
           "callback.UPGRADE",
           "deploy.reset.CONFIRMED",
