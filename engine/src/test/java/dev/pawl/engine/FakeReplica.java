@@ -72,7 +72,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     for (boolean isComplete = false; !isComplete; ) {
       isComplete = stateMachine.continueCollecting();
     }
-    batch.accept(this);
+    batch.runUpdates(this).accept(this);
     writtenBytes += batch.getSizeBytes();
     storeCallbacks.add(stateMachine::onChangesStored);
     runStoreCallbacks();

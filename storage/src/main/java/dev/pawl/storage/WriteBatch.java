@@ -1,10 +1,15 @@
 package dev.pawl.storage;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
 
 import dev.pawl.storage.state.BatchBuffer;
 
 /** Changes to one group's key space, applied in order and atomically. Arguments are copied. */
 public final class WriteBatch {
   private final BatchBuffer buffer = new BatchBuffer();
+  private final List<Consumer<StoreReader.View>> updates = new ArrayList<>();
+  private long expectedUpdateBytes;
 
   public void put(byte[] key, byte[] value) {
     put(key, value, 0, value.length);
@@ -22,8 +27,25 @@ public final class WriteBatch {
     buffer.deleteRange(range);
   }
 
+  /**
+   * Adds changes that depend on stored rows. {@code update} runs on a store thread just before the
+   * write, sees the rows as of all earlier batches, and appends its changes to this batch.
+   */
+  public void addUpdate(long expectedBytes, Consumer<StoreReader.View> update) {
+    updates.add(update);
+    expectedUpdateBytes += expectedBytes;
+  }
+
+  /** Runs the pending updates, for the state store. */
+  public WriteBatch runUpdates(StoreReader.View store) {
+    updates.forEach(update -> update.accept(store));
+    updates.clear();
+    expectedUpdateBytes = 0;
+    return this;
+  }
+
   public long getSizeBytes() {
-    return buffer.getSizeBytes();
+    return buffer.getSizeBytes() + expectedUpdateBytes;
   }
 
   /** Returns the encoded changes, for the state store. */

@@ -126,6 +126,19 @@ class DiskFaultTest {
     checkGroupIsEmptyWithQuarantine();
   }
 
+  @Test
+  void emptiesGroupWhoseUpdateNeedsADamagedRow() throws IOException {
+    flipBit(node.listFiles("state", ".run").getLast(), TestNode.encodeText(VALUE));
+    WriteBatch batch = new WriteBatch();
+    batch.addUpdate(0, store -> store.get(TestNode.encodeText("key")));
+    List<String> events = new ArrayList<>();
+    node.getStore(1).write(batch, () -> events.add("visible"), () -> events.add("durable"));
+
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
+    assertThat(events).isEmpty();
+    checkGroupIsEmptyWithQuarantine();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"wal", "state", "state/MANIFEST"})
   void quarantinesDataWithMissingFile(String name) throws IOException {

@@ -168,6 +168,16 @@ public final class CallbackContext implements GuestHost {
     return randomCount > 0;
   }
 
+  /** Returns whether the last callback has made the instance's earliest deadline earlier. */
+  public boolean hasAdvancedTimer() {
+    if (!timers.isWritten()) {
+      return false;
+    }
+    timers.read(0, timersCopy, 0, timers.getSize());
+    return Timers.getEarliestMillis(timersCopy, 0, timers.getSize())
+        < Timers.getEarliestMillis(oldTimers.getArray(), oldTimers.getOffset());
+  }
+
   public long getFuelUsed() {
     return fuelUsed;
   }

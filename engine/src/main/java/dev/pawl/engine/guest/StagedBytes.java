@@ -51,6 +51,10 @@ final class StagedBytes {
     return size;
   }
 
+  boolean isWritten() {
+    return endGroup > 0;
+  }
+
   /** Changes the size. Added bytes are zero. */
   void resize(int newSize) {
     if (newSize < size) {

@@ -38,6 +38,9 @@ final class ExecutionRunner {
       }
       Trap trap = context.finish(module.getName(), step.checkpoint.getEffects());
       step.checkpoint.setOutcome(trap != null, context.hasUsedSeed());
+      if (context.hasAdvancedTimer()) {
+        step.checkpoint.markTimerAdvanced();
+      }
       scheduler.chargeCallback(
           stream.tenant(), context.getSliceFuelUsed(), context.getCheckpointFuel());
       if (trap != null) {

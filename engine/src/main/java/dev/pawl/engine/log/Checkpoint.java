@@ -12,6 +12,7 @@ public final class Checkpoint {
   static final int TRAPPED_FLAG = 4;
   static final int RESUBMITTED_FLAG = 8;
   static final int SEEDED_FLAG = 16;
+  static final int ADVANCES_TIMER_FLAG = 32;
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
 
@@ -51,6 +52,11 @@ public final class Checkpoint {
   public Checkpoint setOutcome(boolean isTrapped, boolean hasUsedSeed) {
     flags |= (isTrapped ? TRAPPED_FLAG : 0) | (hasUsedSeed ? SEEDED_FLAG : 0);
     return this;
+  }
+
+  /** See {@link LogRecord#mayAdvanceTimer}. */
+  public void markTimerAdvanced() {
+    flags |= ADVANCES_TIMER_FLAG;
   }
 
   public boolean isTrapped() {

@@ -20,6 +20,9 @@ public final class Delta {
   /** The size of the pages that {@link #applyRuns} reports. 64 of them hold the largest state. */
   public static final int PAGE_BYTES = Limits.MAX_STATE_BYTES / Long.SIZE;
 
+  /** See {@link #readConstantSize}. */
+  public static final int RESIZED = -1;
+
   private Delta() {}
 
   /**
@@ -40,6 +43,21 @@ public final class Delta {
       position += length;
     }
     return pages;
+  }
+
+  /** Like {@link #applyRuns}, but changes nothing. */
+  public static long readPages(WireReader reader) {
+    return applyRuns(reader, Bytes.EMPTY, 0, 0);
+  }
+
+  /** Reads the sizes of a delta, and returns {@link #RESIZED} unless they are equal. */
+  public static int readConstantSize(WireReader reader) {
+    int head = reader.readCount();
+    if (head % 2 == 0) {
+      return head / 2;
+    }
+    reader.readCount();
+    return RESIZED;
   }
 
   /** Stores the XOR of two ranges in {@code target}, whose range may be one of the two. */

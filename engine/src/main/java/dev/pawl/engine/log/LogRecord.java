@@ -103,6 +103,11 @@ public class LogRecord {
     return (flags & Checkpoint.RESUBMITTED_FLAG) != 0;
   }
 
+  /** Returns false if the instance's earliest deadline is no earlier than before the callback. */
+  public boolean mayAdvanceTimer() {
+    return (flags & Checkpoint.ADVANCES_TIMER_FLAG) != 0;
+  }
+
   /** Returns whether the callback drew a random value, so that its seed is among the inputs. */
   boolean hasSeed() {
     return (flags & Checkpoint.SEEDED_FLAG) != 0;

@@ -40,8 +40,12 @@ public final class Timers {
    * Returns the earliest deadline of the timers from {@code offset} to the end of {@code array}.
    */
   public static long getEarliestMillis(byte[] array, int offset) {
+    return getEarliestMillis(array, offset, array.length);
+  }
+
+  public static long getEarliestMillis(byte[] array, int offset, int end) {
     long earliestMillis = Long.MAX_VALUE;
-    for (int start = offset; start < array.length; start += TIMER_BYTES) {
+    for (int start = offset; start < end; start += TIMER_BYTES) {
       earliestMillis = Math.min(earliestMillis, Bytes.getLong(array, start + Integer.BYTES));
     }
     return earliestMillis;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which of a partition's instances are in memory: it loads, flushes and evicts them.
  *
  * <p>An instance leaves memory only when it is clean and no flush is in progress, so the store has
- * the current version of every instance that the table lacks. Store callbacks run in call order, so
+ * the current version of every instance that the table lacks, but for its {@link ColdDeltas}. Store callbacks run in call order, so
  * a load cannot deliver a version older than one that was evicted.
  */
 public final class InstanceCache implements RowKind {
@@ -39,6 +39,7 @@ public final class InstanceCache implements RowKind {
   private final Runnable onInstancesLoaded;
   private final InstanceTable table;
   private final InstanceCollector collector;
+  private final ColdDeltas coldDeltas;
   private final Slice keyView = new Slice();
   private final IntHashSet droppedModuleIds = new IntHashSet();
 
@@ -73,6 +74,7 @@ public final class InstanceCache implements RowKind {
     table = new InstanceTable(hashSeed, budget);
     pendingLoads = new InstanceTable(hashSeed, new MemoryBudget(Long.MAX_VALUE));
     collector = new InstanceCollector(table);
+    coldDeltas = new ColdDeltas(replica, budget);
   }
 
   /** Starts to load the store's instances, as far as the budget has room. */
@@ -97,7 +99,7 @@ public final class InstanceCache implements RowKind {
                 readUpToLimit(
                     store.scan(range, WARM_CHUNK_BYTES), row -> InstanceRows.read(store, row)),
             instances -> {
-              instances.forEach(instance -> admit(instance, 0));
+              instances.forEach(instance -> admitStored(instance, 0));
               if (!instances.isEmpty()) {
                 byte[] last = instances.getLast();
                 warmCache(
@@ -181,7 +183,7 @@ public final class InstanceCache implements RowKind {
                 pendingLoads.remove(
                     pendingLoads.find(
                         Instances.getModuleId(instance), Instances.viewKey(instance, keyView)));
-                admit(instance, InstanceTable.REFERENCED);
+                admitStored(instance, InstanceTable.REFERENCED);
               }
               meanLoadedBytes = loadedBytes / instances.size();
               isLoadInProgress = false;
@@ -201,17 +203,26 @@ public final class InstanceCache implements RowKind {
 
   /** Takes back an instance that may have been evicted, and that no record has changed since. */
   public void restore(byte[] instance) {
-    if (Instances.exists(instance)) {
+    if (Instances.exists(instance) && isMissing(instance)) {
       admit(instance, InstanceTable.REFERENCED);
     }
   }
 
-  private void admit(byte[] instance, int flags) {
+  private boolean isMissing(byte[] instance) {
     int moduleId = Instances.getModuleId(instance);
-    if (!streams.hasModule(moduleId)
-        || table.find(moduleId, Instances.viewKey(instance, keyView)) != InstanceTable.NO_SLOT) {
-      return;
+    return streams.hasModule(moduleId)
+        && table.find(moduleId, Instances.viewKey(instance, keyView)) == InstanceTable.NO_SLOT;
+  }
+
+  private void admitStored(byte[] instance, int flags) {
+    if (isMissing(instance)) {
+      long dirtyPages = coldDeltas.applyTo(instance);
+      collector.markDirty(instance, dirtyPages);
+      admit(instance, dirtyPages == 0 ? flags : flags | InstanceTable.DIRTY);
     }
+  }
+
+  private void admit(byte[] instance, int flags) {
     if (Instances.exists(instance)) {
       nonResidentCount--;
       table.insert(instance, flags);
@@ -244,6 +255,15 @@ public final class InstanceCache implements RowKind {
     return table;
   }
 
+  ColdDeltas getColdDeltas() {
+    return coldDeltas;
+  }
+
+  void close() {
+    table.close();
+    coldDeltas.close();
+  }
+
   InstanceCollector getCollector() {
     return collector;
   }
@@ -263,10 +283,11 @@ public final class InstanceCache implements RowKind {
       purgeDroppedModules(batch);
     }
     collector.begin(batch);
+    coldDeltas.collectChanges(batch);
   }
 
   public long getUncollectedBytes() {
-    return collector.getUncollectedBytes();
+    return collector.getUncollectedBytes() + coldDeltas.getUncollectedBytes();
   }
 
   /** Collects some more of the flush's instances, and returns whether none is left. */
@@ -279,6 +300,7 @@ public final class InstanceCache implements RowKind {
         slot ->
             droppedModuleIds.contains(Instances.getModuleId(table.get(slot)))
                 && prepareRemoval(slot));
+    coldDeltas.dropModules(droppedModuleIds::contains);
     nonResidentCount -= droppedInstanceCount;
     droppedInstanceCount = 0;
     for (int moduleId : droppedModuleIds) {
@@ -291,6 +313,7 @@ public final class InstanceCache implements RowKind {
   @Override
   public void onChangesStored() {
     isFlushInProgress = false;
+    coldDeltas.onChangesStored();
     table.removeIf(
         slot ->
             table.hasFlag(slot, InstanceTable.EXPENDABLE)

@@ -21,6 +21,7 @@ final class InstanceRecordApplier {
   private final Replica replica;
   private final InstanceTable table;
   private final InstanceCollector collector;
+  private final ColdDeltas coldDeltas;
   private final WireReader effects = new WireReader(Bytes.EMPTY);
   private final EffectCursor effect = new EffectCursor();
   private final Slice key = new Slice();
@@ -31,6 +32,7 @@ final class InstanceRecordApplier {
     this.replica = replica;
     table = state.getInstances().getTable();
     collector = state.getInstances().getCollector();
+    coldDeltas = state.getInstances().getColdDeltas();
   }
 
   /** Applies a record of {@code entry}, whose instance is probably in {@code expectedSlot}. */
@@ -38,6 +40,11 @@ final class InstanceRecordApplier {
     int slot = table.findAgain(expectedSlot, record.getModuleId(), record.viewKey(entry, key));
     boolean wasInTable = slot != InstanceTable.NO_SLOT;
     if (!wasInTable) {
+      if (!state.getInstances().isComplete() && coldDeltas.changesOnlyBytes(record, entry)) {
+        coldDeltas.add(record, key, record.openEffects(entry, effects));
+        applyEffects(record, record.getGeneration());
+        return;
+      }
       slot = table.insert(Instances.createAbsent(record.getModuleId(), key), 0);
     }
     collector.collectBeforeChange(slot);
@@ -141,11 +148,7 @@ final class InstanceRecordApplier {
     } else if (record.getCallback() == Callback.UPGRADE) {
       Instances.setAttemptedVersion(markDirty(instance, HEAD_PAGE), record.getModuleVersion());
     }
-    if (effects.hasRemaining()) {
-      for (effect.open(effects); effect.advance(); ) {
-        applyEffect(record, state.getPublishedGeneration(instance));
-      }
-    }
+    applyEffects(record, Instances.getGeneration(instance));
     if (Instances.isEmpty(instance)) {
       endLifetime(slot);
     }
@@ -157,6 +160,15 @@ final class InstanceRecordApplier {
     System.arraycopy(
         entry, effects.skip(stateSize), instance, Instances.getStateOffset(instance), stateSize);
     startLifetime(markDirty(instance, Delta.getPages(0, stateSize)), record.getModuleVersion());
+  }
+
+  /** Applies what follows the deltas in {@link #effects}. */
+  private void applyEffects(LogRecord record, long generation) {
+    if (effects.hasRemaining()) {
+      for (effect.open(effects); effect.advance(); ) {
+        applyEffect(record, state.getPublishedGeneration(generation));
+      }
+    }
   }
 
   private void applyEffect(LogRecord record, long generation) {

@@ -1,4 +1,6 @@
 package dev.pawl.engine.state;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.Slice;
@@ -20,6 +22,7 @@ import java.nio.ByteBuffer;
  */
 final class InstanceRows {
   private static final int KEY_OFFSET = Table.FIELDS_OFFSET + Integer.BYTES;
+  private static final long ALL_PAGES = -1;
 
   private final WireWriter head = new WireWriter();
   private final Slice view = new Slice();
@@ -61,14 +64,19 @@ final class InstanceRows {
 
   /** Returns the stored instance with the identity of {@code absent}, or else {@code absent}. */
   static byte[] read(StoreReader.View store, byte[] absent) {
+    return readPages(store, absent, ALL_PAGES);
+  }
+
+  /** Like {@link #read}, but the state is zero outside its first page and {@code pages}. */
+  static byte[] readPages(StoreReader.View store, byte[] absent, long pages) {
     Slice key = Instances.viewKey(absent, new Slice());
     byte[] headRow = store.get(createKey(Instances.getModuleId(absent), key, 0));
-    return headRow == null ? absent : decode(store, absent, headRow);
+    return headRow == null ? absent : decode(store, absent, headRow, pages);
   }
 
   /** Returns the instance whose head row was found by a scan. */
   static byte[] read(StoreReader.View store, KeyValue headRow) {
-    return decode(store, createAbsent(headRow), headRow.value());
+    return decode(store, createAbsent(headRow), headRow.value(), ALL_PAGES);
   }
 
   /** Returns the instance of a head row, without its state and timers. */
@@ -96,28 +104,33 @@ final class InstanceRows {
     return fields;
   }
 
-  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow) {
+  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow, long pages) {
     WireReader reader = new WireReader(headRow);
     byte[] fields = decodeFields(absent, reader);
     int stateSize = reader.readCount();
     byte[] timers = reader.readSized();
     byte[] instance = Instances.resize(fields, stateSize, timers.length);
     System.arraycopy(timers, 0, instance, Instances.getTimersOffset(instance), timers.length);
-    ByteBuffer state = ByteBuffer.wrap(instance, Instances.getStateOffset(instance), stateSize);
-    state.put(headRow, reader.getPosition(), reader.getRemaining());
-    if (state.hasRemaining()) {
-      int moduleId = Instances.getModuleId(instance);
-      Slice key = Instances.viewKey(instance, new Slice());
-      int pageCount = Math.ceilDiv(stateSize, Delta.PAGE_BYTES);
-      KeyRange pages =
-          new KeyRange(createKey(moduleId, key, 1), createKey(moduleId, key, pageCount));
-      store.scan(pages, Integer.MAX_VALUE).forEach(page -> state.put(page.value()));
-    }
-    if (state.hasRemaining()) {
-      throw new IllegalStateException(
-          "the store lacks " + state.remaining() + " of an instance's " + stateSize + " bytes");
+    copyPage(instance, 0, Arrays.copyOfRange(headRow, reader.getPosition(), headRow.length));
+    int moduleId = Instances.getModuleId(instance);
+    Slice key = Instances.viewKey(instance, new Slice());
+    // A scan would read a block of every run. A get reads only from the run that has the page.
+    long remainingPages = pages & Delta.getPages(Delta.PAGE_BYTES, stateSize);
+    for (; remainingPages != 0; remainingPages &= remainingPages - 1) {
+      int page = Long.numberOfTrailingZeros(remainingPages);
+      copyPage(instance, page, store.get(createKey(moduleId, key, page)));
     }
     return instance;
+  }
+
+  private static void copyPage(byte[] instance, int page, byte @Nullable [] content) {
+    int start = page * Delta.PAGE_BYTES;
+    int length = Math.min(Delta.PAGE_BYTES, Instances.getStateSize(instance) - start);
+    if (content == null || content.length != length) {
+      throw new IllegalStateException(
+          "the store lacks the %d bytes of page %d of an instance".formatted(length, page));
+    }
+    System.arraycopy(content, 0, instance, Instances.getStateOffset(instance) + start, length);
   }
 
   static byte[] createKey(int moduleId, Slice key, int page) {

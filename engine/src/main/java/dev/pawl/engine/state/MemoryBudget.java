@@ -3,9 +3,11 @@ package dev.pawl.engine.state;
 /** The bytes that the instances of one event loop's partitions may take. */
 public final class MemoryBudget {
   private static final long MIN_OVERSHOOT_BYTES = 4 << 20;
+  private static final long MIN_COLD_DELTA_BYTES = 16 << 10;
 
   private final long limitBytes;
   private long usedBytes;
+  private long coldDeltaBytes;
 
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -13,6 +15,24 @@ public final class MemoryBudget {
 
   void add(long bytes) {
     usedBytes += bytes;
+  }
+
+  /** Counts {@link ColdDeltas}, which may take up to half of the limit. */
+  void addColdDeltaBytes(long bytes) {
+    coldDeltaBytes += bytes;
+    usedBytes += bytes;
+  }
+
+  boolean hasRoomForColdDeltas() {
+    return coldDeltaBytes < getMaxColdDeltaBytes();
+  }
+
+  boolean needsColdDeltaFlush() {
+    return coldDeltaBytes > getMaxColdDeltaBytes() / 2;
+  }
+
+  private long getMaxColdDeltaBytes() {
+    return Math.max(MIN_COLD_DELTA_BYTES, limitBytes / 2);
   }
 
   public long getUsedBytes() {

@@ -186,7 +186,7 @@ public final class PartitionState {
   }
 
   public void close() {
-    instances.getTable().close();
+    instances.close();
     queues.close();
   }
 
@@ -196,7 +196,11 @@ public final class PartitionState {
 
   /** Returns the generation that readers and outputs show for an instance. */
   public long getPublishedGeneration(byte[] instance) {
-    return Math.max(termStartPosition, Instances.getGeneration(instance));
+    return getPublishedGeneration(Instances.getGeneration(instance));
+  }
+
+  long getPublishedGeneration(long generation) {
+    return Math.max(termStartPosition, generation);
   }
 
   /** Returns whether the store has the keys of all instances that a module had at a position. */

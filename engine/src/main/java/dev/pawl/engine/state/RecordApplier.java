@@ -89,15 +89,17 @@ public final class RecordApplier {
     return count;
   }
 
-  /** Starts to load the instances that an entry changes, and returns whether all are in memory. */
-  public boolean requestInstances(byte[] entry) {
+  /** Starts to load the instances that an entry needs, and returns whether all are in memory. */
+  public boolean requestInstances(byte[] stored) {
     boolean areAllResident = true;
-    entryCursor.openEntry(Format1Entry.translate(entry, state.position));
+    byte[] entry = Format1Entry.translate(stored, state.position);
+    entryCursor.openEntry(entry);
     while (entryCursor.advance()) {
       if (entryCursor.isInstanceRecord()
           && entryCursor.getGeneration() != Instances.NO_GENERATION) {
         areAllResident &=
-            state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey()) != null;
+            state.getInstances().getColdDeltas().canAdd(entryCursor, entry)
+            || state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey()) != null;
       } else if (entryCursor.getType() == RecordType.KEY_SEQUENCE
           && !entryCursor.isFirstSequence()) {
         int ownerId = SequenceRows.getOwnerId(entryCursor.getStreamId());
@@ -126,7 +128,7 @@ public final class RecordApplier {
   }
 
   /**
-   * Applies one record of {@code entry}. An existing instance that it changes must be in memory.
+   * Applies one record of {@code entry}. An existing instance that it changes must be in memory, unless {@link ColdDeltas} can take the change.
    */
   public void apply(LogRecord record, byte[] entry) {
     state.position += record.getPositionStep();

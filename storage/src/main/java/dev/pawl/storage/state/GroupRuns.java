@@ -1,4 +1,5 @@
 package dev.pawl.storage.state;
+import dev.pawl.storage.WriteBatch;
 
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
@@ -111,14 +112,14 @@ final class GroupRuns {
   }
 
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
-  void write(BatchBuffer batch) throws IOException {
-    if (isAbandoned()) {
+  void write(WriteBatch batch) throws IOException {
+    if (isAbandoned() || !tryRunUpdates(batch)) {
       return;
     }
     reclaimWriteCount.updateAndGet(count -> Math.max(0, count - 1));
     List<Run> written;
     try (RunWriter writer = new RunWriter(files, batch.getSizeBytes())) {
-      new SortedBatch(batch).writeTo(writer);
+      new SortedBatch(batch.getBuffer()).writeTo(writer);
       written = writer.finish();
     }
     synchronized (this) {
@@ -202,6 +203,20 @@ final class GroupRuns {
     synchronized (this) {
       isQuarantined = true;
       damageListener.run();
+    }
+  }
+
+  /** Returns false if an update needs a damaged row. */
+  private boolean tryRunUpdates(WriteBatch batch) throws IOException {
+    List<Run> retainedRuns = retainRuns();
+    try {
+      QueryView.runQuery(retainedRuns, batch::runUpdates);
+      return true;
+    } catch (DamagedDataException damage) {
+      quarantineRuns(damage);
+      return false;
+    } finally {
+      retainedRuns.forEach(Run::release);
     }
   }
 

@@ -60,7 +60,7 @@ final class GroupStore implements SnapshotStore {
         Pool.WRITE,
         () -> group.canWrite(batch.getSizeBytes()),
         () -> {
-          group.write(batch.getBuffer());
+          group.write(batch);
           loop.execute(onVisible);
           committer.addCallback(() -> loop.execute(onDurable));
         });
