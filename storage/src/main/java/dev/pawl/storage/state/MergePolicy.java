@@ -21,6 +21,7 @@ final class MergePolicy {
   private static final int LIVE_BYTES_PER_GARBAGE_BYTE = 2;
 
   private static final int LIVE_BYTES_PER_GARBAGE_BYTE_WHEN_FULL = 16;
+  private static final int GARBAGE_BYTES_PER_LIVE_BYTE_OF_DROP = 8;
 
   /** Runs that are smaller count as this size, because their cost is that of a file. */
   private static final long MIN_RUN_BYTES = 16 << 10;
@@ -50,9 +51,14 @@ final class MergePolicy {
     boolean hasExcessGarbage =
         sum(policy.garbageBytes, 0, runs.size()) >= MIN_GARBAGE_BYTES
             && policy.getNetCost(0, runs.size()) <= 0;
-    return hasExcessGarbage
-        ? policy.chooseWindow(1, Long.MAX_VALUE, policy::getNetCost)
-        : Optional.empty();
+    if (!hasExcessGarbage) {
+      return Optional.empty();
+    }
+    // Runs that are nearly all garbage go first. That may suffice until the others are, too.
+    return policy
+        .chooseWindow(1, Long.MAX_VALUE, policy::getNetCostOfDrop)
+        .filter(it -> policy.getNetCostOfDrop(it.start(), it.end()) < -MIN_GARBAGE_BYTES)
+        .or(() -> policy.chooseWindow(1, Long.MAX_VALUE, policy::getNetCost));
   }
 
   /**
@@ -86,6 +92,11 @@ final class MergePolicy {
       }
     }
     return Optional.ofNullable(best);
+  }
+
+  private double getNetCostOfDrop(int start, int end) {
+    return (double)
+        (GARBAGE_BYTES_PER_LIVE_BYTE_OF_DROP * sum(liveBytes, start, end) - sum(garbageBytes, start, end));
   }
 
   private double getNetCostWhenFull(int start, int end) {

@@ -51,6 +51,16 @@ class MergePolicyTest {
     assertThat(mergedBytes).isLessThan(flushedBytes / 10);
   }
 
+  /** Each run becomes garbage within a few batches, so copying its live rows would be wasted. */
+  @Test
+  void waitsForRunsThatARotationIsOverwriting() throws IOException {
+    for (int round = 0; round < 40; round++) {
+      writeBatch(IntStream.range(round * 4300, (round + 1) * 4300).map(key -> key % 10_000), this::put);
+      assertThat(getSizeBytes()).isLessThan(10_000L * VALUE.length * 7 / 4);
+    }
+    assertThat(mergedBytes).isLessThan(flushedBytes / 50);
+  }
+
   @Test
   void rewritesAppendedRowsFewTimes() throws IOException {
     for (int round = 0; round < 200; round++) {
