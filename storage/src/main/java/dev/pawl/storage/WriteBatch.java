@@ -1,9 +1,9 @@
 package dev.pawl.storage;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.List;
 
 import dev.pawl.storage.state.BatchBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Changes to one group's key space, applied in order and atomically. Arguments are copied. */
 public final class WriteBatch {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which of a partition's instances are in memory: it loads, flushes and evicts them.
  *
  * <p>An instance leaves memory only when it is clean and no flush is in progress, so the store has
- * the current version of every instance that the table lacks, but for its {@link ColdDeltas}. Store callbacks run in call order, so
- * a load cannot deliver a version older than one that was evicted.
+ * the current version of every instance that the table lacks, but for its {@link ColdDeltas}. Store
+ * callbacks run in call order, so a load cannot deliver a version older than one that was evicted.
  */
 public final class InstanceCache implements RowKind {
   /** Consecutive keys of a module, and whether no key follows them. */

@@ -1,16 +1,15 @@
 package dev.pawl.engine.state;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of instances. The reads block, and run on the store's threads.

@@ -99,7 +99,8 @@ public final class RecordApplier {
           && entryCursor.getGeneration() != Instances.NO_GENERATION) {
         areAllResident &=
             state.getInstances().getColdDeltas().canAdd(entryCursor, entry)
-            || state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey()) != null;
+                || state.getInstances().find(entryCursor.getModuleId(), entryCursor.getKey())
+                    != null;
       } else if (entryCursor.getType() == RecordType.KEY_SEQUENCE
           && !entryCursor.isFirstSequence()) {
         int ownerId = SequenceRows.getOwnerId(entryCursor.getStreamId());
@@ -128,7 +129,8 @@ public final class RecordApplier {
   }
 
   /**
-   * Applies one record of {@code entry}. An existing instance that it changes must be in memory, unless {@link ColdDeltas} can take the change.
+   * Applies one record of {@code entry}. An existing instance that it changes must be in memory,
+   * unless {@link ColdDeltas} can take the change.
    */
   public void apply(LogRecord record, byte[] entry) {
     state.position += record.getPositionStep();

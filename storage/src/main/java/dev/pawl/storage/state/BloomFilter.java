@@ -31,7 +31,7 @@ final class BloomFilter {
     }
   }
 
-  /** Decodes the rest of {@code reader}. */
+  /** Decodes all whole words that remain in {@code reader}. */
   static BloomFilter decode(WireReader reader) {
     long[] words = new long[Math.max(1, reader.getRemaining() / Long.BYTES)];
     Arrays.setAll(words, index -> reader.readLong());

@@ -1,6 +1,6 @@
 package dev.pawl.storage.state;
-import dev.pawl.storage.WriteBatch;
 
+import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.time.Duration;

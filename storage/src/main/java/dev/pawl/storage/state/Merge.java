@@ -1,6 +1,7 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.storage.disk.DamagedDataException;
 import java.io.IOException;
 import java.util.List;
 
@@ -26,14 +27,16 @@ record Merge(List<Run> runs, int start, int end, long expectedBytes) {
   /** Returns the output: one run with one reference, or none if no row is left. */
   List<Run> writeOutput(RunFiles files, StoreThreads threads) throws IOException {
     List<Run> olderRuns = runs.subList(end, runs.size());
-    try (MergingCursor inputs = new MergingCursor(getInputs());
-        MergingCursor newerRows = new MergingCursor(runs.subList(0, start));
+    boolean lacksValues = getInputs().stream().anyMatch(run -> run.getIndex().hasKeyBlocks());
+    try (MergingCursor inputs = MergingCursor.ofKeys(getInputs());
+        MergingCursor values = new MergingCursor(getInputs());
+        MergingCursor newerRows = MergingCursor.ofKeys(runs.subList(0, start));
         RunWriter writer = new RunWriter(files, expectedBytes)) {
       inputs.seek(Bytes.EMPTY);
       for (Row row = inputs.readNext(); row != null; row = inputs.readNext()) {
         threads.checkNotClosed();
         if (!isObsoleteTombstone(row, olderRuns) && newerRows.find(row) == null) {
-          writer.add(row);
+          writer.add(lacksValues ? findRow(values, row) : row);
         }
       }
       if (!olderRuns.isEmpty()) {
@@ -43,6 +46,15 @@ record Merge(List<Run> runs, int start, int end, long expectedBytes) {
       }
       return writer.finish();
     }
+  }
+
+  private Row findRow(MergingCursor values, Row key) throws IOException {
+    Row row = values.find(key);
+    if (row == null || row.compareKey(key) != 0) {
+      throw new DamagedDataException(
+          "a key has no row in the runs from " + getInputs().getFirst().getPath());
+    }
+    return row;
   }
 
   /** Returns whether {@code row} is a tombstone that certainly hides nothing. */

@@ -96,7 +96,8 @@ final class MergePolicy {
 
   private double getNetCostOfDrop(int start, int end) {
     return (double)
-        (GARBAGE_BYTES_PER_LIVE_BYTE_OF_DROP * sum(liveBytes, start, end) - sum(garbageBytes, start, end));
+        (GARBAGE_BYTES_PER_LIVE_BYTE_OF_DROP * sum(liveBytes, start, end)
+            - sum(garbageBytes, start, end));
   }
 
   private double getNetCostWhenFull(int start, int end) {

@@ -4,6 +4,7 @@ import dev.pawl.storage.KeyRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads up to 64 runs as one, in which the newest version of a key hides the others. */
@@ -17,7 +18,17 @@ final class MergingCursor implements Closeable {
 
   /** {@code runs} are newest first. */
   MergingCursor(List<Run> runs) {
-    cursors = runs.stream().map(RunCursor::new).toArray(RunCursor[]::new);
+    this(runs, Run::getIndex);
+  }
+
+  private MergingCursor(List<Run> runs, Function<Run, RunIndex> getIndex) {
+    cursors =
+        runs.stream().map(run -> new RunCursor(run, getIndex.apply(run))).toArray(RunCursor[]::new);
+  }
+
+  /** Returns a cursor whose rows may lack their values. */
+  static MergingCursor ofKeys(List<Run> runs) {
+    return new MergingCursor(runs, run -> run.getIndex().getKeyIndex());
   }
 
   /**

@@ -106,6 +106,7 @@ final class Row {
 
   /** Writes this row with an empty value. A tombstone stays one. */
   void writeKeyTo(WireWriter target) {
-    encode(target, copyKey(), Bytes.EMPTY, 0, isTombstone ? TOMBSTONE : 0);
+    target.writeVarint(getKeyLength()).writeVarint(isTombstone ? 0 : 1);
+    target.writeRaw(array, keyStart, getKeyLength());
   }
 }

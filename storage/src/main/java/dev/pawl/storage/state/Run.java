@@ -53,9 +53,10 @@ final class Run {
       throw new DamagedDataException(path + " has a checksum mismatch in its index");
     }
     try {
-      RunIndex index = new RunIndex(new WireReader(bytes));
-      if (index.getDataBytes() != descriptor.dataBytes) {
-        throw new MalformedDataException("the blocks end at offset " + index.getDataBytes());
+      RunIndex index = RunIndex.decode(new WireReader(bytes));
+      long blocksEnd = index.getKeyIndex().getDataBytes();
+      if (blocksEnd != descriptor.dataBytes) {
+        throw new MalformedDataException("the blocks end at offset " + blocksEnd);
       }
       return new Run(files, file, descriptor, index);
     } catch (MalformedDataException error) {

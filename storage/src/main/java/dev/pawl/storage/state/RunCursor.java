@@ -34,9 +34,10 @@ final class RunCursor implements Closeable {
   private int block;
   private int blockLimit;
 
-  RunCursor(Run run) {
+  /** {@code index} is that of the run's rows or of its keys. */
+  RunCursor(Run run, RunIndex index) {
     path = run.getPath();
-    index = run.getIndex();
+    this.index = index;
     reader = run.createReader();
     block = index.getBlockCount();
   }

@@ -19,6 +19,14 @@ final class RunWriter implements Closeable {
 
   private static final int BLOCK_BYTES = 8 << 10;
 
+  /** A run gets key blocks if they take at most this share of it, and of memory. */
+  private static final int MIN_BYTES_PER_KEY_BYTE = 16;
+
+  private static final int MAX_KEY_BYTES = 16 << 20;
+
+  /** A smaller run is read with one or two requests anyway. */
+  private static final int MIN_BYTES_FOR_KEY_BLOCKS = 4 * BLOCK_BYTES;
+
   private final RunFiles files;
   private final long expectedBytes;
   private final RunIndex.Builder index = new RunIndex.Builder();
@@ -27,6 +35,10 @@ final class RunWriter implements Closeable {
   /** The bytes that follow the first {@link #writtenBytes} of the file. */
   private final WireWriter pending;
 
+  /** The rows without their values, until these are too large for key blocks. */
+  private @Nullable WireWriter keys = new WireWriter();
+
+  private boolean isWritingKeys;
   private long writtenBytes;
   private int blockStart;
   private int lastRowStart;
@@ -46,9 +58,19 @@ final class RunWriter implements Closeable {
   }
 
   void add(Row row) throws IOException {
+    index.addKey(row);
+    if (keys != null) {
+      row.writeKeyTo(keys);
+      if (keys.getSize() > Math.min(MAX_KEY_BYTES, expectedBytes / MIN_BYTES_PER_KEY_BYTE)) {
+        keys = null;
+      }
+    }
+    appendRow(row);
+  }
+
+  private void appendRow(Row row) throws IOException {
     lastRowStart = pending.getSize();
     row.writeTo(pending);
-    index.addKey(row);
     if (pending.getSize() - blockStart >= BLOCK_BYTES) {
       finishBlock();
     }
@@ -63,8 +85,9 @@ final class RunWriter implements Closeable {
     if (index.isEmpty()) {
       return List.of();
     }
-    if (pending.getSize() > blockStart) {
-      finishBlock();
+    finishBlock();
+    if (keys != null && writtenBytes + pending.getSize() >= MIN_BYTES_FOR_KEY_BLOCKS) {
+      writeKeyBlocks(keys);
     }
     int indexStart = pending.getSize();
     long dataBytes = writtenBytes + indexStart - FileOwner.LABEL_BYTES;
@@ -72,7 +95,7 @@ final class RunWriter implements Closeable {
     int indexBytes = pending.getSize() - indexStart;
     int checksum = Checksums.compute(pending.getArray(), indexStart, indexBytes);
     RunIndex runIndex =
-        new RunIndex(new WireReader(pending.getArray(), indexStart, pending.getSize()));
+        RunIndex.decode(new WireReader(pending.getArray(), indexStart, pending.getSize()));
     int paddingBytes = (int) alignUp(pending.getSize()) - pending.getSize();
     pending.writeRaw(new byte[paddingBytes], 0, paddingBytes);
     writePending(pending.getSize());
@@ -91,10 +114,27 @@ final class RunWriter implements Closeable {
     }
   }
 
+  private void writeKeyBlocks(WireWriter keyRows) throws IOException {
+    isWritingKeys = true;
+    Row key = new Row();
+    for (int offset = 0; offset < keyRows.getSize(); offset = key.getEnd()) {
+      appendRow(key.wrap(keyRows.getArray(), offset, keyRows.getSize()));
+    }
+    finishBlock();
+  }
+
   private void finishBlock() throws IOException {
     int length = pending.getSize() - blockStart;
+    if (length == 0) {
+      return;
+    }
     lastRow.wrap(pending.getArray(), lastRowStart, pending.getSize());
-    index.addBlock(length, Checksums.compute(pending.getArray(), blockStart, length), lastRow);
+    int checksum = Checksums.compute(pending.getArray(), blockStart, length);
+    if (isWritingKeys) {
+      index.addKeyBlock(length, checksum, lastRow);
+    } else {
+      index.addBlock(length, checksum, lastRow);
+    }
     if (pending.getSize() >= WRITE_BYTES) {
       writePending(pending.getSize() - pending.getSize() % WRITE_BYTES);
     }

@@ -51,13 +51,18 @@ final class StoreVerifier implements Scrubber.Pass {
 
   private static void verifyRun(Scrubber scrubber, Run run, BooleanSupplier shouldContinue)
       throws IOException {
-    RunIndex index = run.getIndex();
+    RunIndex rows = run.getIndex();
+    int blockCount =
+        rows.getBlockCount() + (rows.hasKeyBlocks() ? rows.getKeyIndex().getBlockCount() : 0);
     Run.Descriptor descriptor = run.getDescriptor();
     byte[] bytes = Bytes.EMPTY;
     long bytesOffset = 0;
     // The index follows the last block, and is verified like one.
-    for (int block = 0; block <= index.getBlockCount(); block++) {
-      boolean isIndex = block == index.getBlockCount();
+    for (int position = 0; position <= blockCount; position++) {
+      boolean isIndex = position == blockCount;
+      boolean isKeyBlock = rows.hasKeyBlocks() && position >= rows.getBlockCount();
+      RunIndex index = isKeyBlock ? rows.getKeyIndex() : rows;
+      int block = isKeyBlock ? position - rows.getBlockCount() : position;
       long start = index.getBlockOffset(block);
       long end = isIndex ? run.getSizeBytes() : index.getBlockOffset(block + 1);
       if (end > bytesOffset + bytes.length) {

@@ -3,7 +3,9 @@ package dev.pawl.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,7 +57,8 @@ class MergePolicyTest {
   @Test
   void waitsForRunsThatARotationIsOverwriting() throws IOException {
     for (int round = 0; round < 40; round++) {
-      writeBatch(IntStream.range(round * 4300, (round + 1) * 4300).map(key -> key % 10_000), this::put);
+      writeBatch(
+          IntStream.range(round * 4300, (round + 1) * 4300).map(key -> key % 10_000), this::put);
       assertThat(getSizeBytes()).isLessThan(10_000L * VALUE.length * 7 / 4);
     }
     assertThat(mergedBytes).isLessThan(flushedBytes / 50);
@@ -93,6 +96,32 @@ class MergePolicyTest {
     batch.deleteRange(new KeyRange(createKey(2000), createKey(7000)));
     writeBatch(IntStream.empty(), this::put);
     assertThat(getSizeBytes()).isBetween(5000L * VALUE.length, 5500L * VALUE.length);
+  }
+
+  /** The damaged block holds only overwritten rows. */
+  @Test
+  void mergeOfLargeRowsReadsOnlyTheValuesThatItKeeps() throws IOException {
+    writeBatch(
+        IntStream.range(0, 1000), key -> batch.put(createKey(key), createValue(key), 0, 1000));
+    try (RandomAccessFile file = new RandomAccessFile(runs.getFirst().getPath().toFile(), "rw")) {
+      file.seek(100_000);
+      file.writeLong(-1);
+    }
+
+    writeBatch(
+        IntStream.range(0, 900), key -> batch.put(createKey(key), createValue(-key), 0, 1000));
+
+    assertThat(mergedBytes).isBetween(100_000L, 110_000L);
+    List<KeyValue> rows =
+        QueryView.runQuery(runs, view -> view.scan(new byte[0], null, Integer.MAX_VALUE));
+    assertThat(rows).hasSize(1000);
+    for (int key = 0; key < 1000; key++) {
+      assertThat(rows.get(key).value()).isEqualTo(createValue(key < 900 ? -key : key));
+    }
+  }
+
+  private static byte[] createValue(int number) {
+    return ByteBuffer.allocate(1000).putInt(number).array();
   }
 
   private void put(int key) {
