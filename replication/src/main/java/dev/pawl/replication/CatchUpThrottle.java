@@ -2,21 +2,23 @@ package dev.pawl.replication;
 
 import java.util.concurrent.TimeUnit;
 
-/** Limits a host's log reads and snapshots for lagging followers, so that they spare intake. */
+/** Limits a host's log reads, or its snapshots, for lagging followers, so that they spare intake. */
 final class CatchUpThrottle {
-  private static final int MAX_SNAPSHOT_TRANSFERS = 4;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final double BURST_SECONDS = 0.1;
 
   private final Scheduler scheduler;
-  private final long bytesPerSecond;
+  private double bytesPerSecond;
   private double availableBytes;
   private long refillNanos;
-  private int snapshotTransferCount;
 
-  CatchUpThrottle(Scheduler scheduler, long bytesPerSecond) {
+  CatchUpThrottle(Scheduler scheduler, double bytesPerSecond) {
     this.scheduler = scheduler;
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  void setRate(double newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
   }
 
   /** Takes {@code byteCount} from the budget, or schedules {@code group} to try again. */
@@ -26,7 +28,8 @@ final class CatchUpThrottle {
     availableBytes =
         Math.min(availableBytes + elapsedSeconds * bytesPerSecond, BURST_SECONDS * bytesPerSecond);
     if (availableBytes < 0) {
-      return retryLater(group);
+      scheduleRetry(group);
+      return false;
     }
     availableBytes -= byteCount;
     return true;
@@ -40,21 +43,7 @@ final class CatchUpThrottle {
     availableBytes += byteCount;
   }
 
-  /** Takes one of the few transfer permits, or schedules {@code group} to try again. */
-  boolean tryAcquireTransfer(Group group) {
-    if (snapshotTransferCount == MAX_SNAPSHOT_TRANSFERS) {
-      return retryLater(group);
-    }
-    snapshotTransferCount++;
-    return true;
-  }
-
-  void releaseTransfer() {
-    snapshotTransferCount--;
-  }
-
-  private boolean retryLater(Group group) {
+  void scheduleRetry(Group group) {
     scheduler.wakeAt(group, scheduler.getNowNanos() + RETRY_NANOS);
-    return false;
   }
 }

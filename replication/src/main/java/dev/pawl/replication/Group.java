@@ -293,6 +293,10 @@ final class Group {
     }
   }
 
+  void requestFlush() {
+    Objects.requireNonNull(applier).requestFlush();
+  }
+
   /** Returns {@code entry}, which is committed, as a replica that only applies it needs it. */
   LogEntry omitInputs(LogEntry entry) {
     return Objects.requireNonNull(applier).omitInputs(entry);

@@ -12,7 +12,7 @@ final class HostContext {
   final long heartbeatIntervalNanos;
   final long electionTimeoutNanos;
 
-  /** The size of one append message, log read or snapshot chunk. */
+  /** The size of one append message or log read, and at most that of a snapshot chunk. */
   final int chunkBytes;
 
   final RandomGenerator random;
@@ -23,6 +23,7 @@ final class HostContext {
   final WalSyncer walSyncer;
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
+  final SnapshotPacer snapshotPacer;
   final FlushQueue flushQueue;
   final Overrides overrides;
 
@@ -53,7 +54,8 @@ final class HostContext {
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);
     walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
     peers = new Peers(nodeId, clock, transport, scheduler, walSyncer, config.maxClockSkewMillis());
-    catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
+    catchUpThrottle = new CatchUpThrottle(scheduler, (double) config.catchUpBytesPerSecond());
+    snapshotPacer = new SnapshotPacer(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
     overrides = new Overrides(this);
   }

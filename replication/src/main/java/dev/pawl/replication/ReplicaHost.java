@@ -195,6 +195,11 @@ public final class ReplicaHost {
     return leader != null && leader.getHandover().tryStart(targetNodeId, "that node is preferred");
   }
 
+  /** Slows this host's snapshots. Call it when a client has waited too long for an answer. */
+  public void onLateAnswer() {
+    context.snapshotPacer.onLateAnswer();
+  }
+
   /**
    * Puts an operator's override in force for 60 election timeouts, also for the groups that open
    * meanwhile. Call it on every host of every running node. A group that can continue without the

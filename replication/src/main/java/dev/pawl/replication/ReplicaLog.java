@@ -27,6 +27,7 @@ final class ReplicaLog {
   private long commitIndex;
   private long releasedIndex;
   private long truncationCount;
+  private long appendedBytes;
 
   /** Creates a log that is unusable until {@link #load}; {@code onWrite} must schedule a sync. */
   ReplicaLog(HostContext host, GroupLog wal, Runnable onWrite) {
@@ -184,6 +185,7 @@ final class ReplicaLog {
       throw new IllegalStateException(
           "entry %d would overwrite commit index %d".formatted(entry.index(), commitIndex));
     }
+    appendedBytes += entry.payload().length;
     boolean isTruncation = entry.index() <= wal.getLastIndex();
     if (isTruncation) {
       truncationCount++;
@@ -274,6 +276,11 @@ final class ReplicaLog {
   /** Returns whether a durable flush as of {@code appliedIndex} would help to free old segments. */
   boolean isFlushNeeded(long appliedIndex) {
     return appliedIndex > releasedIndex && wal.isFlushNeeded();
+  }
+
+  /** Returns the size of all payloads that this object has appended. */
+  long getAppendedBytes() {
+    return appendedBytes;
   }
 
   EntryCache getCache() {

@@ -8,9 +8,9 @@ package dev.pawl.replication;
  * @param flushIntervalMillis the age at which applied entries are flushed to the store
  * @param flushThresholdBytes the bytes of one group's applied entries that start a flush earlier
  * @param windowBytes the bound on one group's uncommitted bytes, and on the bytes in flight to one
- *     follower; a quarter of it is the size of a log read or a snapshot chunk
+ *     follower; a quarter of it is the size of a log read
  * @param entryCacheBytes the bound on the host's cache of committed entries
- * @param catchUpBytesPerSecond the host's rate limit for log reads and snapshots for followers
+ * @param catchUpBytesPerSecond the host's rate limit for log reads for followers, and for snapshots
  * @param maxClockSkewMillis the largest difference between two wall clocks that agree
  */
 public record ReplicationConfig(

@@ -112,7 +112,10 @@ final class Replicator {
 
   /** Returns the last entry that need not stay in the cache for this follower. */
   long getUnneededIndex() {
-    return snapshotSender == null && isResponsive() && !isPaused ? nextIndex - 1 : Long.MAX_VALUE;
+    if (!isResponsive() || isPaused) {
+      return Long.MAX_VALUE;
+    }
+    return snapshotSender == null ? nextIndex - 1 : snapshotSender.getCoveredIndex();
   }
 
   /** Returns whether the follower needs nothing, and has been answering. */
@@ -181,7 +184,7 @@ final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
-        startProbe(log.getLastIndex() + 1);
+        startProbe(Math.min(snapshotSender.getCoveredIndex(), log.getLastIndex()) + 1);
       }
     }
     if (isPaused && isStreaming()) {

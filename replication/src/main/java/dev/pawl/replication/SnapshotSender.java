@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the store's key space to one follower, one chunk at a time. */
+/**
+ * Sends the store's key space to one follower, one chunk at a time. It first has the store flushed:
+ * the entries since the last flush would cost both nodes more than the rows that they change.
+ */
 final class SnapshotSender {
   /** A follower with a hung disk releases its transfer permit after this many repetitions. */
   private static final int MAX_RESEND_COUNT = 10;
@@ -19,6 +22,14 @@ final class SnapshotSender {
   private final long transferId;
   private final boolean isForced;
   private final boolean isShrinking;
+  private final int chunkBytes;
+  private boolean hasPermit;
+
+  /** The entry that the snapshot should include. */
+  private long flushIndex;
+
+  private long flushDeadlineNanos;
+  private long creditedBytes;
   private SnapshotStore.@Nullable SnapshotSource source;
   private LogPosition position = LogPosition.ZERO;
   private @Nullable SnapshotChunk unacknowledgedChunk;
@@ -35,6 +46,15 @@ final class SnapshotSender {
     this.isShrinking = isShrinking;
     host = group.host;
     transferId = ++host.lastTransferId;
+    chunkBytes = Math.min(host.chunkBytes, SnapshotPacer.MAX_CHUNK_BYTES);
+  }
+
+  /** Returns the last entry that the snapshot makes unnecessary, as far as that is known. */
+  long getCoveredIndex() {
+    if (source != null) {
+      return position.index();
+    }
+    return hasPermit ? flushIndex : Long.MAX_VALUE;
   }
 
   /** Returns whether the transfer has ended, in success or not; a probe tells which. */
@@ -57,7 +77,7 @@ final class SnapshotSender {
       return;
     }
     if (source == null) {
-      if (!host.catchUpThrottle.tryAcquireTransfer(group)) {
+      if (!pollFlush()) {
         return;
       }
       position = group.log.getStoredCut().position();
@@ -65,23 +85,46 @@ final class SnapshotSender {
     }
     if (unacknowledgedChunk != null) {
       sendIfDue(unacknowledgedChunk);
-    } else if (host.catchUpThrottle.tryAcquireBytes(group, host.chunkBytes)) {
+      return;
+    }
+    // With this credit, the log grows by less than the snapshot's size during the transfer.
+    host.snapshotPacer.releaseBytes(group.log.getAppendedBytes() - creditedBytes);
+    creditedBytes = group.log.getAppendedBytes();
+    if (host.snapshotPacer.tryAcquireBytes(group, chunkBytes)) {
       isReading = true;
-      source.readChunk(host.chunkBytes, this::onRows);
+      source.readChunk(chunkBytes, this::onRows);
     }
   }
 
   void close() {
     if (source != null) {
       source.close();
-      host.catchUpThrottle.releaseTransfer();
     }
+    if (hasPermit) {
+      host.snapshotPacer.releaseTransfer();
+    }
+  }
+
+  /** Takes a permit and starts a flush; returns whether that has ended or timed out. */
+  private boolean pollFlush() {
+    if (!hasPermit) {
+      if (!host.snapshotPacer.tryAcquireTransfer(group)) {
+        return false;
+      }
+      hasPermit = true;
+      creditedBytes = group.log.getAppendedBytes();
+      flushIndex = group.log.getCommitIndex();
+      flushDeadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
+      group.requestFlush();
+    }
+    return group.log.getStoredCut().position().index() >= flushIndex
+        || host.getNowNanos() >= flushDeadlineNanos;
   }
 
   private void onRows(List<KeyValue> rows) {
     long readBytes =
         rows.stream().mapToLong(row -> row.key().length + (long) row.value().length).sum();
-    host.catchUpThrottle.releaseBytes(host.chunkBytes - readBytes);
+    host.snapshotPacer.releaseBytes(chunkBytes - readBytes);
     isReading = false;
     unacknowledgedChunk =
         new SnapshotChunk(transferId, nextSequence++, position, isForced, isShrinking, rows);

@@ -103,7 +103,11 @@ public final class Reconciler {
 
   /** Takes the time from a sampled batch's arrival to its answer. */
   public void recordLatency(long latencyNanos) {
-    lateness = lateness.plus(Lateness.ofSample(latencyNanos));
+    Lateness sample = Lateness.ofSample(latencyNanos);
+    lateness = lateness.plus(sample);
+    if (sample.lateCount() > 0) {
+      host.onLateAnswer();
+    }
   }
 
   public List<ReplicaStatus> getReplicaStatuses() {
