@@ -1,7 +1,9 @@
 package dev.pawl.server;
 
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.Resources;
 import dev.pawl.server.heap.HeapManager;
+import dev.pawl.server.loop.ThreadPinner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +33,10 @@ public final class NodeMain {
     HeapManager.startThreads();
     NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
+    Resources resources = config.resources();
+    if (resources.mayPinThreads()) {
+      ThreadPinner.startIfSuitable(resources.coreCount(), resources.loopCount() - 1);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::stopGracefully, "pawl-shutdown"));
     while (true) {
       LockSupport.park();

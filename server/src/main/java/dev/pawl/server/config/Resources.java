@@ -16,6 +16,7 @@ import java.util.OptionalLong;
  * @param memoryBytes for the whole process
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
  * @param isHeapPretouched whether the JVM maps its whole heap when it starts
+ * @param mayPinThreads whether a small machine's busiest threads are bound to CPUs
  * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
@@ -25,6 +26,7 @@ public record Resources(
     long memoryBytes,
     long instanceMemoryBytes,
     boolean isHeapPretouched,
+    boolean mayPinThreads,
     OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
@@ -76,6 +78,7 @@ public record Resources(
         memoryBytes,
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
+        settings.find("pin-threads", Settings::parseBoolean).orElse(true),
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
