@@ -30,10 +30,13 @@ public final class NodeMain {
   /** Never returns, unless the node cannot start. */
   public static void runNode(NodeConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
+    Resources resources = config.resources();
+    if (!resources.isSmallFootprint()) {
+      ClassPreloader.initializeClasses();
+    }
     HeapManager.startThreads();
     NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
     server.start();
-    Resources resources = config.resources();
     if (resources.mayPinThreads()) {
       ThreadPinner.startIfSuitable(resources.coreCount(), resources.loopCount() - 1);
     }
