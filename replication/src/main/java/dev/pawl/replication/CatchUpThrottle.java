@@ -2,7 +2,9 @@ package dev.pawl.replication;
 
 import java.util.concurrent.TimeUnit;
 
-/** Limits a host's log reads, or its snapshots, for lagging followers, so that they spare intake. */
+/**
+ * Limits a host's log reads, or its snapshots, for lagging followers, so that they spare intake.
+ */
 final class CatchUpThrottle {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final double BURST_SECONDS = 0.1;

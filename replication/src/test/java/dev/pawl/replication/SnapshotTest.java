@@ -27,6 +27,27 @@ class SnapshotTest {
   }
 
   @Test
+  void snapshotIncludesTheEntriesSinceTheLastFlush() {
+    TestCluster cluster = TestCluster.startGroup(4, 3);
+    trimLeaderLog(cluster);
+    cluster.commitCommands(1);
+    TestNode leader = cluster.getNode(1);
+    long commitIndex = leader.getStatus(GROUP).commitIndex();
+    cluster.network.hold(it -> it.getMessage() instanceof SnapshotChunk);
+
+    cluster.getNode(4).getHost().openGroup(GROUP);
+    leader.getHost().setTargetMembership(GROUP, List.of(1, 2, 3), List.of(4), 0);
+
+    cluster.waitUntil("a transfer starts", () -> cluster.network.isHeld(it -> true));
+    assertThat(
+            cluster.network.isHeld(
+                it ->
+                    it.getMessage() instanceof SnapshotChunk chunk
+                        && chunk.position().index() >= commitIndex))
+        .isTrue();
+  }
+
+  @Test
   void transferThatIsSlowerThanTheTrimmingOfTheLogCompletesOnce() {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     TestNode follower = cluster.getNode(3);

@@ -1,5 +1,7 @@
 package dev.pawl.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.control.ControlConfig;
 import dev.pawl.engine.Engine;
 import dev.pawl.protocol.Frames;
@@ -14,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSource;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -55,7 +58,8 @@ final class ClassPreloader {
   static List<String> listClassNames(Class<?> rootClass) throws IOException {
     Path location;
     try {
-      location = Path.of(rootClass.getProtectionDomain().getCodeSource().getLocation().toURI());
+      CodeSource source = requireNonNull(rootClass.getProtectionDomain().getCodeSource());
+      location = Path.of(requireNonNull(source.getLocation()).toURI());
     } catch (URISyntaxException e) {
       throw new IOException("cannot locate " + rootClass, e);
     }

@@ -3,7 +3,6 @@ package dev.pawl.server;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.heap.HeapManager;
-import dev.pawl.server.loop.ThreadPinner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;

@@ -25,6 +25,8 @@ import dev.pawl.replication.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -51,32 +53,43 @@ public final class Controller {
   private static final int REBALANCING_DIVISOR = 4;
 
   private final Timers timers;
+  private final Executor planExecutor;
   private final int maxMovesPerNode;
   private final Supplier<ReplicaStatus> catalogStatus;
   private final NodeMonitor monitor;
   private final LeaderBalancer leaderBalancer;
   private List<Candidate> candidates = List.of();
-  private @Nullable List<List<Integer>> plan;
+  private @Nullable CompletableFuture<List<List<Integer>>> plan;
 
   /** Null until a node is found down under the present plan. */
-  private @Nullable RepairForecast forecast;
+  private @Nullable CompletableFuture<RepairForecast> forecast;
 
   private long planDueMillis;
 
-  /** Starts the controller. {@code inviteNode} is called for each node that does not report. */
+  /**
+   * Starts the controller.
+   *
+   * @param planExecutor runs the planners, which take most of an election timeout for 1,000 nodes
+   * @param inviteNode is called for each node that does not report
+   */
   public Controller(
       CatalogWriter writer,
       ControlConfig config,
       Timers timers,
+      Executor planExecutor,
       Supplier<ReplicaStatus> catalogStatus,
       IntConsumer inviteNode) {
     this.timers = timers;
+    this.planExecutor = planExecutor;
     this.maxMovesPerNode = config.maxMovesPerNode();
     this.catalogStatus = catalogStatus;
     monitor = new NodeMonitor(timers, config.replaceAfterMillis());
     leaderBalancer =
         new LeaderBalancer(
-            timers, writer.getCatalog().getPartitioner().partitionCount(), monitor::isUp);
+            timers,
+            planExecutor,
+            writer.getCatalog().getPartitioner().partitionCount(),
+            monitor::isUp);
     planDueMillis = timers.getMonotonicMillis() + PLAN_DELAY_MILLIS;
     Runnable inviteSilentNodes =
         () ->
@@ -169,13 +182,23 @@ public final class Controller {
       return;
     }
     if (forecast == null) {
-      forecast =
-          RepairForecast.compute(
-              candidates,
-              partitions.stream().map(Assignment::target).toList(),
-              catalog.getCluster().loopCount());
+      forecast = startPlanner(catalog, RepairForecast::compute);
     }
-    leaderBalancer.balanceDuringFault(transaction, partitions, forecast);
+    if (forecast.isDone()) {
+      leaderBalancer.balanceDuringFault(transaction, partitions, forecast.join());
+    }
+  }
+
+  private interface Planner<T> {
+    T computePlan(List<Candidate> nodes, List<List<Integer>> current, int loopCount);
+  }
+
+  private <T> CompletableFuture<T> startPlanner(Catalog catalog, Planner<T> planner) {
+    List<Candidate> nodes = candidates;
+    List<List<Integer>> current = getPartitions(catalog).stream().map(Assignment::target).toList();
+    int loopCount = catalog.getCluster().loopCount();
+    return CompletableFuture.supplyAsync(
+        () -> planner.computePlan(nodes, current, loopCount), planExecutor);
   }
 
   private void settleAssignments(Transaction transaction) {
@@ -213,6 +236,7 @@ public final class Controller {
   private @Nullable List<List<Integer>> updatePlan(Catalog catalog) {
     List<Candidate> latest = catalog.getNodes().stream().map(monitor::classify).toList();
     if (plan != null && !latest.equals(candidates)) {
+      plan.cancel(false);
       plan = null;
       forecast = null;
       boolean hasNodeDied =
@@ -221,16 +245,20 @@ public final class Controller {
     }
     candidates = latest;
     if (plan == null && timers.getMonotonicMillis() >= planDueMillis) {
-      List<List<Integer>> current =
-          getPartitions(catalog).stream().map(Assignment::target).toList();
-      plan = ReplicaPlanner.planReplicas(candidates, current, catalog.getCluster().loopCount());
-      if (!plan.equals(current)) {
-        LOG.info(
-            "Moving replicas; dead or draining nodes: {}",
-            candidates.stream().filter(Candidate::isEvicted).map(Candidate::id).toList());
-      }
+      plan = startPlanner(catalog, Controller::planReplicas);
     }
-    return plan;
+    return plan != null && plan.isDone() ? plan.join() : null;
+  }
+
+  private static List<List<Integer>> planReplicas(
+      List<Candidate> nodes, List<List<Integer>> current, int loopCount) {
+    List<List<Integer>> layout = ReplicaPlanner.planReplicas(nodes, current, loopCount);
+    if (!layout.equals(current)) {
+      LOG.info(
+          "Moving replicas; dead or draining nodes: {}",
+          nodes.stream().filter(Candidate::isEvicted).map(Candidate::id).toList());
+    }
+    return layout;
   }
 
   private void moveCatalogVoters(Transaction transaction) {

@@ -1,6 +1,8 @@
 package dev.pawl.control.controller;
 
 import dev.pawl.control.catalog.Assignment;
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.placement.LeaderPlanner;
 import dev.pawl.control.placement.RepairForecast;
@@ -9,7 +11,11 @@ import dev.pawl.control.rpc.Timers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +32,12 @@ final class LeaderBalancer {
   /** A smaller fall in {@link LeaderPlanner#getImbalance} is noise, and not worth the handovers. */
   private static final double MIN_IMPROVEMENT = 0.05;
 
+  /** {@code eligibleIds} is the layout from which the plan started. */
+  private record Plan(
+      List<List<Integer>> eligibleIds, CompletableFuture<List<List<Integer>>> layout) {}
+
   private final Timers timers;
+  private final Executor planExecutor;
   private final IntPredicate isNodeUp;
   private final LateNodes lateNodes = new LateNodes();
   private final long[] intakeBytesByGroup;
@@ -34,10 +45,12 @@ final class LeaderBalancer {
   private long intervalStartMillis;
   private boolean hasNewLayout;
   private @Nullable RepairForecast balancedForecast;
+  private @Nullable Plan plan;
 
-  LeaderBalancer(Timers timers, int partitionCount, IntPredicate isNodeUp) {
+  LeaderBalancer(Timers timers, Executor planExecutor, int partitionCount, IntPredicate isNodeUp) {
     this.isNodeUp = isNodeUp;
     this.timers = timers;
+    this.planExecutor = planExecutor;
     intakeBytesByGroup = new long[partitionCount + 1];
     bytesPerSecondByGroup = new double[partitionCount + 1];
     intervalStartMillis = timers.getMonotonicMillis();
@@ -66,7 +79,8 @@ final class LeaderBalancer {
    */
   void balanceDuringFault(
       Transaction transaction, List<Assignment> partitions, RepairForecast forecast) {
-    if (Arrays.stream(intakeBytesByGroup).anyMatch(intakeBytes -> intakeBytes > 0)) {
+    if (plan != null
+        || Arrays.stream(intakeBytesByGroup).anyMatch(intakeBytes -> intakeBytes > 0)) {
       changeLeaders(
           transaction,
           partitions,
@@ -78,37 +92,71 @@ final class LeaderBalancer {
     }
   }
 
-  /** Unless {@code isUrgent}, it acts once per interval, and only for a clear improvement. */
+  /**
+   * Unless {@code isUrgent}, it plans once per interval, and only for a clear improvement. A later
+   * call applies the plan.
+   */
   private void changeLeaders(
       Transaction transaction,
       List<Assignment> partitions,
       RepairForecast forecast,
       boolean isUrgent) {
+    if (plan != null && !isUrgent) {
+      applyFinishedPlan(transaction);
+      return;
+    }
     boolean hasIntervalEnded = updateLoads();
     if (!hasIntervalEnded && !isUrgent) {
       return;
     }
     boolean hasLateNode = hasIntervalEnded && lateNodes.endInterval();
+    Catalog catalog = transaction.getCatalog();
+    double[] loads = bytesPerSecondByGroup.clone();
+    Map<Integer, Double> costFactorsByNode =
+        catalog.getNodes().stream()
+            .map(NodeRow::getId)
+            .collect(
+                Collectors.toMap(
+                    id -> id, id -> forecast.getCostFactor(id) * lateNodes.getCostFactor(id)));
+    List<List<Integer>> eligibleIds = partitions.stream().map(this::listEligibleLeaders).toList();
     LeaderPlanner planner =
         new LeaderPlanner(
-            partitions.stream().map(this::listEligibleLeaders).toList(),
-            partition -> IDLE_BYTES_PER_SECOND + bytesPerSecondByGroup[partition],
-            transaction.getCatalog().getCluster().loopCount());
+            eligibleIds,
+            partition -> IDLE_BYTES_PER_SECOND + loads[partition],
+            catalog.getCluster().loopCount());
     planner.chargeReplicas(forecast.layout());
-    planner.setCostFactors(
-        nodeId -> forecast.getCostFactor(nodeId) * lateNodes.getCostFactor(nodeId));
-    double imbalanceBefore = planner.getImbalance();
-    List<List<Integer>> layout = planner.balanceLeaders();
-    if (isUrgent || hasLateNode || imbalanceBefore - planner.getImbalance() >= MIN_IMPROVEMENT) {
-      for (Assignment assignment : partitions) {
-        List<Integer> order = layout.get(assignment.groupId() - 1);
-        if (!order.equals(listEligibleLeaders(assignment))) {
-          List<Integer> target =
-              Stream.concat(order.stream(), assignment.target().stream()).distinct().toList();
-          transaction.put(assignment.withTarget(target, transaction.getVersion()));
-        }
+    planner.setCostFactors(nodeId -> costFactorsByNode.getOrDefault(nodeId, 1.0));
+    Supplier<List<List<Integer>>> search =
+        () -> {
+          double imbalanceBefore = planner.getImbalance();
+          List<List<Integer>> layout = planner.balanceLeaders();
+          boolean isClearlyBetter = imbalanceBefore - planner.getImbalance() >= MIN_IMPROVEMENT;
+          return isUrgent || hasLateNode || isClearlyBetter ? layout : eligibleIds;
+        };
+    if (plan != null) {
+      plan.layout().cancel(false);
+    }
+    plan = new Plan(eligibleIds, CompletableFuture.supplyAsync(search, planExecutor));
+  }
+
+  /** Skips the partitions whose nodes have changed since the plan started. */
+  private void applyFinishedPlan(Transaction transaction) {
+    if (plan == null || !plan.layout().isDone()) {
+      return;
+    }
+    List<List<Integer>> layout = plan.layout().join();
+    for (int index = 0; index < layout.size(); index++) {
+      Assignment assignment = transaction.getCatalog().getAssignment(index + 1);
+      List<Integer> before = plan.eligibleIds().get(index);
+      if (!layout.get(index).equals(before) && before.equals(listEligibleLeaders(assignment))) {
+        List<Integer> target =
+            Stream.concat(layout.get(index).stream(), assignment.target().stream())
+                .distinct()
+                .toList();
+        transaction.put(assignment.withTarget(target, transaction.getVersion()));
       }
     }
+    plan = null;
   }
 
   /** A partition that is copying a replica keeps its leader, since a handover restarts the copy. */

@@ -386,6 +386,7 @@ final class ControlLoop implements NodeLoop {
                   writer,
                   settings.control(),
                   timers,
+                  environment.getBackgroundExecutor(),
                   ControlLoop.this::getCatalogStatus,
                   formation::invite));
     }

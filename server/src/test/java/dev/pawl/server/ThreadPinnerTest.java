@@ -1,4 +1,4 @@
-package dev.pawl.server.loop;
+package dev.pawl.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

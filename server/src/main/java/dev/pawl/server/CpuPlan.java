@@ -1,4 +1,4 @@
-package dev.pawl.server.loop;
+package dev.pawl.server;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package dev.pawl.server.loop;
+package dev.pawl.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.pawl.storage.local.CpuAffinity;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Applies a {@link CpuPlan} to this process. It keeps visiting all threads, because a new one
  * inherits the CPU of the thread that started it.
  */
-public final class ThreadPinner {
+final class ThreadPinner {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPinner.class);
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -39,7 +39,7 @@ public final class ThreadPinner {
    * Does nothing unless the process may run on exactly {@code coreCount} CPUs, so that no other
    * node is meant to use them, and those are one more than {@code loopThreadCount}.
    */
-  public static void startIfSuitable(int coreCount, int loopThreadCount) {
+  static void startIfSuitable(int coreCount, int loopThreadCount) {
     if (coreCount != loopThreadCount + 1 || !Files.isDirectory(THREADS_DIRECTORY)) {
       return;
     }
@@ -57,7 +57,7 @@ public final class ThreadPinner {
     Map<Integer, Visit> visits = new HashMap<>();
     try (DirectoryStream<Path> directories = Files.newDirectoryStream(THREADS_DIRECTORY)) {
       for (Path directory : directories) {
-        int threadId = Integer.parseInt(directory.getFileName().toString());
+        int threadId = Integer.parseInt(THREADS_DIRECTORY.relativize(directory).toString());
         Visit last = visitsByThreadId.get(threadId);
         String name = last != null && last.isNameFinal() ? last.threadName() : readName(directory);
         List<Integer> cpus = plan.getCpus(name);
