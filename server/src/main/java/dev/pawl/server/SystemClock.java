@@ -2,9 +2,12 @@ package dev.pawl.server;
 
 import dev.pawl.protocol.Clock;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 
 /** The machine's clocks. Thread-safe. */
 final class SystemClock implements Clock {
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
@@ -17,6 +20,6 @@ final class SystemClock implements Clock {
 
   @Override
   public long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return threads.getCurrentThreadCpuTime();
   }
 }

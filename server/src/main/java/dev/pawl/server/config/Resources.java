@@ -53,6 +53,14 @@ public record Resources(
           "-XX:-ProfileExceptionHandlers",
           "-XX:-UseTypeSpeculation");
 
+  /**
+   * From a profile, the JIT compiler can turn the interpreter's switch into a linear chain of
+   * comparisons, which makes guests several times slower. Without one, it always uses a jump table;
+   * see {@code journal/interpreter-switch.md}.
+   */
+  private static final List<String> JUMP_TABLE_OPTIONS =
+      List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-UseSwitchProfiling");
+
   static Resources parse(Settings settings) {
     int coreCount =
         settings
@@ -150,6 +158,7 @@ public record Resources(
       // What survives two collections is an instance.
       options.add("-XX:MaxTenuringThreshold=1");
       options.addAll(NO_SPECULATION_OPTIONS);
+      options.addAll(JUMP_TABLE_OPTIONS);
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
       }
