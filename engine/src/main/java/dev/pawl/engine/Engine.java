@@ -64,6 +64,12 @@ public final class Engine implements StateMachine.Factory {
     forEachLeader(Leader::onDefinitionsChanged);
   }
 
+  /** Returns whether frames for the partition should wait; see {@link Replica#isCongested}. */
+  public boolean isCongested(int partitionId) {
+    Partition partition = partitionsById.get(partitionId);
+    return partition != null && partition.isCongested();
+  }
+
   /**
    * Handles a SEND frame, or a CALL of a {@link PartitionRequest}, and answers it in any case. From
    * a {@link ForwardSession}, it handles {@link ForwardFrames}.

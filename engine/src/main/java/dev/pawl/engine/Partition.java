@@ -54,6 +54,10 @@ final class Partition implements StateMachine {
     return replica.getLeaderId();
   }
 
+  boolean isCongested() {
+    return replica.isCongested();
+  }
+
   boolean isHandingOver() {
     return replica.isHandingOver();
   }

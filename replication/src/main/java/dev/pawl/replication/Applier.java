@@ -126,6 +126,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public boolean isCongested() {
+    return leader != null && leader.isCongested();
+  }
+
+  @Override
   public boolean isHandingOver() {
     return leader != null && leader.getHandover().isInProgress();
   }

@@ -31,7 +31,7 @@ final class Leader {
   /** Present while a partition has three voters, this replica among them. */
   private @Nullable Deferral deferral;
 
-  private long uncommittedBytes;
+  private final UncommittedEntries uncommitted;
   private long confirmationRound;
   private boolean isConfirmationDue;
   private boolean hasQuorumWithSpace = true;
@@ -50,6 +50,7 @@ final class Leader {
     group.onOverwrite(firstIndex);
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
+    uncommitted = new UncommittedEntries(host.config.windowBytes());
     handover = new Handover(group, this);
     fetcher = new EntryFetcher(group, replicatorsByNodeId.values());
     membershipChange = new MembershipChange(group, this);
@@ -70,7 +71,7 @@ final class Leader {
   }
 
   boolean hasCapacity() {
-    return uncommittedBytes < host.config.windowBytes()
+    return uncommitted.hasRoom()
         && host.walSyncer.getUnsyncedBytes() < MAX_UNSYNCED_WINDOWS * host.config.windowBytes()
         && !handover.isInProgress()
         && hasSpace();
@@ -85,6 +86,10 @@ final class Leader {
     return log.getMembership()
         .hasQuorum(
             id -> matches(id, it -> it.isNormal() && it.isResponsive() && !isExcluded.test(it)));
+  }
+
+  boolean isCongested() {
+    return !handover.isInProgress() && uncommitted.isCongested(host.getNowNanos());
   }
 
   EntryFetcher getFetcher() {
@@ -106,7 +111,7 @@ final class Leader {
   private LogEntry appendAt(long index, byte type, byte[] payload) {
     LogEntry entry = new LogEntry(index, group.getTerm(), type, payload);
     log.append(entry);
-    uncommittedBytes += EntryCache.getSizeBytes(entry);
+    uncommitted.add(index, EntryCache.getSizeBytes(entry), host.getNowNanos());
     host.catchUpThrottle.releaseBytes(payload.length);
     if (type == EntryTypes.MEMBERSHIP) {
       updateReplicators(index + 1);
@@ -131,11 +136,7 @@ final class Leader {
     if (index < firstIndex || index <= log.getCommitIndex()) {
       return;
     }
-    long committedBytes = 0;
-    for (long i = Math.max(firstIndex, log.getCommitIndex() + 1); i <= index; i++) {
-      committedBytes += EntryCache.getSizeBytes(Objects.requireNonNull(log.getCache().get(i)));
-    }
-    uncommittedBytes -= committedBytes;
+    long committedBytes = uncommitted.removeThrough(index);
     log.advanceCommitIndex(index);
     if (deferral != null) {
       deferral.onCommitAdvanced(committedBytes);

@@ -25,6 +25,14 @@ public interface Replica {
   }
 
   /**
+   * Returns whether the leader proposes faster than its group commits, so that new work should wait
+   * where it is. A group that has stopped committing is not congested.
+   */
+  default boolean isCongested() {
+    return false;
+  }
+
+  /**
    * Returns whether leadership is being transferred. An entry that is proposed meanwhile may miss
    * the target, which then loses its election.
    */

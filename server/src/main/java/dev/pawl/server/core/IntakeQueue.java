@@ -4,24 +4,31 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Frames;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * The client frames that wait for a loop's next {@link IntakeTick}. While each tick finds frames,
  * an arrival wakes no thread. Each frame's session bounds the bytes here. Any thread calls {@link
  * #addFrame}, and the loop calls the rest.
+ *
+ * <p>The frames of a congested partition stay here, so their connections stop reading, and an
+ * overload waits in the clients. See journal/overload.md.
  */
 final class IntakeQueue {
   /** The intake of one turn, after which the loop attends to peers and commits again. */
   static final long BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** A commit causes a turn, but a congested partition becomes a stalled one without any event. */
+  static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   @SuppressWarnings("ArrayRecordComponent")
   record Arrival(ClientSession session, byte[] frame, long timeNanos) {}
@@ -30,9 +37,14 @@ final class IntakeQueue {
   private final IntakeTick tick;
   private final Executor loop;
   private final Queue<Arrival> waitingArrivals = new ConcurrentLinkedQueue<>();
-  private final Queue<Arrival> dueArrivals = new ArrayDeque<>();
+
+  /** No queue is empty. If a tick takes several turns, a partition still logs one entry. */
+  private final Map<Integer, Queue<Arrival>> dueArrivalsByGroup = new LinkedHashMap<>();
+
   private final AtomicBoolean isTickScheduled = new AtomicBoolean();
   private long nextTickNanos;
+  private long lastRunNanos;
+  private boolean hasExceededBudget;
 
   IntakeQueue(Clock clock, IntakeTick tick, Executor loop) {
     this.clock = clock;
@@ -53,37 +65,51 @@ final class IntakeQueue {
     }
   }
 
-  /** Passes the frames that are due to {@code handler}, for at most {@link #BUDGET_NANOS}. */
-  void runDueFrames(Consumer<Arrival> handler) {
+  /**
+   * Passes the frames that are due to {@code handler}, for at most {@link #BUDGET_NANOS}.
+   *
+   * @param isCongested takes a group id
+   */
+  void runDueFrames(Consumer<Arrival> handler, IntPredicate isCongested) {
     long startNanos = clock.getMonotonicNanos();
-    if (dueArrivals.isEmpty() && startNanos >= nextTickNanos && isTickScheduled.get()) {
+    if (!hasExceededBudget && startNanos >= nextTickNanos && isTickScheduled.get()) {
       startTick(startNanos);
     }
-    while (!dueArrivals.isEmpty()) {
-      handler.accept(dueArrivals.remove());
-      if (clock.getMonotonicNanos() - startNanos >= BUDGET_NANOS) {
-        return;
+    hasExceededBudget = false;
+    Iterator<Map.Entry<Integer, Queue<Arrival>>> groups = dueArrivalsByGroup.entrySet().iterator();
+    while (groups.hasNext() && !hasExceededBudget) {
+      Map.Entry<Integer, Queue<Arrival>> group = groups.next();
+      Queue<Arrival> arrivals = group.getValue();
+      while (!arrivals.isEmpty() && !hasExceededBudget && !isCongested.test(group.getKey())) {
+        handler.accept(arrivals.remove());
+        hasExceededBudget = clock.getMonotonicNanos() - startNanos >= BUDGET_NANOS;
+      }
+      if (arrivals.isEmpty()) {
+        groups.remove();
       }
     }
+    hasExceededBudget &= !dueArrivalsByGroup.isEmpty();
+    lastRunNanos = startNanos;
   }
 
   /** Returns when {@link #runDueFrames} must run next, or {@link Long#MAX_VALUE}. */
-  long getNextDeadlineNanos() {
-    if (!dueArrivals.isEmpty()) {
-      return dueArrivals.element().timeNanos();
+  long getNextDeadlineNanos(IntPredicate isCongested) {
+    long deadlineNanos = isTickScheduled.get() ? nextTickNanos : Long.MAX_VALUE;
+    for (int groupId : dueArrivalsByGroup.keySet()) {
+      long delayNanos = isCongested.test(groupId) ? CONGESTION_POLL_NANOS : 0;
+      deadlineNanos = Math.min(deadlineNanos, lastRunNanos + delayNanos);
     }
-    return isTickScheduled.get() ? nextTickNanos : Long.MAX_VALUE;
+    return deadlineNanos;
   }
 
   private void startTick(long nowNanos) {
-    List<Arrival> arrivals = new ArrayList<>();
+    boolean hasArrivals = !waitingArrivals.isEmpty();
     for (Arrival next = waitingArrivals.poll(); next != null; next = waitingArrivals.poll()) {
-      arrivals.add(next);
+      dueArrivalsByGroup
+          .computeIfAbsent(Frames.getGroupId(next.frame()), _ -> new ArrayDeque<>())
+          .add(next);
     }
-    // If the tick takes several turns, a partition still logs one entry. The sort is stable.
-    arrivals.sort(Comparator.comparingInt(arrival -> Frames.getGroupId(arrival.frame())));
-    dueArrivals.addAll(arrivals);
-    nextTickNanos = arrivals.isEmpty() ? nowNanos : tick.getNextTickNanos(nowNanos);
+    nextTickNanos = hasArrivals ? tick.getNextTickNanos(nowNanos) : nowNanos;
     if (nextTickNanos == nowNanos) {
       // The flag is cleared before the queue is checked, and addFrame reads it after adding, so at
       // least one of the two threads sees the other.

@@ -130,7 +130,7 @@ final class PartitionLoop implements NodeLoop {
     for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
       task.run();
     }
-    intake.runDueFrames(this::onClientFrame);
+    intake.runDueFrames(this::onClientFrame, engine::isCongested);
     engine.endTurn();
     sampler.onEntriesProposed();
     host.endTurn();
@@ -139,7 +139,7 @@ final class PartitionLoop implements NodeLoop {
   @Override
   public long getNextDeadlineNanos() {
     return Math.min(
-        intake.getNextDeadlineNanos(),
+        intake.getNextDeadlineNanos(engine::isCongested),
         Math.min(engine.getNextDeadlineNanos(), host.getNextDeadlineNanos()));
   }
 

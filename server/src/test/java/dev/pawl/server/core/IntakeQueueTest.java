@@ -9,7 +9,9 @@ import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class IntakeQueueTest {
@@ -20,6 +22,7 @@ class IntakeQueueTest {
   private long nowNanos = -5_000 * MILLISECOND;
   private int wakeUpCount;
   private int answerCount;
+  private final Set<Integer> congestedGroupIds = new HashSet<>();
   private final Clock clock =
       new Clock() {
         @Override
@@ -68,7 +71,7 @@ class IntakeQueueTest {
     addFrame(1, 1);
     assertThat(getIntervalNanos()).isZero();
     assertThat(runTurn(0)).containsExactly(1L);
-    assertThat(queue.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -78,12 +81,12 @@ class IntakeQueueTest {
     assertThat(runTurn(0)).containsExactly(1L);
     addFrame(2, 1);
     assertThat(runTurn(0)).isEmpty();
-    nowNanos = queue.getNextDeadlineNanos();
+    nowNanos = queue.getNextDeadlineNanos(congestedGroupIds::contains);
     assertThat(nowNanos % MAX_INTERVAL_NANOS).isZero();
     assertThat(runTurn(0)).containsExactly(2L);
     assertThat(wakeUpCount).isEqualTo(1);
 
-    nowNanos = queue.getNextDeadlineNanos();
+    nowNanos = queue.getNextDeadlineNanos(congestedGroupIds::contains);
     assertThat(runTurn(0)).isEmpty();
     addFrame(3, 1);
     assertThat(wakeUpCount).isEqualTo(2);
@@ -95,11 +98,29 @@ class IntakeQueueTest {
     for (int requestId = 1; requestId <= 4; requestId++) {
       addFrame(requestId, 1 + requestId % 2);
     }
-    assertThat(runTurn(IntakeQueue.BUDGET_NANOS / 2)).containsExactly(2L, 4L);
-    assertThat(queue.getNextDeadlineNanos()).isLessThanOrEqualTo(nowNanos);
+    assertThat(runTurn(IntakeQueue.BUDGET_NANOS / 2)).containsExactly(1L, 3L);
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains)).isLessThanOrEqualTo(nowNanos);
     addFrame(5, 2);
-    assertThat(runTurn(0)).containsExactly(1L, 3L);
+    assertThat(runTurn(0)).containsExactly(2L, 4L);
     assertThat(runTurn(0)).containsExactly(5L);
+  }
+
+  @Test
+  void congestedPartitionKeepsItsFramesInOrderAndDelaysNoOther() {
+    congestedGroupIds.add(1);
+    addFrame(1, 1);
+    addFrame(2, 2);
+    assertThat(runTurn(0)).containsExactly(2L);
+    addFrame(3, 1);
+    addFrame(4, 2);
+    assertThat(runTurn(0)).containsExactly(4L);
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains))
+        .isEqualTo(nowNanos + IntakeQueue.CONGESTION_POLL_NANOS);
+
+    congestedGroupIds.clear();
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains)).isEqualTo(nowNanos);
+    assertThat(runTurn(0)).containsExactly(1L, 3L);
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -147,7 +168,8 @@ class IntakeQueueTest {
         arrival -> {
           requestIds.add(Frames.getRequestId(arrival.frame()));
           nowNanos += nanosPerFrame;
-        });
+        },
+        congestedGroupIds::contains);
     return requestIds;
   }
 }
