@@ -18,6 +18,15 @@ final class GroupRuns {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /**
+   * After a merge of at least {@link #LARGE_MERGE_BYTES}, garbage alone starts no other for this
+   * long. Otherwise a group that overwrites its rows every few seconds would write each of them
+   * twice; see journal/merge-pause.md.
+   */
+  static final Duration MERGE_PAUSE = Duration.ofSeconds(15);
+
+  static final long LARGE_MERGE_BYTES = 1 << 20;
+
   /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
   record LatentDamage(Run run, DamagedDataException cause) {}
 
@@ -42,6 +51,7 @@ final class GroupRuns {
   private Runnable damageListener = () -> {};
   private boolean isMerging;
   private boolean needsMergeCheck;
+  private boolean isMergePaused;
 
   GroupRuns(
       int groupId,
@@ -242,8 +252,10 @@ final class GroupRuns {
 
   private void mergeOnce() throws IOException {
     List<Run> retainedRuns;
+    boolean isPaused;
     synchronized (this) {
       needsMergeCheck = false;
+      isPaused = isMergePaused && runs.size() <= MergePolicy.TARGET_RUN_COUNT;
       retainedRuns = retainRuns();
     }
     if (retainedRuns.size() >= MAX_RUN_COUNT) {
@@ -251,7 +263,7 @@ final class GroupRuns {
       quarantineLatentDamage();
     }
     List<Run> intactRuns = retainedRuns.subList(0, countIntactRuns(retainedRuns));
-    Optional<Merge> merge = MergePolicy.chooseMerge(intactRuns);
+    Optional<Merge> merge = isPaused ? Optional.empty() : MergePolicy.chooseMerge(intactRuns);
     long maxBytes = files.getMaxRunBytes() / 2;
     boolean lacksSpace = merge.isPresent() && merge.get().expectedBytes() > maxBytes;
     if (lacksSpace || (merge.isEmpty() && files.isSpaceLow())) {
@@ -288,6 +300,15 @@ final class GroupRuns {
     needsMergeCheck |=
         output.size() < inputs.size()
             || output.getFirst().getSizeBytes() < inputs.getFirst().getSizeBytes();
+    if (!isMergePaused && output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES) {
+      isMergePaused = true;
+      threads.schedule(StoreThreads.Pool.MERGE, MERGE_PAUSE, this::resumeMerging);
+    }
     replaceRuns(start, start + inputs.size(), output);
+  }
+
+  private synchronized void resumeMerging() {
+    isMergePaused = false;
+    requestMerge();
   }
 }
