@@ -19,7 +19,11 @@ public final class RecordedRouter implements Router {
   private final Deque<Route> routes = new ArrayDeque<>();
   private String trapReason = "";
 
+  /** {@code effects} is empty for a callback whose delta was merged, which sent nothing. */
   public RecordedRouter(byte[] effects) {
+    if (effects.length == 0) {
+      return;
+    }
     WireReader reader = new WireReader(effects);
     Delta.skip(reader);
     Delta.skip(reader);

@@ -30,6 +30,7 @@ final class Execution {
   }
 
   private final Step[] steps = new Step[CAPACITY];
+  private final Checkpoint[] checkpoints = new Checkpoint[CAPACITY];
   private final Invocation invocation = new Invocation();
   private final CallbackContext context;
   private final ExecutionRouter router;
@@ -41,6 +42,7 @@ final class Execution {
     invocation.setRouter(router);
     this.context = context;
     Arrays.setAll(steps, _ -> new Step());
+    Arrays.setAll(checkpoints, index -> steps[index].checkpoint);
   }
 
   /**
@@ -71,6 +73,11 @@ final class Execution {
 
   int getStepCount() {
     return stepCount;
+  }
+
+  /** Returns an array that starts with each step's checkpoint. */
+  Checkpoint[] getCheckpoints() {
+    return checkpoints;
   }
 
   Step getStep(int index) {

@@ -27,8 +27,12 @@ import org.jspecify.annotations.Nullable;
  * the entries that this replica holds without their inputs, and calls {@link #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
-  /** One recorded callback. */
-  record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {}
+  /** One recorded callback. Of those whose deltas were merged, the last has the effects of all. */
+  record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {
+    boolean isMergedWithNext() {
+      return effects.length == 0;
+    }
+  }
 
   /** The instance's part of one entry. {@code checkpoints} is empty if it lacks its inputs. */
   private record EntryPart(LogPosition position, int callbackCount, List<Checkpoint> checkpoints) {
@@ -159,11 +163,14 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
       if (cursor.getType() == RecordType.CHECKPOINT) {
         callbackCount++;
         if (hasInputs) {
+          Invocation invocation = inputs.copyInvocation(cursor);
+          for (Invocation next : inputs.copyMergedInvocations(cursor)) {
+            found.add(new Checkpoint(invocation, false, Bytes.EMPTY));
+            invocation = next;
+            callbackCount++;
+          }
           found.add(
-              new Checkpoint(
-                  inputs.copyInvocation(cursor),
-                  cursor.isTrapped(),
-                  cursor.getEffects().toByteArray()));
+              new Checkpoint(invocation, cursor.isTrapped(), cursor.getEffects().toByteArray()));
         }
       }
     }

@@ -286,7 +286,7 @@ final class Intake {
     if (batch.isForwarded()) {
       leader.log().appendForwardedMessage(stream, message, execution);
     } else if (sequenceRow == null) {
-      leader.log().appendMessage(stream, message, execution);
+      leader.log().appendMessage(stream, message, keyHash, execution);
     } else {
       boolean isFirst = !Instances.exists(sequenceRow);
       leader

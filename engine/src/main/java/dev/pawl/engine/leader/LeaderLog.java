@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -118,14 +119,25 @@ final class LeaderLog {
   }
 
   /** Appends a message's source mark and the checkpoints of all its modules, atomically. */
-  void appendMessage(ActiveStream stream, MessageCursor message, Execution execution) {
+  void appendMessage(
+      ActiveStream stream, MessageCursor message, long keyHash, Execution execution) {
     int tenantId = stream.tenant().getId();
     long sourceId = message.getSourceId();
     long sequence = message.getSequence();
     int checksum = message.getChecksum();
     openEntry().writeMark(tenantId, stream.id(), sourceId, sequence, checksum);
     applier.moveMark(tenantId, stream.id(), sourceId, sequence, checksum);
-    appendCheckpoints(stream, execution);
+    Invocation invocation = execution.getInvocation();
+    int count = execution.getStepCount();
+    if (entry.mergeOrStartMessage(
+        tenantId, stream.id(), keyHash, invocation, execution.getCheckpoints(), count)) {
+      for (int index = 0; index < count; index++) {
+        Execution.Step step = execution.getStep(index);
+        applier.applyMergedDelta(step.checkpoint, invocation.getKey(), step.slot);
+      }
+    } else {
+      appendSteps(execution);
+    }
   }
 
   /** Like {@link #appendMessage}, for a sequenced message whose key's row is in memory. */
@@ -185,6 +197,10 @@ final class LeaderLog {
   /** Appends the subject and the checkpoints of a finished {@code execution}. */
   void appendCheckpoints(ActiveStream stream, Execution execution) {
     appendSubject(stream, execution.getInvocation().getKey(), execution.getInvocation().getInput());
+    appendSteps(execution);
+  }
+
+  private void appendSteps(Execution execution) {
     for (int index = 0; index < execution.getStepCount(); index++) {
       Checkpoint checkpoint = execution.getStep(index).checkpoint;
       if (checkpoint.startsLifetime()) {

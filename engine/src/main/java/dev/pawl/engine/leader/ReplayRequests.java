@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.log.EffectComparison;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
@@ -74,6 +75,7 @@ final class ReplayRequests {
     private final byte[] storedState;
     private final byte[] storedTimers;
     private final Deque<ReplayStep> steps = new ArrayDeque<>();
+    private final EffectComparison comparison = new EffectComparison();
     private DetachedInstance instance;
     private @Nullable Iterator<InstanceHistory.Checkpoint> toUndo;
     private long stepCount;
@@ -130,7 +132,10 @@ final class ReplayRequests {
         toUndo = history.getCheckpoints().descendingIterator();
       }
       if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
-        instance.undo(toUndo.next().effects());
+        InstanceHistory.Checkpoint undone = toUndo.next();
+        if (!undone.isMergedWithNext()) {
+          instance.undo(undone.effects());
+        }
         leader
             .loop()
             .scheduler()
@@ -203,7 +208,8 @@ final class ReplayRequests {
       Invocation invocation = recorded.invocation();
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)
-              && Arrays.equals(recorded.effects(), result.effects());
+              && comparison.addCallback(
+                  result.effects(), recorded.isMergedWithNext() ? null : recorded.effects());
       doAllStepsMatch &= isMatch;
       addStep(
           new ReplayStep(

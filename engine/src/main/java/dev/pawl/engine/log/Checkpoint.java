@@ -59,8 +59,19 @@ public final class Checkpoint {
     flags |= ADVANCES_TIMER_FLAG;
   }
 
+  public int getModuleId() {
+    return moduleId;
+  }
+
   public boolean isTrapped() {
     return (flags & TRAPPED_FLAG) != 0;
+  }
+
+  /**
+   * Returns whether replay needs only a payload to repeat the callback, in an entry of that time.
+   */
+  boolean isMergeableAt(long entryTimeMillis) {
+    return flags == Callback.MESSAGE.ordinal() && generation != 0 && timeMillis == entryTimeMillis;
   }
 
   /** Returns whether the callback created or converted its instance. */

@@ -117,6 +117,11 @@ public final class Delta {
     }
   }
 
+  /** Reads a delta's old size, and returns whether a new size follows. */
+  static boolean readIsResized(WireReader reader) {
+    return reader.readCount() % 2 == 1;
+  }
+
   /** Reads a delta, and returns the version that follows {@code older}. */
   public static byte[] redo(WireReader reader, byte[] older) {
     return convert(reader, older, readNewSize(reader, older.length));

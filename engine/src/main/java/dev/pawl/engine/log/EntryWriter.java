@@ -9,7 +9,7 @@ import static dev.pawl.engine.log.RecordCursor.SAME_STREAM;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
-import java.util.Arrays;
+import java.util.List;
 
 /**
  * Builds one entry at a time. Each write returns the new record as a {@link RecordCursor} would
@@ -18,6 +18,7 @@ import java.util.Arrays;
 public final class EntryWriter {
   private static final int RETAINED_BUFFER_BYTES = 1 << 20;
 
+  private final DeltaMerger merger = new DeltaMerger();
   private final LogRecord last = new LogRecord();
 
   /** The mark of the last message, which the next one replaces if it has the same source. */
@@ -26,6 +27,8 @@ public final class EntryWriter {
   private boolean hasPendingMark;
   private WireWriter records = new WireWriter();
   private WireWriter inputs = new WireWriter();
+  private WireWriter mergedInputs = new WireWriter();
+  private int subjectCount;
   private long positionStep;
   private long timeMillis;
 
@@ -34,7 +37,7 @@ public final class EntryWriter {
   }
 
   public int getSizeBytes() {
-    return records.getSize() + inputs.getSize();
+    return records.getSize() + inputs.getSize() + mergedInputs.getSize();
   }
 
   public void open(EntryHeader header) {
@@ -52,13 +55,23 @@ public final class EntryWriter {
   public byte[] close() {
     writePendingMark();
     writeRecordsEnd();
-    byte[] entry = Arrays.copyOf(records.getArray(), getSizeBytes());
-    System.arraycopy(inputs.getArray(), 0, entry, records.getSize(), inputs.getSize());
-    records.truncate(0);
-    inputs.truncate(0);
+    if (inputs.getSize() > 0) {
+      records.writeVarint(inputs.getSize());
+    }
+    byte[] entry = new byte[getSizeBytes()];
+    int offset = 0;
+    for (WireWriter part : List.of(records, inputs, mergedInputs)) {
+      System.arraycopy(part.getArray(), 0, entry, offset, part.getSize());
+      offset += part.getSize();
+      part.truncate(0);
+    }
+    merger.clear();
+    subjectCount = 0;
+
     if (entry.length > RETAINED_BUFFER_BYTES) {
       records = new WireWriter();
       inputs = new WireWriter();
+      mergedInputs = new WireWriter();
     }
     return entry;
   }
@@ -124,7 +137,46 @@ public final class EntryWriter {
     return last;
   }
 
+  /**
+   * Merges a message's first {@code count} checkpoints into earlier ones, and returns true. If that
+   * is not possible, it writes the message's subject, which the caller follows with the
+   * checkpoints.
+   *
+   * @param keyHash any hash that is the same for equal keys
+   */
+  public boolean mergeOrStartMessage(
+      int tenantId,
+      int streamId,
+      long keyHash,
+      Invocation message,
+      Checkpoint[] checkpoints,
+      int count) {
+    boolean isMergeable = true;
+    for (int index = 0; index < count; index++) {
+      isMergeable &= checkpoints[index].isMergeableAt(timeMillis);
+    }
+    int subjectIndex =
+        isMergeable
+            ? merger.tryMerge(
+                records.getArray(), streamId, keyHash, message.getKey(), checkpoints, count)
+            : DeltaMerger.NOT_MERGED;
+    if (subjectIndex != DeltaMerger.NOT_MERGED) {
+      message.getInput().writeTo(mergedInputs.writeVarint(subjectIndex));
+      return true;
+    }
+    encodeSubject(tenantId, streamId, message.getKey(), message.getInput());
+    merger.addMessage(keyHash, last, subjectCount - 1, isMergeable);
+    return false;
+  }
+
+  /** Writes a subject whose records no later message is merged into, or moved ahead of. */
   public LogRecord writeSubject(int tenantId, int streamId, Slice key, Slice input) {
+    merger.clear();
+    return encodeSubject(tenantId, streamId, key, input);
+  }
+
+  private LogRecord encodeSubject(int tenantId, int streamId, Slice key, Slice input) {
+    subjectCount++;
     int head = RecordType.SUBJECT.ordinal() | getStreamFlag(tenantId, streamId);
     writeHead(head);
     writeStream(head, tenantId, streamId);
@@ -152,6 +204,7 @@ public final class EntryWriter {
       records.writeVarint(timeMillis - checkpoint.timeMillis);
     }
     writeEffects(checkpoint.getEffects().getArray(), checkpoint.getEffects().getSize());
+    merger.addCheckpoint(last);
     if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
       inputs.writeLong(checkpoint.seed);
     }

@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.LogRecord;
@@ -23,6 +24,7 @@ final class InstanceRecordApplier {
   private final InstanceCollector collector;
   private final ColdDeltas coldDeltas;
   private final WireReader effects = new WireReader(Bytes.EMPTY);
+  private final WireReader mergedEffects = new WireReader(Bytes.EMPTY);
   private final EffectCursor effect = new EffectCursor();
   private final Slice key = new Slice();
   private long nextEvictionFlushMillis;
@@ -111,6 +113,15 @@ final class InstanceRecordApplier {
       nextEvictionFlushMillis = state.elapsedMillis + EVICTION_FLUSH_INTERVAL_MILLIS;
       replica.requestFlush();
     }
+  }
+
+  /** The earlier checkpoint has made the same pages dirty, and no flush begins within an entry. */
+  void applyMergedDelta(Checkpoint checkpoint, Slice instanceKey, int expectedSlot) {
+    byte[] instance =
+        table.get(table.findAgain(expectedSlot, checkpoint.getModuleId(), instanceKey));
+    mergedEffects.wrap(checkpoint.getEffects().getArray(), 0, checkpoint.getEffects().getSize());
+    int stateSize = Delta.readNewSize(mergedEffects, Instances.getStateSize(instance));
+    Delta.applyRuns(mergedEffects, instance, Instances.getStateOffset(instance), stateSize);
   }
 
   private void checkGeneration(LogRecord record, long generation) {

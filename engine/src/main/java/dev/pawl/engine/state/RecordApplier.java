@@ -2,6 +2,7 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.LogRecord;
@@ -120,6 +121,11 @@ public final class RecordApplier {
     state.timeMillis = header.timeMillis();
     state.elapsedMillis = header.elapsedMillis();
     state.revision = header.revision();
+  }
+
+  /** Applies a leader's checkpoint that it has merged into an earlier one of its open entry. */
+  public void applyMergedDelta(Checkpoint checkpoint, Slice key, int slot) {
+    instanceApplier.applyMergedDelta(checkpoint, key, slot);
   }
 
   /** Like {@link #apply}, for a checkpoint whose instance was last seen in {@code slot}. */
