@@ -55,9 +55,6 @@ public final class EntryWriter {
   public byte[] close() {
     writePendingMark();
     writeRecordsEnd();
-    if (inputs.getSize() > 0) {
-      records.writeVarint(inputs.getSize());
-    }
     byte[] entry = new byte[getSizeBytes()];
     int offset = 0;
     for (WireWriter part : List.of(records, inputs, mergedInputs)) {

@@ -5,20 +5,18 @@ import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the inputs of an entry in step with its records. Only replay needs them. */
 public final class InputCursor {
   private final WireReader reader;
   private final Slice payload = new Slice();
-  private final WireReader mergedInputs;
-  private final Int2ObjectHashMap<List<Slice>> mergedPayloadsBySubject = new Int2ObjectHashMap<>();
+  private @Nullable Int2ObjectHashMap<List<Slice>> mergedPayloadsBySubject;
   private int subjectIndex = -1;
   private long seed;
 
   public InputCursor(byte[] entry) {
     reader = new WireReader(entry, RecordCursor.getRecordsEnd(entry), entry.length);
-    int size = reader.hasRemaining() ? reader.readCount() : 0;
-    mergedInputs = new WireReader(entry, reader.getPosition() + size, entry.length);
   }
 
   /** Reads the input of {@code record}, if it has one. Call it once for each record, in order. */
@@ -40,14 +38,27 @@ public final class InputCursor {
 
   /** Returns the invocations that followed, and whose deltas {@code checkpoint} includes. */
   public List<Invocation> copyMergedInvocations(RecordCursor checkpoint) {
-    while (mergedInputs.hasRemaining()) {
-      mergedPayloadsBySubject
-          .computeIfAbsent(mergedInputs.readCount(), (int _) -> new ArrayList<>())
-          .add(new Slice().readFrom(mergedInputs));
+    if (mergedPayloadsBySubject == null) {
+      mergedPayloadsBySubject = readMergedPayloads(reader.getArray());
     }
     return mergedPayloadsBySubject.getOrDefault(subjectIndex, List.of()).stream()
         .map(input -> createInvocation(checkpoint, input))
         .toList();
+  }
+
+  /** They follow the inputs of the last record. */
+  private static Int2ObjectHashMap<List<Slice>> readMergedPayloads(byte[] entry) {
+    InputCursor inputs = new InputCursor(entry);
+    for (RecordCursor record = new RecordCursor().openEntry(entry); record.advance(); ) {
+      inputs.follow(record);
+    }
+    Int2ObjectHashMap<List<Slice>> payloadsBySubject = new Int2ObjectHashMap<>();
+    while (inputs.reader.hasRemaining()) {
+      payloadsBySubject
+          .computeIfAbsent(inputs.reader.readCount(), (int _) -> new ArrayList<>())
+          .add(new Slice().readFrom(inputs.reader));
+    }
+    return payloadsBySubject;
   }
 
   private Invocation createInvocation(RecordCursor checkpoint, Slice input) {

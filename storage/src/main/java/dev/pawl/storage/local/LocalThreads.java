@@ -2,6 +2,7 @@ package dev.pawl.storage.local;
 
 import dev.pawl.storage.disk.Threads;
 import java.time.Duration;
+import java.util.concurrent.Delayed;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -48,7 +49,9 @@ final class LocalThreads implements Threads {
 
     @Override
     public boolean hasQueuedTasks() {
-      return !executor.getQueue().isEmpty();
+      // The queue has delayed tasks too, and the earliest task is its head.
+      return executor.getQueue().peek() instanceof Delayed task
+          && task.getDelay(TimeUnit.NANOSECONDS) <= 0;
     }
 
     @Override

@@ -155,14 +155,19 @@ public final class Simulation {
     Administrator administrator = new Administrator(workload);
     administrator.start();
     TenantChurn churn = new TenantChurn(workload);
+    MergeProbe mergeProbe = new MergeProbe(workload);
     if (scenario.hasTenantChurn()) {
       churn.start();
+    } else {
+      mergeProbe.start(); // The churn's model of the catalog does not have its tenant.
     }
     faults.injectFor(scenario.durationMillis());
     workload.stop();
     if (scenario.hasTenantChurn()) {
       waitUntil(churn::isFinished, () -> "the temporary tenant is not removed");
       churn.checkAnswers();
+    } else {
+      waitUntil(mergeProbe::isFinished, () -> "a burst of the merge probe is pending");
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();

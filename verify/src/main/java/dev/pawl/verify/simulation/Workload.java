@@ -1,5 +1,8 @@
 package dev.pawl.verify.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /** What the simulated clients of one run share, once the setup has created the streams. */
 final class Workload {
   final Environment environment;
@@ -7,6 +10,10 @@ final class Workload {
   final Scenario scenario;
   final Topology topology;
   final History history;
+
+  /** The streams that are outside the topology and the history, and are never removed. */
+  final Set<Integer> probeStreamIds = new HashSet<>();
+
   private boolean isStopped;
 
   Workload(Environment environment, Cluster cluster, Topology topology, History history) {

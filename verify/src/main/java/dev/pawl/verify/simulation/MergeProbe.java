@@ -1,0 +1,173 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+
+/**
+ * Sends bursts for one key to {@code digest-guest.wat}, whose deltas a leader merges within an
+ * entry. Those of the main guest never merge, since it emits in every callback. After each burst,
+ * the state must equal the model's, and a replay must match.
+ */
+final class MergeProbe {
+  /** The name of the tenant, and of its stream. */
+  private static final String NAME = "digests";
+
+  private static final List<String> MODULES = List.of("first", "second");
+  private static final byte[] WASM = GuestVersion.compile(GuestVersion.readResource("digest-guest.wat"));
+  private static final int STATE_BYTES = 32;
+  private static final int MAX_BURST_LENGTH = 8;
+  private static final long MAX_INTERVAL_MILLIS = 200;
+
+  private final Workload workload;
+  private final Environment environment;
+  private final Client client;
+  private final Map<String, byte[]> expectedStatesByKey = new HashMap<>();
+  private int streamId;
+  private boolean isFinished;
+
+  MergeProbe(Workload workload) {
+    this.workload = workload;
+    environment = workload.environment;
+    client = workload.createClient();
+  }
+
+  void start() {
+    client.callUntilSuccess(Frames.CATALOG_GROUP, new CreateTenant(NAME), _ -> deployModule(0));
+  }
+
+  /** Returns whether the workload has stopped, and the last burst is checked. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  private void deployModule(int index) {
+    if (index < MODULES.size()) {
+      client.callUntilSuccess(
+          Frames.CATALOG_GROUP,
+          new DeployModule(NAME, NAME, MODULES.get(index), WASM, false),
+          _ -> deployModule(index + 1));
+      return;
+    }
+    client.callUntilSuccess(
+        Frames.CATALOG_GROUP,
+        new DescribeStream(NAME, NAME),
+        stream -> {
+          streamId = stream.id();
+          workload.probeStreamIds.add(streamId);
+          startBurst();
+        });
+  }
+
+  private void startBurst() {
+    isFinished = workload.isStopped();
+    if (isFinished) {
+      return;
+    }
+    String key = workload.topology.drawKey(environment);
+    int partition = workload.topology.getPartition(streamId, key);
+    long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
+    long[] inputs =
+        environment.getRandom().longs(environment.drawLogUniform(2, MAX_BURST_LENGTH)).toArray();
+    byte[] state = expectedStatesByKey.computeIfAbsent(key, _ -> new byte[STATE_BYTES]);
+    Arrays.stream(inputs).forEach(input -> applyInput(state, input));
+    client.callUntilSuccess(
+        partition,
+        new GetSourceEpoch(),
+        issued ->
+            sendBurst(
+                key,
+                inputs.length,
+                requestId -> {
+                  WireWriter writer = new WireWriter();
+                  Frames.writeHeader(writer, Frames.SEND, requestId, partition);
+                  for (int index = 0; index < inputs.length; index++) {
+                    long previous = index == 0 ? Sources.NO_SEQUENCE : index - 1;
+                    MessageCursor.writeHeader(
+                            writer, streamId, sourceId, issued.elapsedMillis(), previous, index, 0)
+                        .writeString(key)
+                        .writeSized(new WireWriter().writeLong(inputs[index]).toByteArray());
+                  }
+                  return writer.toByteArray();
+                }));
+  }
+
+  private static void applyInput(byte[] state, long input) {
+    long digest = Long.rotateLeft((input ^ Bytes.getLong(state, 0)) * 0x9e3779b97f4a7c15L, 29);
+    Bytes.putLong(state, 0, digest);
+    if ((input & 7) == 0) {
+      Bytes.putLong(state, STATE_BYTES - Long.BYTES, digest);
+    }
+  }
+
+  /** Repeats the whole frame until one attempt has no rejection. */
+  private void sendBurst(String key, int messageCount, LongFunction<byte[]> encoder) {
+    client.send(
+        workload.topology.getPartition(streamId, key),
+        encoder,
+        new Client.Exchange() {
+          private int answerCount;
+          private boolean hasRejection;
+
+          @Override
+          public boolean onFrame(byte[] frame) {
+            SendResults.read(
+                frame,
+                (_, count, _, rejection) -> {
+                  answerCount += count;
+                  hasRejection |= rejection != null;
+                });
+            if (hasRejection) {
+              client.scheduleRetry(() -> sendBurst(key, messageCount, encoder));
+            } else if (answerCount == messageCount) {
+              checkState(new InstanceId(streamId, environment.drawElement(MODULES), key));
+            }
+            return hasRejection || answerCount == messageCount;
+          }
+
+          @Override
+          public void onFailure(Failure failure) {
+            Client.requireExpected("a burst for " + key, failure);
+            client.scheduleRetry(() -> sendBurst(key, messageCount, encoder));
+          }
+        });
+  }
+
+  private void checkState(InstanceId id) {
+    client.callUntilSuccess(
+        workload.topology.getPartition(id),
+        new GetInstance(streamId, id.module(), id.key()),
+        instance -> {
+          Invariant.P2_STATE_EQUALS_REPLAY.require(
+              Arrays.equals(instance.state(), expectedStatesByKey.get(id.key())),
+              "the state of %s differs from that of its acknowledged bursts",
+              id);
+          checkReplay(id);
+          client.scheduleWithin(MAX_INTERVAL_MILLIS, this::startBurst);
+        });
+  }
+
+  private void checkReplay(InstanceId id) {
+    ReplayInstance request = new ReplayInstance(streamId, id.module(), id.key());
+    client.call(
+        workload.topology.getPartition(id),
+        request,
+        replay -> InstanceReader.requireMatch(id, replay),
+        failure -> InstanceReader.isFinalReplayFailure(workload.cluster, request, failure));
+  }
+}
