@@ -29,7 +29,7 @@ class MergedDeltasTest {
   @Test
   void messagesThatChangeTheSameBytesTakeOneCheckpointAndReplayOneByOne() {
     fixture.send(1, "k", "size 4");
-    fixture.replica.historyStartIndex = fixture.replica.log.size() + 1;
+    fixture.replica.historyStartIndex = fixture.replica.log.size() + 1L;
     List.of("aa", "bb", "cc").forEach(text -> fixture.submit(1, "k", "write 1 " + text));
     fixture.runTurns(1);
 

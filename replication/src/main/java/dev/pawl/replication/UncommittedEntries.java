@@ -10,7 +10,7 @@ final class UncommittedEntries {
   static final long CONGESTED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** From this age on, work that waited for the group would delay that of other groups too. */
-  static final long STALLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long STALLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Entry(long index, int sizeBytes, long appendNanos) {}
 

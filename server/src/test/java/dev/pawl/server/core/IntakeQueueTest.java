@@ -99,7 +99,8 @@ class IntakeQueueTest {
       addFrame(requestId, 1 + requestId % 2);
     }
     assertThat(runTurn(IntakeQueue.BUDGET_NANOS / 2)).containsExactly(1L, 3L);
-    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains)).isLessThanOrEqualTo(nowNanos);
+    assertThat(queue.getNextDeadlineNanos(congestedGroupIds::contains))
+        .isLessThanOrEqualTo(nowNanos);
     addFrame(5, 2);
     assertThat(runTurn(0)).containsExactly(2L, 4L);
     assertThat(runTurn(0)).containsExactly(5L);

@@ -127,7 +127,9 @@ final class FinalAudit {
         actual);
     List<Integer> streamIds = workload.topology.streams().stream().map(StreamLayout::id).toList();
     Invariant.USAGE_MATCHES.require(
-        usage.streams().stream().map(StreamUsage::streamId).allMatch(id -> streamIds.contains(id) || workload.probeStreamIds.contains(id)),
+        usage.streams().stream()
+            .map(StreamUsage::streamId)
+            .allMatch(id -> streamIds.contains(id) || workload.probeStreamIds.contains(id)),
         "partition %d holds a removed stream: %s",
         shard.partition(),
         usage);

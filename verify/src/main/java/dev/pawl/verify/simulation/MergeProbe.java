@@ -29,7 +29,8 @@ final class MergeProbe {
   private static final String NAME = "digests";
 
   private static final List<String> MODULES = List.of("first", "second");
-  private static final byte[] WASM = GuestVersion.compile(GuestVersion.readResource("digest-guest.wat"));
+  private static final byte[] WASM =
+      GuestVersion.compile(GuestVersion.readResource("digest-guest.wat"));
   private static final int STATE_BYTES = 32;
   private static final int MAX_BURST_LENGTH = 8;
   private static final long MAX_INTERVAL_MILLIS = 200;
