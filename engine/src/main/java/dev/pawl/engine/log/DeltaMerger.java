@@ -1,10 +1,10 @@
 package dev.pawl.engine.log;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
 
 /**
  * Merges a message's deltas into those of the same key's previous message in the open entry, if
@@ -21,35 +21,44 @@ final class DeltaMerger {
   private static final int KEY_OFFSET = 2;
   private static final int KEY_LENGTH = 3;
   private static final int EFFECTS = 4;
+  private static final int MAX_FIELD_COUNT = EFFECTS + 2 * Limits.MAX_MODULES_PER_STREAM;
 
   static final int NOT_MERGED = -1;
 
   /** By hash of the key: one more than the start of its last message's fields, or 0. */
   private final int[] messagesBySlot = new int[SLOT_COUNT];
 
-  private final IntArrayList messageFields = new IntArrayList();
+  /** Further bits of each slot's hash, which spare most other keys a comparison. */
+  private final int[] tagsBySlot = new int[SLOT_COUNT];
+
+  private int[] messageFields = new int[SLOT_COUNT];
+  private int fieldCount;
   private final WireReader reader = new WireReader(Bytes.EMPTY);
 
   void clear() {
-    if (!messageFields.isEmpty()) {
-      messageFields.clear();
+    if (fieldCount > 0) {
+      fieldCount = 0;
       Arrays.fill(messagesBySlot, 0);
     }
   }
 
   /** Notes a message's subject. {@link #addCheckpoint} follows for each module of its stream. */
   void addMessage(long keyHash, LogRecord subject, int subjectIndex, boolean isMergeable) {
-    messagesBySlot[getSlot(keyHash)] = isMergeable ? messageFields.size() + 1 : 0;
-    messageFields.addInt(subject.streamId);
-    messageFields.addInt(subjectIndex);
-    messageFields.addInt(subject.keyOffset);
-    messageFields.addInt(subject.keyLength);
+    if (fieldCount + MAX_FIELD_COUNT > messageFields.length) {
+      messageFields = Arrays.copyOf(messageFields, 2 * messageFields.length);
+    }
+    tagsBySlot[getSlot(keyHash)] = Long.hashCode(keyHash);
+    messagesBySlot[getSlot(keyHash)] = isMergeable ? fieldCount + 1 : 0;
+    messageFields[fieldCount++] = subject.streamId;
+    messageFields[fieldCount++] = subjectIndex;
+    messageFields[fieldCount++] = subject.keyOffset;
+    messageFields[fieldCount++] = subject.keyLength;
   }
 
   void addCheckpoint(LogRecord checkpoint) {
-    if (!messageFields.isEmpty()) {
-      messageFields.addInt(checkpoint.effectsOffset);
-      messageFields.addInt(checkpoint.effectsLength);
+    if (fieldCount > 0) {
+      messageFields[fieldCount++] = checkpoint.effectsOffset;
+      messageFields[fieldCount++] = checkpoint.effectsLength;
     }
   }
 
@@ -60,25 +69,26 @@ final class DeltaMerger {
   int tryMerge(
       byte[] records, int streamId, long keyHash, Slice key, Checkpoint[] checkpoints, int count) {
     int start = messagesBySlot[getSlot(keyHash)] - 1;
-    if (start < 0
-        || messageFields.getInt(start + STREAM_ID) != streamId
+    if (tagsBySlot[getSlot(keyHash)] != Long.hashCode(keyHash)
+        || start < 0
+        || messageFields[start + STREAM_ID] != streamId
         || !key.hasSameBytes(
             records,
-            messageFields.getInt(start + KEY_OFFSET),
-            messageFields.getInt(start + KEY_LENGTH))) {
+            messageFields[start + KEY_OFFSET],
+            messageFields[start + KEY_LENGTH])) {
       return NOT_MERGED;
     }
     for (int index = 0, field = start + EFFECTS; index < count; index++, field += 2) {
       WireWriter effects = checkpoints[index].getEffects();
-      if (effects.getSize() != messageFields.getInt(field + 1)
-          || !hasSameRuns(effects, records, messageFields.getInt(field))) {
+      if (effects.getSize() != messageFields[field + 1]
+          || !hasSameRuns(effects, records, messageFields[field])) {
         return NOT_MERGED;
       }
     }
     for (int index = 0, field = start + EFFECTS; index < count; index++, field += 2) {
-      mergeRuns(checkpoints[index].getEffects(), records, messageFields.getInt(field));
+      mergeRuns(checkpoints[index].getEffects(), records, messageFields[field]);
     }
-    return messageFields.getInt(start + SUBJECT_INDEX);
+    return messageFields[start + SUBJECT_INDEX];
   }
 
   /** Merges one callback's effects into those of the previous one, if that is possible. */

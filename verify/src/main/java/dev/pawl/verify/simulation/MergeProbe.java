@@ -4,6 +4,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends bursts for one key to {@code digest-guest.wat}, whose deltas a leader merges within an
@@ -40,6 +42,11 @@ final class MergeProbe {
   private final Client client;
   private final Map<String, byte[]> expectedStatesByKey = new HashMap<>();
   private int streamId;
+  private long burstStartMillis;
+
+  /** An expired burst's outcome is unknown, so later bursts use other keys. */
+  private int expiredBurstCount;
+
   private boolean isFinished;
 
   MergeProbe(Workload workload) {
@@ -80,7 +87,8 @@ final class MergeProbe {
     if (isFinished) {
       return;
     }
-    String key = workload.topology.drawKey(environment);
+    burstStartMillis = environment.getEpochMillis();
+    String key = workload.topology.drawKey(environment) + "-" + expiredBurstCount;
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
     long[] inputs =
@@ -123,7 +131,7 @@ final class MergeProbe {
         encoder,
         new Client.Exchange() {
           private int answerCount;
-          private boolean hasRejection;
+          private @Nullable Failure firstRejection;
 
           @Override
           public boolean onFrame(byte[] frame) {
@@ -131,19 +139,26 @@ final class MergeProbe {
                 frame,
                 (_, count, _, rejection) -> {
                   answerCount += count;
-                  hasRejection |= rejection != null;
+                  firstRejection = firstRejection == null ? rejection : firstRejection;
                 });
-            if (hasRejection) {
-              client.scheduleRetry(() -> sendBurst(key, messageCount, encoder));
+            if (firstRejection != null) {
+              onFailure(firstRejection);
             } else if (answerCount == messageCount) {
               checkState(new InstanceId(streamId, environment.drawElement(MODULES), key));
             }
-            return hasRejection || answerCount == messageCount;
+            return firstRejection != null || answerCount == messageCount;
           }
 
           @Override
           public void onFailure(Failure failure) {
-            Client.requireExpected("a burst for " + key, failure);
+            if (failure.code() == ErrorCode.SOURCE_EXPIRED
+                && environment.getEpochMillis() - burstStartMillis
+                    >= Sources.MARK_RETENTION_MILLIS) {
+              expiredBurstCount++;
+              startBurst();
+              return;
+            }
+            Client.requireExpected("a burst for " + key, failure, ErrorCode.OUT_OF_ORDER);
             client.scheduleRetry(() -> sendBurst(key, messageCount, encoder));
           }
         });
