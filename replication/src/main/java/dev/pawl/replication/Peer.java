@@ -25,8 +25,10 @@ final class Peer {
   /** The {@link Scheduler} time of the first frame that set {@link #isStopping}. */
   long stoppingSinceNanos;
 
-  /** The node's wall clock minus the local monotonic clock; null before its first frame. */
-  @Nullable Long clockOffsetMillis;
+  /** The node's wall clock minus the local monotonic clock, if {@link #hasSentClock}. */
+  long clockOffsetMillis;
+
+  boolean hasSentClock;
 
   /** The local monotonic time at which {@link #clockOffsetMillis} was measured. */
   long clockReadAtMillis;

@@ -70,6 +70,7 @@ final class Peers {
   void onFrame(int senderId, FrameReader.Frame frame, long ageNanos) {
     Peer peer = get(senderId);
     peer.frameAgeNanos = ageNanos;
+    peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
@@ -87,36 +88,40 @@ final class Peers {
    * at once.
    */
   boolean isClockTrusted(int nodeId, Membership membership) {
-    long localOffsetMillis = getLocalOffsetMillis();
-    Long offsetMillis = getClockOffsetMillis(nodeId, localOffsetMillis);
-    return offsetMillis != null
-        && membership.hasQuorum(
-            voterId -> isClose(getClockOffsetMillis(voterId, localOffsetMillis), offsetMillis));
+    long nowMillis = getMonotonicMillis();
+    long localOffsetMillis = clock.getEpochMillis() - nowMillis;
+    if (!hasRecentClock(nodeId, nowMillis)) {
+      return false;
+    }
+    long offsetMillis = getClockOffsetMillis(nodeId, localOffsetMillis);
+    return membership.hasQuorum(
+        voterId ->
+            hasRecentClock(voterId, nowMillis)
+                && isClose(getClockOffsetMillis(voterId, localOffsetMillis), offsetMillis));
   }
 
   /** Returns whether the wall clock of the peer {@code nodeId} is close to the local one. */
   boolean isClockClose(int nodeId) {
-    return isClose(findRecentOffsetMillis(nodeId), getLocalOffsetMillis());
+    long nowMillis = getMonotonicMillis();
+    return hasRecentClock(nodeId, nowMillis)
+        && isClose(get(nodeId).clockOffsetMillis, clock.getEpochMillis() - nowMillis);
   }
 
-  private boolean isClose(@Nullable Long offsetMillis, long otherOffsetMillis) {
-    return offsetMillis != null && Math.abs(offsetMillis - otherOffsetMillis) <= maxClockSkewMillis;
+  private boolean isClose(long offsetMillis, long otherOffsetMillis) {
+    return Math.abs(offsetMillis - otherOffsetMillis) <= maxClockSkewMillis;
   }
 
-  private long getLocalOffsetMillis() {
-    return clock.getEpochMillis() - getMonotonicMillis();
-  }
-
-  private @Nullable Long getClockOffsetMillis(int nodeId, long localOffsetMillis) {
-    return nodeId == localNodeId ? Long.valueOf(localOffsetMillis) : findRecentOffsetMillis(nodeId);
+  private long getClockOffsetMillis(int nodeId, long localOffsetMillis) {
+    return nodeId == localNodeId ? localOffsetMillis : get(nodeId).clockOffsetMillis;
   }
 
   /** A silent peer's clock may have been corrected since, so it has no vote. */
-  private @Nullable Long findRecentOffsetMillis(int nodeId) {
+  private boolean hasRecentClock(int nodeId, long nowMillis) {
+    if (nodeId == localNodeId) {
+      return true;
+    }
     Peer peer = get(nodeId);
-    return getMonotonicMillis() - peer.clockReadAtMillis <= maxClockSkewMillis
-        ? peer.clockOffsetMillis
-        : null;
+    return peer.hasSentClock && nowMillis - peer.clockReadAtMillis <= maxClockSkewMillis;
   }
 
   private long getMonotonicMillis() {

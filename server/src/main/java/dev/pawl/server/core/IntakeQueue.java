@@ -65,6 +65,11 @@ final class IntakeQueue {
     }
   }
 
+  /** See {@link IntakeTick#onBatchAnswered}. */
+  void onBatchAnswered(long latencyNanos) {
+    tick.onBatchAnswered(latencyNanos);
+  }
+
   /**
    * Passes the frames that are due to {@code handler}, for at most {@link #BUDGET_NANOS}.
    *

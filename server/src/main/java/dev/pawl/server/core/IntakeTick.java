@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.LongAdder;
  * share the ticks, and so those costs. Thread-safe. See journal/intake-tick.md.
  *
  * <p>The interval is 0 unless waiting pays, which takes both enough bytes and frequent arrivals. So
- * a client that awaits each answer, whose arrivals a tick would slow, keeps it short.
+ * a client that awaits each answer, whose arrivals a tick would slow, keeps it short. It also uses
+ * only the time that commits leave: it shrinks while more than 1% of the batches are late.
  */
 final class IntakeTick {
 
@@ -20,11 +21,21 @@ final class IntakeTick {
   private static final double AVERAGING_SECONDS = 0.2;
   private static final double MIN_LOAD = 1.0 / 3;
 
+  /** From a batch's arrival to its answer. It leaves 16 ms to the client and to disturbances. */
+  static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(34);
+
+  /** A late batch lowers the scale by this much, and a hundred timely ones restore it. */
+  private static final double SCALE_STEP = 0.02;
+
+  private static final double LATE_FRACTION = 0.01;
+  private static final double MIN_SCALE = 0.5;
+
   private final TickConfig config;
   private final AtomicLong burstStartNanos;
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
   private double burstsPerSecond;
+  private double scale = MIN_SCALE;
   private volatile long intervalNanos;
 
   IntakeTick(TickConfig config, long nowNanos) {
@@ -41,6 +52,12 @@ final class IntakeTick {
     burstBytes.add(sizeBytes);
   }
 
+  /** Takes the time from the arrival of a sampled batch to its answer. */
+  synchronized void onBatchAnswered(long latencyNanos) {
+    double step = latencyNanos > LATE_NANOS ? -SCALE_STEP : SCALE_STEP * LATE_FRACTION;
+    scale = Math.clamp(scale + step, MIN_SCALE, 1);
+  }
+
   /** Returns the first tick after {@code nowNanos}, or that time itself while the interval is 0. */
   long getNextTickNanos(long nowNanos) {
     long interval = intervalNanos;
@@ -55,6 +72,7 @@ final class IntakeTick {
         Math.min(
             bytesPerSecond / config.bytesPerSecond(), burstsPerSecond / config.burstsPerSecond());
     double fraction = Math.clamp((load - MIN_LOAD) / (1 - MIN_LOAD), 0, 1);
-    intervalNanos = TimeUnit.MILLISECONDS.toNanos((long) (fraction * config.maxIntervalMillis()));
+    long intervalMillis = Math.round(fraction * scale * config.maxIntervalMillis());
+    intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
   }
 }

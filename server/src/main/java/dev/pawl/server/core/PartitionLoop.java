@@ -66,7 +66,7 @@ final class PartitionLoop implements NodeLoop {
             settings.control(),
             host,
             resources.storage().getRecoveredGroupIds());
-    sampler = new StageSampler(clock, stageLatencies, reconciler::recordLatency);
+    sampler = new StageSampler(clock, stageLatencies, this::onBatchAnswered);
   }
 
   /**
@@ -105,6 +105,11 @@ final class PartitionLoop implements NodeLoop {
       engine.setDefinitions(catalog);
     }
     reconciler.onCatalog(catalog, isCurrent, isInitialBoot);
+  }
+
+  private void onBatchAnswered(long latencyNanos) {
+    reconciler.recordLatency(latencyNanos);
+    intake.onBatchAnswered(latencyNanos);
   }
 
   private void onClientFrame(IntakeQueue.Arrival arrival) {

@@ -75,6 +75,14 @@ class IntakeQueueTest {
   }
 
   @Test
+  void lateAnswersHalveTheIntervalUntilAnswersAreTimelyAgain() {
+    addLoad(10_000, MILLISECOND, IntakeTick.LATE_NANOS + 1);
+    assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS / 2);
+    addLoad(10_000, MILLISECOND, IntakeTick.LATE_NANOS);
+    assertThat(getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
+  }
+
+  @Test
   void framesWaitForTheTickWithoutWakingTheLoop() {
     addLoad(10_000, MILLISECOND);
     addFrame(1, 1);
@@ -144,10 +152,21 @@ class IntakeQueueTest {
         .containsExactly(1_000L, 2_000L, 4_000L, 7_000L);
   }
 
+  private void addAnswers(int count, long latencyNanos) {
+    for (int index = 0; index < count; index++) {
+      queue.onBatchAnswered(latencyNanos);
+    }
+  }
+
   private void addLoad(int batchBytes, long periodNanos) {
+    addLoad(batchBytes, periodNanos, IntakeTick.LATE_NANOS);
+  }
+
+  private void addLoad(int batchBytes, long periodNanos, long latencyNanos) {
     for (int count = 0; count < 1_000; count++) {
       nowNanos += periodNanos;
       tick.onBatchArrived(batchBytes, nowNanos);
+      addAnswers(5, latencyNanos);
     }
   }
 

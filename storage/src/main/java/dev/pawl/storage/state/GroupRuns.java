@@ -86,7 +86,10 @@ final class GroupRuns {
   }
 
   /** Only the group's loop calls it. */
-  void setUnflushedBytes(long bytes) {
+  void setUnflushedBytes(long exactBytes) {
+    // Every message reads the node's total, so it changes only in steps of about 3%.
+    long stepBytes = Math.max(1, Long.highestOneBit(exactBytes) / 32);
+    long bytes = Math.ceilDiv(exactBytes, stepBytes) * stepBytes;
     if (!isDeletionPending && bytes != unflushedBytes) {
       files.addUnflushedBytes(bytes - unflushedBytes);
       unflushedBytes = bytes;
