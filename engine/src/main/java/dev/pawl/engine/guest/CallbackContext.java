@@ -81,7 +81,11 @@ public final class CallbackContext implements GuestHost {
       logSink = newLogSink;
     }
     oldState.wrap(instance, stateOffset, timersOffset - stateOffset);
-    oldTimers.wrap(instance, timersOffset, instance.length - timersOffset);
+    if (timersOffset < instance.length) {
+      oldTimers.wrap(instance, timersOffset, instance.length - timersOffset);
+    } else {
+      oldTimers.wrap(Bytes.EMPTY, 0, 0); // Usually it is that array already.
+    }
     randomCount = 0;
     fuelUsed = sliceFuelUsed = 0;
     discardEffects();

@@ -166,9 +166,9 @@ public record Resources(
     return options;
   }
 
-  /** Leaves a third of the cores to the I/O threads, the WAL, the state store and the collector. */
+  /** Loops share threads while they are not busy, so more of them only help with uneven load. */
   private static int getDefaultLoopCount(int coreCount) {
-    return 1 + Math.clamp(Math.round(coreCount * 2 / 3.0), 1, MAX_DEFAULT_PARTITION_LOOP_COUNT);
+    return 1 + Math.clamp(coreCount - 1, 1, MAX_DEFAULT_PARTITION_LOOP_COUNT);
   }
 
   private static long getHeapBytes(long memoryBytes) {

@@ -19,7 +19,7 @@ final class LocalConfiguration {
    * For all nodes together. A virtual disk is several times slower once the blocks in use outgrow
    * its host's cache; see journal/disk-bandwidth.md.
    */
-  private static final long MAX_HISTORY_MIB = 9216;
+  private static final long MAX_HISTORY_MIB = 6144;
 
   private static final int HTTP_PORT_DISTANCE = 1000;
 
@@ -94,7 +94,7 @@ final class LocalConfiguration {
     return Map.of(
         "core-count", Integer.toString(Math.max(coreCount, 1)),
         "memory-mib", Long.toString(Math.max(memoryMib, Resources.MIN_MEMORY_MIB)),
-        "log-mib", Long.toString(Math.max(historyMib * 3 / 4, Resources.MIN_LOG_MIB)),
+        "log-mib", Long.toString(Math.max(historyMib * 7 / 8, Resources.MIN_LOG_MIB)),
         "history-mib", Long.toString(historyMib));
   }
 }
