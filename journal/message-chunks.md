@@ -50,5 +50,6 @@ probably because its largest tenant exceeds a share of 500,000 fuel in a turn of
 A message that changes the same bytes as its key's previous one in the entry, and does nothing else, is XORed into that checkpoint. Only its payload is added, to the inputs, and replay compares after the last message of the group.
 On `zipf` that saves 42% of the checkpoint bytes and about 40% of a follower's time; on `fleet`, 5% of the bytes.
 
-It is the commit "Merge a key's deltas within an entry", which the next commit reverts. It passes a seeded test against unmerged entries. But the simulator's guests draw a random value and emit in every
-callback, so no seed merges anything. It should return together with a simulated guest that does neither.
+It was first reverted, because the simulator's guests drew a random value and emitted in every callback, so that no seed merged anything. It returned with `MergeProbe`, whose guest does neither.
+On a cluster at 1 million `zipf` messages/s, in seconds without a flush, the disk wrote 301 MB/s with it and 398 without. The merger takes about a tenth of the leader's time, so the CPU saved on followers is mostly
+spent there: 7.0 µs a message against 6.7 in that one pair of runs.

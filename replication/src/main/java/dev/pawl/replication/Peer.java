@@ -1,7 +1,5 @@
 package dev.pawl.replication;
 
-import org.jspecify.annotations.Nullable;
-
 /** What a host knows about another node, across all groups. */
 final class Peer {
   final int nodeId;

@@ -73,9 +73,7 @@ final class DeltaMerger {
         || start < 0
         || messageFields[start + STREAM_ID] != streamId
         || !key.hasSameBytes(
-            records,
-            messageFields[start + KEY_OFFSET],
-            messageFields[start + KEY_LENGTH])) {
+            records, messageFields[start + KEY_OFFSET], messageFields[start + KEY_LENGTH])) {
       return NOT_MERGED;
     }
     for (int index = 0, field = start + EFFECTS; index < count; index++, field += 2) {
