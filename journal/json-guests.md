@@ -54,10 +54,43 @@ that ran nothing else. Every run was verified, and **every run was overloaded: t
 
 Each pair gained 6 to 11% of CPU, but the ranges overlap. The first pair had 2% steal time.
 
+## A node under the workload
+
+Two guests were changed so that the mean is the specified one: `json_trips` takes 18,800 fuel, `json_geofence` 27,700, and the four 20,700. The figures above are from before that.
+
+A `perf` profile of one node put **78% of its time in the sandbox**: 61% in the dispatch loop, 12% in calls and returns, and 5% in the callback's start with its prefetch. Mapping memory took 1%, and collections
+about 2%. So the engine, the reset and the images were wrong guesses. The gap between 26 µs alone and 100 on a node had two causes:
+
+- **C2 compiled the switch as a chain of comparisons** on nodes, from the switch's profile. Nodes now run with `-XX:-UseSwitchProfiling`.
+- The 26 µs were a run's best round. With every core busy, the same callback's median is about 1.7 times that.
+
+`pawl bench --workload json --keys 400000 --rate 350000 --warm-up 8s --duration 10s`, in alternating runs on a 32-core EPYC machine that ran nothing else. All were verified, and all were overloaded.
+Overload overstates the CPU per message, most of all in the first row.
+
+| Variant | Server µs per message | Messages/s |
+|---|---|---|
+| Before (89bff0e) | 243, 164, 147 | 76,000, 101,000, 125,000 |
+| Without switch profiling | 95, 78, 78 | 159,000, 200,000, 249,000 |
+| Also cheaper calls (255439c) | 76, 70, 67 | 268,000, 292,000, 278,000 |
+
+**The target of 500,000/s is missed.** It needs about 40 µs on 21 loops. The cheaper calls copy arguments and clear locals in fixed groups, copy constants with one intrinsic, and skip two checks of the fuel.
+
+These lost or gained nothing. Each ran in one JVM with the chosen code, in alternating rounds of 500 callbacks, with switch profiling on and other load on the machine:
+
+| Variant | Time, relative to the chosen code |
+|---|---|
+| No test for `I32_ADD` before the switch | 1.05 to 1.14 |
+| 13 pairs of words fused in place, instead of that test | 1.12 to 1.27 |
+| 33 or 35 pairs | 1.07 to 1.18 |
+| 40 pairs, triples and quadruples | 1.15 to 1.24 |
+| The globals in a local variable | 1.03 to 1.07 |
+| Constants copied in groups of eight | No difference |
+
+The fused variants exceed 8,000 bytes, where HotSpot also stops inlining the loop's getters. C2 computes every case's next `pc` before the switch, and the disassembly shows up to eleven register moves per dispatch.
+
 ## What is left
 
-- **Profile a node under `json` first.** A message costs about 100 µs there, and its callback alone about 26.
-- Fusing pairs of words in place would keep the fuel. The most frequent are `I32_ADD` followed by `I32_ADD` or `STORE_32` (11% of the words together), and
-  `ADD_OFFSET` followed by `LOAD_8_U`, since Rust's tables lie above 1 MiB. The loop has about 250 bytes left for them.
+- A word takes about 28 machine instructions, of which 15 are dispatch. Fewer live values might let fusion pay: code off the heap would free two registers, but would lose huge pages.
+- Inlining small functions would remove most calls, but changes fuel, so it needs a new execution level.
 - **A compiled tier is not built.** By calculation, the hottest 64 of the 3,000 tenants have 55% of the traffic. So even code that took no time would make the
-  guests only 2.2 times faster, and a whole message less than that. Twice as fast overall needs hundreds of compiled modules on each node.
+  guests only 2.2 times faster, and a whole message 1.8 times. Twice as fast overall needs hundreds of compiled modules on each node.

@@ -26,6 +26,9 @@ protects nobody. It is not work-conserving: it applies while any other tenant ha
   `TimeOrder` now requires a stream's next time to be at least the partition's highest at that stream's last output.
 - Fuel is added up and reaches the rate limits every 20,000. The first version settled it after a quota change, so 100 fuel at a new rate of 0 blocked the tenant for 100 s.
 
-## Not measured
+## Measured
 
-`SchedulerTest` checks the shares on simulated time. Neither `--fault hostile-tenant` nor a long guest was timed with this change. A hostile tenant now gets all idle time of a loop, where it had 1%.
+`pawl bench --keys 400000 --rate 400000 --warm-up 20s --duration 24s --fault hostile-tenant`, three runs on a 32-core EPYC machine that ran nothing else. The others' p99 rose from 24.4, 24.3 and 24.3 ms
+to 36.7, 35.1 and 35.1 ms, or **1.5 times at most**, against a limit of 2. Nothing was refused. A hostile tenant now gets all idle time of a loop, where it had 1%, so the run took 24 µs of CPU per message.
+
+`SchedulerTest` checks the shares on simulated time. No long guest was timed.

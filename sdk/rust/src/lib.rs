@@ -1,4 +1,5 @@
-//! The Pawl guest interface for Rust. Build a `cdylib` for `wasm32-unknown-unknown`.
+//! The Pawl guest interface for Rust. Build a `cdylib` for `wasm32-unknown-unknown` or
+//! `wasm32-wasip1`.
 //!
 //! Only the [`state`] survives a callback: linear memory and statics start from the module's
 //! image every time. A panic or trap discards all effects of the callback and records a dead
@@ -58,9 +59,16 @@ mod host {
 macro_rules! export_callbacks {
     (initialize() = $initializer:path; $($callback:ident($($argument:ident)?) = $handler:path;)+) => {
         const _: () = {
-            #[export_name = "_initialize"]
-            extern "C" fn run_pawl_initializer() {
+            // For WASI, Rust 1.100 and later link their own `_initialize`, which Pawl then prefers.
+            #[cfg_attr(target_os = "wasi", export_name = "_start")]
+            #[cfg_attr(not(target_os = "wasi"), export_name = "_initialize")]
+            extern "C" fn run_pawl_constructors() {
                 $crate::initialize_runtime();
+            }
+
+            #[export_name = "on_initialize"]
+            extern "C" fn run_pawl_initializer() {
+                $crate::install_panic_hook();
                 $initializer();
             }
         };
@@ -79,15 +87,21 @@ macro_rules! export_callbacks {
     };
 }
 
-/// Makes a panic's message and location the reason of the trap, and runs linked constructors.
+/// Runs linked constructors.
 #[doc(hidden)]
 pub fn initialize_runtime() {
     extern "C" {
         fn __wasm_call_ctors();
     }
-    std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
-    // SAFETY: the linker defines this function, and the host calls `_initialize` only once.
+    install_panic_hook();
+    // SAFETY: the linker defines this function, and the host calls this one only once.
     unsafe { __wasm_call_ctors() }
+}
+
+/// Makes a panic's message and location the reason of the trap.
+#[doc(hidden)]
+pub fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|panic| abort(&panic.to_string())));
 }
 
 #[doc(hidden)]

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -92,9 +93,17 @@ final class ModuleCommand {
         description = "Replaces the configuration in the same change (default: keep it).")
     private @Nullable Path configFile;
 
+    @Option(
+        names = "--warm-up",
+        paramLabel = "FILE",
+        description = "Messages that run once before the module's image is taken, with no effect.")
+    private @Nullable Path warmUpFile;
+
+    @Mixin private InputOptions inputOptions;
+
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
-      byte[] wasm = ModuleFiles.readBinary(file);
+      byte[] wasm = ModuleFiles.readBinary(file, warmUpFile, inputOptions);
       Deployment deployment =
           client
               .getAdmin()

@@ -2,16 +2,21 @@ package dev.pawl.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.client.WarmUp;
+import dev.pawl.input.InputRow;
+import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.sandbox.WatCompiler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a module from a {@code .wasm} or {@code .wat} file, and its configuration. */
 final class ModuleFiles {
@@ -33,6 +38,30 @@ final class ModuleFiles {
     } catch (InvalidModuleException e) {
       throw new PawlException(ErrorCode.INVALID_MODULE, file + ": " + e.getMessage());
     }
+  }
+
+  /** Reads a module, and adds the messages of {@code warmUpFile}, if any. */
+  static byte[] readBinary(Path file, @Nullable Path warmUpFile, InputOptions inputOptions)
+      throws IOException {
+    byte[] wasm = readBinary(file);
+    if (warmUpFile == null) {
+      return wasm;
+    }
+    try (RowReader reader = inputOptions.open(warmUpFile, /* mayGrow= */ false)) {
+      int messageCount = 0;
+      for (InputRow row = reader.readRow(); row != null; row = reader.readRow()) {
+        wasm = WarmUp.appendMessage(wasm, new String(row.key(), UTF_8), row.payload());
+        if (++messageCount > WasmRuntime.MAX_WARM_UP_MESSAGE_COUNT
+            || wasm.length > Limits.MAX_MODULE_BYTES) {
+          throw new PawlException(
+              ErrorCode.TOO_LARGE,
+              "%s has more than %d messages, or takes the module over %d bytes; one message of each kind is enough"
+                  .formatted(
+                      warmUpFile, WasmRuntime.MAX_WARM_UP_MESSAGE_COUNT, Limits.MAX_MODULE_BYTES));
+        }
+      }
+    }
+    return wasm;
   }
 
   static byte[] readConfig(Path file) throws IOException {

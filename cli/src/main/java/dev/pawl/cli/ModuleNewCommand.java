@@ -30,13 +30,15 @@ final class ModuleNewCommand implements Callable<Integer> {
   enum Language {
     C,
     RUST,
-    ASSEMBLYSCRIPT;
+    ASSEMBLYSCRIPT,
+    GO;
 
     List<String> getSdkFiles() {
       return switch (this) {
         case C -> List.of("pawl.h", "pawl-cc");
         case RUST -> List.of("Cargo.toml", "src/lib.rs");
         case ASSEMBLYSCRIPT -> List.of("host.ts", "index.ts");
+        case GO -> List.of("go.mod", "host.go", "pawl.go", "runtime.go");
       };
     }
 
@@ -45,6 +47,7 @@ final class ModuleNewCommand implements Callable<Integer> {
         case C -> List.of("build.sh", "module.c");
         case RUST -> List.of("build.sh", "Cargo.toml", "src/lib.rs");
         case ASSEMBLYSCRIPT -> List.of("build.sh", "package.json", "module.ts");
+        case GO -> List.of("build.sh", "go.mod", "main.go");
       };
     }
   }
@@ -57,7 +60,7 @@ final class ModuleNewCommand implements Callable<Integer> {
   @Option(
       names = "--language",
       required = true,
-      paramLabel = "c|rust|assemblyscript",
+      paramLabel = "c|rust|assemblyscript|go",
       description = "The module's language.")
   private Language language;
 

@@ -70,6 +70,12 @@ final class ModuleRunCommand implements Callable<Integer> {
   @Option(names = "--config", paramLabel = "FILE", description = "The module's configuration.")
   private @Nullable Path configFile;
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "FILE",
+      description = "Messages that run once before the module's image is taken, with no effect.")
+  private @Nullable Path warmUpFile;
+
   @Option(names = "--seed", paramLabel = "N", description = "Seeds random_u64 (default: 0).")
   private long seed;
 
@@ -112,7 +118,7 @@ final class ModuleRunCommand implements Callable<Integer> {
   private GuestModule loadModule(WasmRuntime runtime) throws IOException {
     try {
       return runtime.load(
-          ModuleFiles.readBinary(moduleFile),
+          ModuleFiles.readBinary(moduleFile, warmUpFile, inputOptions),
           ExecutionLevel.CURRENT,
           configFile == null ? Bytes.EMPTY : ModuleFiles.readConfig(configFile));
     } catch (InvalidModuleException e) {

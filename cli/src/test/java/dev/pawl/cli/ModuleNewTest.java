@@ -16,6 +16,7 @@ class ModuleNewTest {
   @ParameterizedTest
   @CsvSource({
     "c, build.sh, pawl/pawl.h",
+    "go, go.mod, pawl/pawl.go",
     "rust, Cargo.toml, pawl/src/lib.rs",
     "assemblyscript, module.ts, pawl/index.ts"
   })

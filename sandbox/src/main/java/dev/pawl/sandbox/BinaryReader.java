@@ -96,8 +96,18 @@ final class BinaryReader {
   }
 
   byte[] readBytes() throws InvalidModuleException {
-    BinaryReader slice = readSlice();
-    return Arrays.copyOfRange(bytes, slice.position, slice.end);
+    return readSlice().readRemaining();
+  }
+
+  byte[] readRemaining() {
+    byte[] remaining = Arrays.copyOfRange(bytes, position, end);
+    position = end;
+    return remaining;
+  }
+
+  /** Returns a reader of the same remaining bytes, with its own position. */
+  BinaryReader copy() {
+    return new BinaryReader(bytes, position, end);
   }
 
   String readName() throws InvalidModuleException {

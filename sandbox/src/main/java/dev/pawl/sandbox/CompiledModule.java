@@ -3,6 +3,7 @@ package dev.pawl.sandbox;
 import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A module's code and initial state. No array is modified after construction.
@@ -15,6 +16,7 @@ import java.util.Arrays;
  *     {@code timerEntry} and {@code upgradeEntry}
  * @param globals the mutable globals, then the remaining length of each of {@code dataSegments}
  * @param dataSegments the sources of {@code memory.init}
+ * @param functionNames null if traps have no call stack, as in the history of release 0.1.0
  */
 record CompiledModule(
     long[] code,
@@ -29,6 +31,7 @@ record CompiledModule(
     int[][] tables,
     byte[][] dataSegments,
     byte[] config,
+    @Nullable FunctionNames functionNames,
     CodePrefetcher.Profile profile)
     implements GuestModule {
   /** The header of an array, and the reference to it. */
@@ -86,6 +89,7 @@ record CompiledModule(
         tables,
         dataSegments,
         config,
+        functionNames,
         profile);
   }
 }

@@ -8,7 +8,10 @@ public enum ExecutionLevel {
   /** Release 0.1.0: the memory image is taken after the start function. */
   START_FUNCTION,
 
-  /** The memory image is taken after the start function and the module's initializer export. */
+  /**
+   * The memory image is taken after the start function, the module's initializer export and its
+   * warm-up messages. Traps have a call stack.
+   */
   INITIALIZER;
 
   /** The level of a new module version. */

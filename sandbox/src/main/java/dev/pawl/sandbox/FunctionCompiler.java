@@ -10,6 +10,7 @@ import dev.pawl.sandbox.ModuleDefinition.Global;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Validates one function and compiles it to register code in one pass, on the loading thread. */
 final class FunctionCompiler {
@@ -50,7 +51,10 @@ final class FunctionCompiler {
 
   /** Returns the function's words as {@link FunctionHeader} lays them out. */
   long[] compile() throws InvalidModuleException {
-    if (functionIndex < module.imports.size()) {
+    if (findImport(functionIndex) instanceof WasiFunction function) {
+      int result = type.results().isEmpty() ? stack.getTemporary(0) : stack.push(I32);
+      code.emit(encode(Op.CALL_WASI, result, 0, 0, function.ordinal()));
+    } else if (functionIndex < module.imports.size()) {
       for (int i = 0; i < localTypes.size(); i++) {
         stack.pushAlias(localTypes.get(i), FIRST_LOCAL + i);
       }
@@ -119,7 +123,7 @@ final class FunctionCompiler {
         stack.pushConstant(constant.type(), constant.bits());
       }
       case 0xD0, 0xD1, 0xD2 -> compileReferenceInstruction(opcode);
-      case 0xFC -> compilePrefixedInstruction(reader.readIndex(18, "0xFC opcode"));
+      case 0xFC -> compilePrefixedInstruction(reader.readIndex(23, "0xFC opcode"));
       case 0x06, 0x07, 0x08, 0x09, 0x0A, 0x18, 0x19, 0x1F ->
           throw reader.createUnsupportedError("exception handling");
       case 0x12, 0x13 -> throw reader.createUnsupportedError("tail calls");
@@ -140,6 +144,8 @@ final class FunctionCompiler {
       case 9 -> memory.compileDataDrop();
       case 10 -> memory.compileCopy();
       case 11 -> memory.compileFill();
+      case 18 -> throw reader.createUnsupportedError("memory control");
+      case 19, 20, 21, 22 -> throw reader.createUnsupportedError("wide arithmetic");
       default -> throw reader.createUnsupportedError("table instructions");
     }
   }
@@ -210,9 +216,13 @@ final class FunctionCompiler {
     code.appendOperandWord((long) condition * Long.BYTES);
   }
 
+  private @Nullable ImportedFunction findImport(int function) {
+    return function < module.imports.size() ? module.imports.get(function) : null;
+  }
+
   private void compileCall(int callee) throws InvalidModuleException {
     FunctionType calleeType = module.getFunctionType(callee);
-    if (callee >= module.imports.size()) {
+    if (!(findImport(callee) instanceof HostFunction function)) {
       emitCall(Op.CALL, calleeType, 0, callee);
       return;
     }
@@ -220,10 +230,10 @@ final class FunctionCompiler {
     int b = arguments.length > 0 ? arguments[0] : 0;
     int c = arguments.length > 1 ? arguments[1] : 0;
     int a = arguments.length > 2 ? arguments[2] : 0;
-    int ordinal = module.imports.get(callee).ordinal();
+    int ordinal = function.ordinal();
     if (calleeType.results().isEmpty()) {
       code.emit(encode(Op.CALL_HOST, a, b, c, ordinal));
-      if (module.imports.get(callee) == HostFunction.SEND) {
+      if (function == HostFunction.SEND) {
         code.appendOperandWord(encode(0, arguments[3], arguments[4], arguments[5], 0));
       }
     } else {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class HostCalls {
   private static final HostFunction[] FUNCTIONS = HostFunction.values();
   private static final int MAX_MESSAGE_BYTES = 1024;
-  private static final int MAX_STATE_BYTES = 1 << 16;
+  static final int MAX_STATE_BYTES = 1 << 16;
 
   /** The cost of any call, low enough to rewrite the whole state with calls of one byte. */
   private static final int CALL_WORDS = 2;
@@ -46,7 +46,8 @@ final class HostCalls {
     }
     if (host == null) {
       throw new Trap(
-          function.importName + " can only be called from a callback, not during initialization");
+          function.getImportName()
+              + " can only be called from a callback, not during initialization");
     }
     machine.charge(CALL_WORDS);
     switch (function) {

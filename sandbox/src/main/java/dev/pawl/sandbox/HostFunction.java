@@ -4,11 +4,10 @@ import static dev.pawl.sandbox.ValueType.I32;
 import static dev.pawl.sandbox.ValueType.I64;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The functions that a guest may import. */
+/** The functions of Pawl's own ABI. */
 @SuppressWarnings("ImmutableEnumChecker") // FunctionType holds unmodifiable lists.
-enum HostFunction {
+enum HostFunction implements ImportedFunction {
   INPUT_SIZE("pawl.input_size", List.of(), List.of(I32)),
   INPUT_READ("pawl.input_read", List.of(I32, I32, I32), List.of()),
   KEY_READ("pawl.key_read", List.of(I32, I32), List.of(I32)),
@@ -30,20 +29,21 @@ enum HostFunction {
   /** AssemblyScript's {@code abort(message, fileName, line, column)}. */
   ASSEMBLYSCRIPT_ABORT("env.abort", List.of(I32, I32, I32, I32), List.of());
 
-  final String importName;
-  final FunctionType type;
+  private final String importName;
+  private final FunctionType type;
 
   HostFunction(String importName, List<ValueType> parameters, List<ValueType> results) {
     this.importName = importName;
     this.type = new FunctionType(parameters, results);
   }
 
-  static @Nullable HostFunction findByImportName(String importName) {
-    for (HostFunction function : values()) {
-      if (function.importName.equals(importName)) {
-        return function;
-      }
-    }
-    return null;
+  @Override
+  public String getImportName() {
+    return importName;
+  }
+
+  @Override
+  public FunctionType getType() {
+    return type;
   }
 }

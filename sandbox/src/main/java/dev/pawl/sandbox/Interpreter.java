@@ -25,6 +25,7 @@ final class Interpreter implements GuestExecutor {
   private record Suspension(CompiledModule module, @Nullable GuestHost host) {}
 
   private final Machine machine;
+  private final WasiCalls wasi;
   private final CodePrefetcher prefetcher = new CodePrefetcher();
 
   /** For each suspended caller, the index of its call instruction and its frame. */
@@ -40,6 +41,7 @@ final class Interpreter implements GuestExecutor {
   /** The value stack is allocated in {@code arena}. */
   Interpreter(Arena arena) {
     machine = new Machine(arena);
+    wasi = new WasiCalls(machine);
   }
 
   @Override
@@ -130,6 +132,7 @@ final class Interpreter implements GuestExecutor {
     machine.reservedWords = getLimitWords();
     machine.frame = machine.getStackAddress();
     callDepth = 0;
+    wasi.reset();
     trap = null;
     suspension = null;
   }
@@ -159,7 +162,23 @@ final class Interpreter implements GuestExecutor {
     } else {
       fuelUsed = (getLimitWords() - machine.getRemainingWords()) * Machine.FUEL_PER_WORD;
     }
+    if (hasEnded) {
+      wasi.flushLines(host);
+      trap = trap == null ? null : new Trap(trap.getMessage() + describeTrapContext(module));
+    }
     return hasEnded;
+  }
+
+  /** Returns the text that follows the reason of the last trap. */
+  String describeTrapContext(CompiledModule module) {
+    String errorText = wasi.getErrorText();
+    FunctionNames names = module.functionNames();
+    String callStack =
+        names == null
+            ? null
+            : CallStack.describe(module, names, machine.pc - 1, callPcs, callDepth);
+    return (errorText.isEmpty() ? "" : "; standard error: " + errorText)
+        + (callStack == null ? "" : "; call stack: " + callStack);
   }
 
   /** Returns true when the callback returns, or false at the end of the slice. */
@@ -184,6 +203,7 @@ final class Interpreter implements GuestExecutor {
       machine.charge(0);
       switch (op) {
         case Op.CALL_HOST -> HostCalls.execute(machine, module, word, host);
+        case Op.CALL_WASI -> wasi.execute(word, host);
         case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
         case Op.RETURN -> {
           prefetcher.onEnd();
@@ -247,12 +267,12 @@ final class Interpreter implements GuestExecutor {
     long callerFrame = machine.frame;
     int argumentCount = getD(word);
     int pc = machine.pc;
-    callPcs[callDepth] = pc - 1;
-    callerFrames[callDepth++] = callerFrame;
     // The callee's lowest constant goes in the caller's first free register.
     int lowestConstant = FIRST_LOCAL - FunctionHeader.getConstantCount(code[entry]);
     long frame = callerFrame + (getB(word) - lowestConstant) * 8L;
     machine.setFrame(frame);
+    callPcs[callDepth] = pc - 1;
+    callerFrames[callDepth++] = callerFrame;
     // Whole words, since a loop of varying length is mispredicted. The surplus goes to locals that
     // are cleared next, or to temporaries.
     for (long i = 0; i < argumentCount; i += ARGUMENTS_PER_WORD) {
@@ -273,6 +293,7 @@ final class Interpreter implements GuestExecutor {
     long header = code[entry];
     int constantCount = FunctionHeader.getConstantCount(header);
     int localCount = FunctionHeader.getLocalCount(header);
+    machine.jump(entry + 1 + constantCount);
     machine.chargeBytes((long) (constantCount + localCount) * Long.BYTES);
     UNSAFE.copyMemory(
         code,
@@ -282,7 +303,6 @@ final class Interpreter implements GuestExecutor {
         constantCount * 8L);
     machine.clearRegisters(
         FIRST_LOCAL + FunctionHeader.getParameterCount(header), FIRST_LOCAL + localCount);
-    machine.jump(entry + 1 + constantCount);
     if (prefetcher.isSampling()) {
       prefetcher.addToSample(entry, machine.pc);
     }

@@ -14,7 +14,11 @@ final class ModuleCompiler {
   private ModuleCompiler() {}
 
   static CompiledModule compile(
-      ModuleDefinition module, WorkBudget budget, int pageLimit, byte[] config)
+      ModuleDefinition module,
+      WorkBudget budget,
+      int pageLimit,
+      ExecutionLevel level,
+      byte[] config)
       throws InvalidModuleException {
     long[] code = compileFunctions(module, budget);
     if (module.initialPages > pageLimit) {
@@ -23,7 +27,10 @@ final class ModuleCompiler {
               .formatted(module.initialPages, pageLimit, pageLimit / 16));
     }
     int pageCount = Math.max(module.initialPages, 0);
-    byte[][] segments = selectInitSources(module.dataSegments);
+    boolean isFirstLevel = level == ExecutionLevel.START_FUNCTION;
+    // Each callback pays to restore the segments' lengths, and Go has tens of thousands.
+    boolean canNameSegments = isFirstLevel || module.declaredDataCount != ABSENT;
+    byte[][] segments = selectInitSources(canNameSegments ? module.dataSegments : List.of());
     LongStream mutableGlobals =
         module.globals.stream()
             .filter(global -> global.slot() != ABSENT)
@@ -42,6 +49,7 @@ final class ModuleCompiler {
         module.tables.stream().map(Table::entries).toArray(int[][]::new),
         segments,
         config,
+        isFirstLevel ? null : new FunctionNames(module.nameSection, module.functionTypeIds.size()),
         new CodePrefetcher.Profile());
   }
 

@@ -19,9 +19,11 @@ final class ModuleDecoder {
   private static final int MAX_ADDRESSABLE_PAGES = 65_536;
   private static final int MAX_TYPE_ARITY = 128;
 
-  // Globals and data segments share the range of an instruction's immediate.
+  // Globals and the segments that code can name share the range of an instruction's immediate.
   private static final int MAX_GLOBAL_COUNT = 10_000;
-  private static final int MAX_DATA_SEGMENT_COUNT = 50_000;
+  private static final int MAX_DECLARED_DATA_COUNT = 50_000;
+
+  private static final int MAX_DATA_SEGMENT_COUNT = 100_000;
   private static final int MAX_QUOTED_NAME_LENGTH = 100;
 
   /** Section ids in the order in which the sections must appear. */
@@ -53,7 +55,7 @@ final class ModuleDecoder {
       int id = reader.readByte();
       BinaryReader section = reader.readSlice();
       if (id == 0) {
-        section.readName();
+        decodeCustomSection(section.readName(), section);
         continue;
       }
       if (id == 13) {
@@ -75,6 +77,17 @@ final class ModuleDecoder {
     return module;
   }
 
+  private void decodeCustomSection(String name, BinaryReader section)
+      throws InvalidModuleException {
+    if (name.equals("name")) {
+      module.nameSection = section;
+    } else if (name.equals(WarmUpMessage.SECTION_NAME)) {
+      module.warmUpMessages.add(WarmUpMessage.decode(section));
+      requireAtMost(
+          module.warmUpMessages.size(), WasmRuntime.MAX_WARM_UP_MESSAGE_COUNT, "warm-up messages");
+    }
+  }
+
   private void decodeSection(int id, BinaryReader section) throws InvalidModuleException {
     switch (id) {
       case 1 -> decodeVector(section, this::decodeType);
@@ -89,7 +102,13 @@ final class ModuleDecoder {
       case 9 -> decodeVector(section, this::decodeElementSegment);
       case 10 -> decodeVector(section, entry -> module.bodies.add(entry.readSlice()));
       case 11 -> decodeVector(section, this::decodeDataSegment);
-      default -> module.declaredDataCount = section.readIndex(Integer.MAX_VALUE, "data count");
+      default -> {
+        module.declaredDataCount = section.readIndex(Integer.MAX_VALUE, "data count");
+        requireAtMost(
+            module.declaredDataCount,
+            MAX_DECLARED_DATA_COUNT,
+            "data segments with a data count section");
+      }
     }
   }
 
@@ -122,17 +141,18 @@ final class ModuleDecoder {
 
   private void decodeImport(BinaryReader reader) throws InvalidModuleException {
     String name = reader.readName() + "." + reader.readName();
-    HostFunction function = HostFunction.findByImportName(name);
+    ImportedFunction function = ImportedFunction.find(name);
     if (function == null) {
-      String prefix = name.startsWith("wasi") ? "unsupported feature: WASI, " : "";
+      boolean isOtherWasi = name.startsWith("wasi") && !name.startsWith("wasi_snapshot_preview1.");
+      String prefix = isOtherWasi ? "unsupported feature: WASI other than preview 1, " : "";
       throw new InvalidModuleException(prefix + "unknown import " + quoteName(name));
     }
     reader.require(reader.readByte() == 0, "import " + name + " must be a function");
     int typeId = module.readTypeId(reader);
     FunctionType type = module.types.get(typeId);
-    if (!type.equals(function.type)) {
+    if (!type.equals(function.getType())) {
       throw new InvalidModuleException(
-          "import " + name + " has type " + type + ", expected " + function.type);
+          "import " + name + " has type " + type + ", expected " + function.getType());
     }
     module.imports.add(function);
     module.functionTypeIds.add(typeId);
@@ -160,6 +180,9 @@ final class ModuleDecoder {
   private static Limits readLimits(BinaryReader reader, long defaultMaximum)
       throws InvalidModuleException {
     int flags = reader.readByte();
+    if (flags == 8 || flags == 9) {
+      throw reader.createUnsupportedError("custom page sizes");
+    }
     reader.require(flags < 8, "malformed limits flags");
     if (flags > 1) {
       throw reader.createUnsupportedError(flags < 4 ? "threads (shared memory)" : "memory64");
@@ -192,6 +215,7 @@ final class ModuleDecoder {
         module.exportsMemory |= name.equals("memory");
       }
       case 3 -> reader.readIndex(module.globals.size(), "global");
+      case 4 -> throw reader.createUnsupportedError("exception handling");
       default -> throw reader.createError("malformed export kind");
     }
   }
@@ -259,7 +283,6 @@ final class ModuleDecoder {
     return Integer.toUnsignedLong((int) readConstantExpression(reader, ValueType.I32));
   }
 
-  /** {@code global.get} is absent: it may only name imported globals, and none can be imported. */
   private long readConstantExpression(BinaryReader reader, ValueType expected)
       throws InvalidModuleException {
     int opcode = reader.readByte();
@@ -267,10 +290,16 @@ final class ModuleDecoder {
         switch (opcode) {
           case 0x41, 0x42, 0x43, 0x44, 0xD0 -> Constant.read(opcode, reader);
           case 0xD2 -> new Constant(ValueType.FUNCREF, declareFunction(reader));
+          case 0x23 -> throw reader.createUnsupportedError("global.get in a constant expression");
+          case 0xFB -> throw reader.createUnsupportedError("garbage collection");
+          case 0xFD -> throw reader.createUnsupportedError("SIMD");
           default -> throw reader.createError("constant expression required");
         };
+    if (reader.peekByte() != 0x0B) {
+      throw reader.createUnsupportedError("extended constant expressions");
+    }
     reader.require(constant.type() == expected, "type mismatch in a constant expression");
-    reader.require(reader.readByte() == 0x0B, "a constant expression must be one instruction");
+    reader.readByte();
     return constant.bits();
   }
 

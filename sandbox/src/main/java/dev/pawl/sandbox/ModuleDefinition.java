@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The validated sections of a module, filled in by {@link ModuleDecoder} on the loading thread. */
 final class ModuleDefinition {
@@ -27,12 +28,14 @@ final class ModuleDefinition {
   /** The type id of each function, imports first. */
   final List<Integer> functionTypeIds = new ArrayList<>();
 
-  final List<HostFunction> imports = new ArrayList<>();
+  final List<ImportedFunction> imports = new ArrayList<>();
   final List<BinaryReader> bodies = new ArrayList<>();
   final List<Table> tables = new ArrayList<>();
   final List<Global> globals = new ArrayList<>();
   final List<DataSegment> dataSegments = new ArrayList<>();
   final Map<String, Integer> exportedFunctions = new HashMap<>();
+
+  final List<WarmUpMessage> warmUpMessages = new ArrayList<>();
 
   /** The functions that {@code ref.func} may name. */
   final BitSet declaredFunctions = new BitSet();
@@ -42,6 +45,7 @@ final class ModuleDefinition {
   int maxPages;
   int startFunction = ABSENT;
   int declaredDataCount = ABSENT;
+  @Nullable BinaryReader nameSection;
   boolean exportsMemory;
   boolean usesReferenceValues;
 
@@ -81,6 +85,7 @@ final class ModuleDefinition {
           case 0x70 -> ValueType.FUNCREF;
           case 0x6F -> ValueType.EXTERNREF;
           case 0x7B -> throw reader.createUnsupportedError("SIMD");
+          case 0x69 -> throw reader.createUnsupportedError("exception handling");
           case 0x63, 0x64, 0x6A, 0x6B, 0x6C, 0x6D, 0x6E ->
               throw reader.createUnsupportedError("garbage collection types");
           default -> throw reader.createError("malformed value type");
@@ -93,6 +98,9 @@ final class ModuleDefinition {
     return switch (reader.readByte()) {
       case 0x70 -> ValueType.FUNCREF;
       case 0x6F -> ValueType.EXTERNREF;
+      case 0x40, 0x63, 0x64, 0x6A, 0x6B, 0x6C, 0x6D, 0x6E ->
+          throw reader.createUnsupportedError("garbage collection and typed references");
+      case 0x69 -> throw reader.createUnsupportedError("exception handling");
       default -> throw reader.createError("malformed reference type");
     };
   }

@@ -6,10 +6,12 @@ import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a module's initialization code and captures the resulting image, on the loading thread. */
 final class ModuleInitializer {
-  /** Shared by the start function and the initializer export. */
+  /** Shared by the start function, the initializer export and the warm-up messages. */
   static final long FUEL_LIMIT = 1_000_000_000;
 
   /**
@@ -19,33 +21,53 @@ final class ModuleInitializer {
   private static final List<String> EXPORT_NAMES =
       List.of("_initialize", "_start", "__wasm_call_ctors");
 
-  private ModuleInitializer() {}
+  private final CompiledModule module;
+  private final Interpreter interpreter;
+  private long remainingFuel = FUEL_LIMIT;
+
+  private ModuleInitializer(CompiledModule module, Arena arena) {
+    this.module = module;
+    interpreter = new Interpreter(arena);
+    interpreter.reset(module);
+  }
 
   /** Returns {@code module} with the memory and globals that its initialization code leaves. */
   static CompiledModule initialize(
       ModuleDefinition definition, CompiledModule module, ExecutionLevel level)
       throws InvalidModuleException {
     Map<String, Integer> functionsByName = selectFunctions(definition, level);
-    if (functionsByName.isEmpty()) {
+    List<WarmUpMessage> messages =
+        level == ExecutionLevel.START_FUNCTION ? List.of() : definition.warmUpMessages;
+    if (functionsByName.isEmpty() && messages.isEmpty()) {
       return module;
     }
     try (Arena arena = Arena.ofConfined()) {
-      Interpreter interpreter = new Interpreter(arena);
-      interpreter.reset(module);
-      long remainingFuel = FUEL_LIMIT;
+      ModuleInitializer initializer = new ModuleInitializer(module, arena);
       for (Map.Entry<String, Integer> function : functionsByName.entrySet()) {
-        int entry = module.getFunctionEntry(function.getValue());
-        Trap trap = interpreter.invoke(module, entry, remainingFuel, null);
-        remainingFuel -= interpreter.getFuelUsed();
-        if (trap != null) {
-          String reason =
-              remainingFuel > 0
-                  ? trap.getMessage()
-                  : "out of fuel: the limit is " + FUEL_LIMIT + " for initialization";
-          throw new InvalidModuleException(function.getKey() + " trapped: " + reason);
-        }
+        initializer.invoke(function.getKey(), module.getFunctionEntry(function.getValue()), null);
       }
-      return interpreter.captureInitialState(module);
+      InitializationHost host = new InitializationHost();
+      for (int index = 0; index < messages.size(); index++) {
+        host.setMessage(messages.get(index));
+        initializer.invoke("warm-up message " + (index + 1), module.messageEntry(), host);
+      }
+      return initializer.interpreter.captureInitialState(module);
+    }
+  }
+
+  private void invoke(String subject, int entry, @Nullable GuestHost host)
+      throws InvalidModuleException {
+    Trap trap = interpreter.invoke(module, entry, remainingFuel, host);
+    remainingFuel -= interpreter.getFuelUsed();
+    if (trap != null) {
+      String reason =
+          remainingFuel > 0
+              ? trap.getMessage()
+              : "out of fuel: the limit is "
+                  + FUEL_LIMIT
+                  + " for initialization"
+                  + interpreter.describeTrapContext(module);
+      throw new InvalidModuleException(subject + " trapped: " + reason);
     }
   }
 
@@ -59,12 +81,13 @@ final class ModuleInitializer {
     if (level == ExecutionLevel.START_FUNCTION) {
       return functionsByName;
     }
-    for (String name : EXPORT_NAMES) {
+    Stream<String> constructors =
+        EXPORT_NAMES.stream().filter(definition.exportedFunctions::containsKey).limit(1);
+    for (String name : Stream.concat(constructors, Stream.of("on_initialize")).toList()) {
       Integer function = definition.exportedFunctions.get(name);
       if (function != null) {
         definition.checkExportType(name, FunctionType.EMPTY);
         functionsByName.put(name, function);
-        break;
       }
     }
     return functionsByName;

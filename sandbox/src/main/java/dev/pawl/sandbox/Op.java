@@ -182,6 +182,9 @@ final class Op {
   static final int MEMORY_INIT = 126;
   static final int UNREACHABLE = 127;
 
+  // a = the WasiFunction whose ordinal is d, applied to the current function's parameters.
+  static final int CALL_WASI = 128;
+
   private Op() {}
 
   static boolean isCondition(int op) {

@@ -5,8 +5,9 @@ import java.util.List;
 
 /** Loads WebAssembly guests and runs them on a deterministic interpreter. Thread-safe. */
 public final class WasmRuntime implements GuestRuntime {
-  public static final int MAX_MODULE_BYTES = 4 << 20;
+  public static final int MAX_MODULE_BYTES = 6 << 20;
   public static final int MAX_MEMORY_BYTES = 16 << 20;
+  public static final int MAX_WARM_UP_MESSAGE_COUNT = 100;
 
   private static final FunctionType ONE_PARAMETER =
       new FunctionType(List.of(ValueType.I32), List.of());
@@ -16,12 +17,13 @@ public final class WasmRuntime implements GuestRuntime {
       throws InvalidModuleException {
     if (wasm.length > MAX_MODULE_BYTES) {
       throw new InvalidModuleException(
-          "module of " + wasm.length + " bytes exceeds the limit of 4 MiB");
+          "module of " + wasm.length + " bytes exceeds the limit of 6 MiB");
     }
     WorkBudget budget = new WorkBudget(wasm.length);
     ModuleDefinition module = new ModuleDecoder(budget).decode(wasm);
     CompiledModule compiled =
-        ModuleCompiler.compile(module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES, config);
+        ModuleCompiler.compile(
+            module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES, level, config);
     checkAbi(module);
     return ModuleInitializer.initialize(module, compiled, level);
   }

@@ -18,7 +18,8 @@ class BoundaryTest {
         new LoadLimit(128, count -> "(func (param" + " i32".repeat(count) + "))"),
         new LoadLimit(128, count -> "(func (result" + " i32".repeat(count) + ") unreachable)"),
         new LoadLimit(8_063, count -> "(func (local" + " i32".repeat(count) + "))"),
-        new LoadLimit(50_000, count -> "(data (i32.const 0) \"x\")".repeat(count)),
+        new LoadLimit(100_000, count -> "(data (i32.const 0) \"x\")".repeat(count)),
+        new LoadLimit(50_000, count -> "(func (data.drop 0))" + "(data \"x\")".repeat(count)),
         new LoadLimit(10_000, count -> "(global i32 (i32.const 0))".repeat(count)));
   }
 

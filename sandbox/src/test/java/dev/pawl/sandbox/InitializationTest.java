@@ -89,6 +89,51 @@ class InitializationTest {
   }
 
   @Test
+  void onInitializeFollowsTheToolchainsInitializer() throws InvalidModuleException {
+    String fields =
+        """
+        (func (export "on_initialize") (call $append (i32.const 0x62)))
+        (func (export "_start") unreachable)
+        (func (export "_initialize") (call $append (i32.const 0x61)))
+        """;
+
+    assertThat(runTwice(fields, ExecutionLevel.CURRENT)).containsOnly("abm");
+  }
+
+  @Test
+  void warmUpMessagesLeaveTheirMemoryButNoState() throws InvalidModuleException {
+    // Appends the payload and the state's size to memory, and grows the state.
+    String body =
+        """
+        (call $input_read (global.get $length) (i32.const 0) (i32.const 1))
+        (global.set $length (i32.add (global.get $length) (i32.const 1)))
+        (call $append (i32.add (i32.const 0x30) (call $state_size)))
+        (call $state_resize (i32.add (call $state_size) (i32.const 1)))
+        (call $emit (i32.const 0) (global.get $length))
+        """;
+    WasmWriter wasm = new WasmWriter();
+    wasm.writeBytes(Guests.compile(1, APPEND_FUNCTION, body));
+    wasm.writeSection(0, createWarmUpSection("a")).writeSection(0, createWarmUpSection("b"));
+    WasmRuntime runtime = new WasmRuntime();
+    RecordingHost host = new RecordingHost();
+
+    runtime
+        .createExecutor()
+        .run(runtime.load(wasm.toByteArray()), Callback.MESSAGE, 0, 10_000, host);
+
+    assertThat(host.outputs).containsExactly("a0b1p0".getBytes(UTF_8));
+    byte[] withEmptyPayload = wasm.writeSection(0, createWarmUpSection("")).toByteArray();
+    assertThatThrownBy(() -> runtime.load(withEmptyPayload))
+        .hasMessageStartingWith("warm-up message 3 trapped: input_read");
+  }
+
+  private static WasmWriter createWarmUpSection(String payload) {
+    WasmWriter section = new WasmWriter().writeName(WarmUpMessage.SECTION_NAME).writeName("key");
+    section.writeBytes(payload.getBytes(UTF_8));
+    return section;
+  }
+
+  @Test
   void configurationIsReadableDuringInitializationAndInCallbacks() throws InvalidModuleException {
     String fields =
         "(func (export \"_initialize\") (call $config_read (i32.const 0) (i32.const 1) (i32.const 2)))";
@@ -114,13 +159,13 @@ class InitializationTest {
       names = {"ABORT", "ASSEMBLYSCRIPT_ABORT", "CONFIG_SIZE", "CONFIG_READ"})
   void refusesHostCalls(HostFunction function) {
     StringBuilder body = new StringBuilder();
-    function.type.parameters().forEach(type -> body.append(type).append(".const 0 "));
-    body.append(function.importName.replace("pawl.", "call $")).append(" return");
+    function.getType().parameters().forEach(type -> body.append(type).append(".const 0 "));
+    body.append(function.getImportName().replace("pawl.", "call $")).append(" return");
     assertThatThrownBy(() -> Guests.load(1, "(func (export \"_initialize\") " + body + ")", ""))
         .isInstanceOf(InvalidModuleException.class)
         .hasMessage(
             "_initialize trapped: %s can only be called from a callback, not during initialization",
-            function.importName);
+            function.getImportName());
   }
 
   @ParameterizedTest

@@ -48,7 +48,8 @@ class LoadingTest {
       delimiter = '|',
       textBlock =
           """
-          (import "wasi_snapshot_preview1" "fd_write" (func)) | WASI, unknown import wasi_snapshot_preview1.fd_write
+          (import "wasi_unstable" "fd_write" (func))          | WASI other than preview 1, unknown import wasi_unstable.fd_write
+          (import "wasi_snapshot_preview1" "fd_write" (func)) | expected [i32, i32, i32, i32] -> [i32]
           (import "pawl" "open" (func))                       | unknown import pawl.open
           (import "env" "memory" (memory 1))                  | unknown import env.memory
           (import "pawl" "emit" (func (param i32)))           | has type [i32] -> [], expected [i32, i32] -> []
@@ -72,6 +73,11 @@ class LoadingTest {
     assertRefused(HexFormat.of().parseHex(HEADER + "050401030101"), "threads");
     assertRefused(HexFormat.of().parseHex(HEADER + "0503010401"), "memory64");
     assertRefused(createModule(1, "00fe03000b"), "threads");
+    assertRefused(
+        HexFormat.of().parseHex(HEADER + "0609017f00410141026a0b"),
+        "extended constant expressions");
+    assertRefused(HexFormat.of().parseHex(HEADER + "050401080100"), "custom page sizes");
+    assertRefused(createModule(1, "00fc130b"), "wide arithmetic");
     assertRefused(createModule(1, "0012000b"), "tail calls");
     assertRefused(createModule(1, "0006400b0b"), "exception handling");
   }
@@ -79,7 +85,7 @@ class LoadingTest {
   @Test
   void refusesOtherFilesAndOversizedModules() {
     assertRefused(new byte[0], "not a WebAssembly binary");
-    assertRefused(new byte[WasmRuntime.MAX_MODULE_BYTES + 1], "exceeds the limit of 4 MiB");
+    assertRefused(new byte[WasmRuntime.MAX_MODULE_BYTES + 1], "exceeds the limit of 6 MiB");
   }
 
   @Test

@@ -111,7 +111,8 @@ class SpecSuiteTest {
     CompiledModule module =
         ModuleInitializer.initialize(
             definition,
-            ModuleCompiler.compile(definition, budget, PAGE_LIMIT, new byte[0]),
+            ModuleCompiler.compile(
+                definition, budget, PAGE_LIMIT, ExecutionLevel.START_FUNCTION, new byte[0]),
             ExecutionLevel.START_FUNCTION);
     Interpreter runner = new Interpreter(Arena.ofAuto());
     runner.reset(module);

@@ -1,6 +1,7 @@
 package dev.pawl.sandbox;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Writes the binary format, for guests that are too large to translate from text. */
@@ -34,6 +35,12 @@ final class WasmWriter extends ByteArrayOutputStream {
       case F64 -> writeLittleEndian(bits, Double.BYTES);
       default -> writeNumber(bits);
     };
+  }
+
+  WasmWriter writeName(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    writeNumber(bytes.length).writeBytes(bytes);
+    return this;
   }
 
   WasmWriter writeAll(WasmWriter contents) {

@@ -182,7 +182,12 @@ final class Api {
                 .allowRepeat(),
             Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
             Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
-            Route.of("PUT", MODULE, bindAdmin(CatalogEndpoints::deployModule), "reset_state")
+            Route.of(
+                    "PUT",
+                    MODULE,
+                    bindAdmin(CatalogEndpoints::deployModule),
+                    "reset_state",
+                    "warm_up")
                 .withInputs(BODY)
                 .allowRepeatIf(
                     exchange -> !"true".equals(exchange.findQueryParameter("reset_state"))),

@@ -1,6 +1,9 @@
 package dev.pawl.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.client.Admin;
+import dev.pawl.client.WarmUp;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.Tenant;
@@ -112,9 +115,13 @@ final class CatalogEndpoints {
   static FullHttpResponse deployModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     boolean resetsState = exchange.getBooleanParameter("reset_state", false);
+    String warmUpPayload = exchange.findQueryParameter("warm_up");
+    byte[] wasm = exchange.readBody();
+    if (warmUpPayload != null) {
+      wasm = WarmUp.appendMessage(wasm, "warm-up", warmUpPayload.getBytes(UTF_8));
+    }
     return describeDeployment(
-        admin.deployVersion(
-            path.tenant(), path.stream(), path.module(), exchange.readBody(), resetsState));
+        admin.deployVersion(path.tenant(), path.stream(), path.module(), wasm, resetsState));
   }
 
   static FullHttpResponse setModuleConfig(Exchange exchange, Admin admin) throws IOException {

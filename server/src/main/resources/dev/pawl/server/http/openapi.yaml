@@ -390,6 +390,7 @@ paths:
       summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
+        - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
       requestBody:
         required: true
         content:

@@ -48,6 +48,21 @@ class HttpApiTest extends HttpTestBase {
   }
 
   @Test
+  void deployRunsItsWarmUpMessage() throws Exception {
+    Caller caller = createTenant("warm");
+    // Every byte of this binary is ASCII.
+    String wasm =
+        new String(
+            WatCompiler.compile(
+                "(module (memory (export \"memory\") 1) (func (export \"on_message\") unreachable))"),
+            UTF_8);
+
+    assertThat(caller.call("PUT", "/modules/other?warm_up=x", wasm).body())
+        .contains("warm-up message 1 trapped");
+    caller.callSuccessfully("PUT", "/modules/other", wasm);
+  }
+
+  @Test
   void configurationIsSetReadAndEmptied() throws Exception {
     Caller caller = createTenant("configs");
 

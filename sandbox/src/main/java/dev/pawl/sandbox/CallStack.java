@@ -1,0 +1,39 @@
+package dev.pawl.sandbox;
+
+import java.util.Arrays;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the functions that were running when a guest trapped. */
+final class CallStack {
+  private static final int MAX_FRAME_COUNT = 16;
+
+  private CallStack() {}
+
+  /**
+   * Lists the functions, innermost first, or returns null if that would tell nothing.
+   *
+   * @param callPcs the call instruction of each of the {@code callDepth} callers, outermost first
+   */
+  static @Nullable String describe(
+      CompiledModule module, FunctionNames names, int pc, int[] callPcs, int callDepth) {
+    if (callDepth == 0) {
+      return names.find(findFunction(module, pc));
+    }
+    StringJoiner frames = new StringJoiner(" < ");
+    for (int index = 0; index < Math.min(callDepth + 1, MAX_FRAME_COUNT); index++) {
+      int function = findFunction(module, index == 0 ? pc : callPcs[callDepth - index]);
+      String name = names.find(function);
+      frames.add(name == null ? "function " + function : name);
+    }
+    if (callDepth >= MAX_FRAME_COUNT) {
+      frames.add(callDepth + 1 - MAX_FRAME_COUNT + " more");
+    }
+    return frames.toString();
+  }
+
+  private static int findFunction(CompiledModule module, int pc) {
+    int index = Arrays.binarySearch(module.code(), 0, module.functionTypeIds().length, pc);
+    return index >= 0 ? index : Math.max(-index - 2, 0);
+  }
+}

@@ -1,0 +1,43 @@
+// Replaces the example in bin/test-sdks. Its initializer takes more fuel than a callback has.
+package main
+
+import (
+	"encoding/binary"
+	randv1 "math/rand"
+	"math/rand/v2"
+	"pawl"
+	"time"
+)
+
+var (
+	config    []byte
+	stepCount int
+)
+
+func init() {
+	pawl.Initialize(func() {
+		config = pawl.ReadConfig()
+		for range 3_000_000 {
+			stepCount++
+		}
+	})
+}
+
+//go:wasmexport on_message
+func checkRuntime() {
+	if stepCount != 3_000_000 || time.Now().UnixMilli() != pawl.NowMillis() {
+		panic("the step count or the time is wrong")
+	}
+	// The state holds the previous callback's random values.
+	values := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
+	values = binary.LittleEndian.AppendUint64(values, randv1.Uint64())
+	if previous := string(pawl.ReadState()); previous != "" &&
+		(previous[:8] == string(values[:8]) || previous[8:] == string(values[8:])) {
+		panic("a random value was repeated")
+	}
+	pawl.WriteState(values)
+	pawl.Emit(config)
+	pawl.Send("sink", "total", []byte("sent"))
+}
+
+func main() {}
