@@ -31,3 +31,22 @@ Reading only as many lagging partitions as the buffer holds was reverted: five u
 - A frame that stalls keeps its charge until its connection closes, so 16 tenants that each stall 8 MiB pause every client of a 2 GiB node. It needs a timeout on a lack of progress.
 - A deploy of a binary that is already loaded is charged again, and so can be refused at the share.
 - The cost of the pools' locks at millions of messages per second is not measured.
+
+## The soak
+
+`pawl verify soak` with 100 tenants ended two of three 1 GiB nodes within 40 s, although each abuse passed its own test. Heap dumps gave the causes.
+
+| Live bytes of a 682 MiB heap | Cause | Change |
+|---|---|---|
+| 345 MiB of outputs | The queues' budget only requested a flush, and stopped counting bytes when the flush began. Nothing waited for it | Leaders and followers wait while unflushed and flushing bytes exceed twice the budget |
+| 64 MiB of frames, in a pool of 42 | A closed connection's timer kept its partial frame | The frame is dropped at the close |
+| An exit with 560 MiB live | Each 8 MiB frame took a 16 MiB region | 4 MiB regions below a heap of 2 GiB |
+| 26 MiB of run indexes, growing | One 1,000-byte key for each 8 KiB block | A block has at least 128 times its last key's length |
+| In a second run, 147 MiB of modules beside 129 of instances | Each limit was kept, but their sum was too large | Both are smaller on a small heap |
+| The rest | Queues, windows and the entry cache had fixed sizes | They follow the heap, and the instances' default leaves 256 MiB |
+
+The limits still add up to more than a small heap. A tenant's first charge only has to fit, and executions hold up to 64 MiB each, so the soak is evidence and not a proof.
+Waiting for a flush is not fair: it delays every tenant of the partition.
+
+A conversion that a read started could also grow states and outputs past the quotas. Returning the unconverted instance instead failed `P3_ATOMIC_REPLACEMENT` in 7 of 100 seeds,
+since a read after a deploy showed the old version. So such a request is refused, and the simulator's clients repeat it.

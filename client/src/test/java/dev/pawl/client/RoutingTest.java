@@ -69,16 +69,18 @@ class RoutingTest extends FakeClusterTestBase {
 
   @Test
   void backsOffWhileThereIsNoLeader() {
-    cluster.setLeader(0);
     try (Producer producer =
         client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(1)))) {
       EphemeralSource source = producer.createSource(1);
+      // Without an epoch, the source would send no frame at all.
+      assertEnds(source.send(createMessage("key", "a")), SendStatus.APPLIED, null);
+      cluster.setLeader(0);
       for (int index = 0; index < 2000; index++) {
         source.send(Message.of("key", new byte[1000]), (tag, status, failure) -> {}, 0);
       }
     }
 
-    assertThat(cluster.sendFrameCount.get()).isBetween(2, 500);
+    assertThat(cluster.sendFrameCount.get()).isBetween(3, 501);
     assertThat(List.copyOf(cluster.receivedRequests))
         .filteredOn(GetRouting.class::isInstance)
         .hasSizeLessThan(30);

@@ -73,6 +73,9 @@ final class Partition implements StateMachine {
 
   @Override
   public boolean apply(long index, byte[] payload) {
+    if (state.awaitsFlush()) {
+      return false;
+    }
     boolean wasWaiting = isWaitingToApply;
     long previousMillis = state.getTimeMillis();
     isWaitingToApply = !applier.applyEntry(payload);

@@ -54,6 +54,22 @@ class BoundedWorkTest {
     assertThat(flushCount).isEqualTo(1);
   }
 
+  @Test
+  void messagesWaitWhileOutputsAreNotFlushed() {
+    fixture.isFlushEnabled = false;
+    long request;
+    int sentCount = 0;
+    do {
+      request = fixture.submit(1, "k", "zeros 1000000");
+      fixture.runTurns(3);
+      fixture.pauseMillis(100);
+    } while (++sentCount < 100 && fixture.getOutcome(request).equals("APPLIED"));
+    assertThat(sentCount).as("the count of 1 MB outputs, under a limit of twice 16 MiB").isBetween(30, 40);
+
+    fixture.flush();
+    assertThat(fixture.getOutcome(fixture.await(request))).isEqualTo("APPLIED");
+  }
+
   private void createInstances() {
     IntStream.range(0, KEY_COUNT).forEach(index -> fixture.send(1, "k" + index, "append a"));
   }

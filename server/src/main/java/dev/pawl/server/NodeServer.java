@@ -202,7 +202,7 @@ final class NodeServer implements AutoCloseable {
     Resources resources = config.resources();
     ReplicationConfig replication =
         ReplicationConfig.DEFAULT.withMemoryBounds(
-            resources.isSmallFootprint() ? 1 << 20 : ReplicationConfig.DEFAULT.windowBytes(),
+            resources.isSmallHeap() ? 1 << 20 : ReplicationConfig.DEFAULT.windowBytes(),
             resources.getEntryCacheBytes());
     ControlConfig control =
         new ControlConfig(

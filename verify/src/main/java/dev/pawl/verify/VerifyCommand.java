@@ -1,4 +1,5 @@
 package dev.pawl.verify;
+import dev.pawl.verify.soak.SoakCommand;
 
 import dev.pawl.verify.faults.FaultsCommand;
 import dev.pawl.verify.simulation.SimulateCommand;
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "verify",
     description = "Check the guarantees under faults.",
-    subcommands = {SimulateCommand.class, FaultsCommand.class})
+    subcommands = {SimulateCommand.class, FaultsCommand.class, SoakCommand.class})
 public final class VerifyCommand {}

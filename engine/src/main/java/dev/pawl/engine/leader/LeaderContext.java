@@ -21,7 +21,7 @@ record LeaderContext(
     return isCatalogCurrent()
         && replica.hasCapacity()
         && log.hasTrustedTime()
-        && !loop.budget().isExhausted();
+        && !loop.budget().isExhausted() && !state.awaitsFlush();
   }
 
   boolean canRunCallbacks(ActiveStream stream) {

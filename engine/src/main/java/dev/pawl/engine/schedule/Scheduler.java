@@ -38,6 +38,7 @@ public final class Scheduler {
 
   private static final int STEPS_PER_QUEUE = 32;
   private static final long MAX_TENANT_QUEUED_BYTES = 16 << 20;
+  private static final long MIN_QUEUED_BYTES = 4 << 20;
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
   /** What a tenant may queue even when others have filled the loop's limit. */
@@ -46,6 +47,7 @@ public final class Scheduler {
   private final Clock clock;
   private final Deque<Tenant> readyTenants = new ArrayDeque<>();
   private final int maxSuspendedCount;
+  private final long maxQueuedBytes;
   private int suspendedCount;
   private long nowNanos;
   private long turn;
@@ -55,7 +57,8 @@ public final class Scheduler {
   private long sharedUntilNanos = Long.MIN_VALUE;
 
   /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
-  public Scheduler(Clock clock, int maxSuspendedCount) {
+  public Scheduler(Clock clock, int maxSuspendedCount, long memoryBudgetBytes) {
+    maxQueuedBytes = Math.clamp(memoryBudgetBytes / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
     this.maxSuspendedCount = maxSuspendedCount;
     this.clock = clock;
     readClock();
@@ -193,7 +196,7 @@ public final class Scheduler {
 
   boolean hasRoom(Tenant tenant) {
     return tenant.queuedBytes
-        < (queuedBytes < MAX_QUEUED_BYTES ? MAX_TENANT_QUEUED_BYTES : RESERVED_TENANT_BYTES);
+        < (queuedBytes < maxQueuedBytes ? MAX_TENANT_QUEUED_BYTES : RESERVED_TENANT_BYTES);
   }
 
   void addQueuedBytes(Tenant tenant, long bytes) {

@@ -264,6 +264,11 @@ public final class PartitionState {
     return instances;
   }
 
+  /** Returns whether outputs, dead letters and timers must be stored before more are added. */
+  public boolean awaitsFlush() {
+    return queues.awaitsFlush();
+  }
+
   public VersionCounts getVersionCounts() {
     return versionCounts;
   }

@@ -2,7 +2,8 @@ package dev.pawl.engine.state;
 
 /**
  * The bytes that the unflushed changes of one event loop's stored queues may take. A partition can
- * always use an equal share of the limit, so all together hold about twice the limit at most.
+ * always use an equal share of the limit, and waits for its flush once all together
+ * hold twice the limit.
  */
 public final class QueueBudget {
   private static final long MIN_LIMIT_BYTES = 4 << 20;
@@ -12,6 +13,7 @@ public final class QueueBudget {
 
   private final long limitBytes;
   private long usedBytes;
+  private long flushingBytes;
   private int partitionCount;
 
   /** The limit is a quarter of {@code instanceBudgetBytes}, and in addition to it. */
@@ -25,6 +27,15 @@ public final class QueueBudget {
 
   void addBytes(long bytes) {
     usedBytes += bytes;
+  }
+
+  void addFlushingBytes(long bytes) {
+    flushingBytes += bytes;
+  }
+
+  /** Returns whether a partition whose queues hold {@code heldBytes} must add no more. */
+  boolean isExhaustedBy(long heldBytes) {
+    return usedBytes + flushingBytes > 2 * limitBytes && heldBytes * partitionCount > limitBytes;
   }
 
   /** Returns whether a partition whose queues hold {@code unflushedBytes} must flush. */

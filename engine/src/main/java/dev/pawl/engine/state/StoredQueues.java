@@ -16,6 +16,7 @@ final class StoredQueues implements RowKind {
   private List<StoredQueue<?>> changedQueues = new ArrayList<>();
   private List<StoredQueue<?>> flushingQueues = List.of();
   private long unflushedBytes;
+  private long flushingBytes;
 
   StoredQueues(Replica replica, QueueBudget budget) {
     this.replica = replica;
@@ -43,6 +44,15 @@ final class StoredQueues implements RowKind {
     }
   }
 
+  /** Returns whether flushes have fallen behind. If so, one is running or has been requested. */
+  boolean awaitsFlush() {
+    boolean isExhausted = budget.isExhaustedBy(unflushedBytes + flushingBytes);
+    if (isExhausted && flushingBytes == 0) {
+      replica.requestFlush();
+    }
+    return isExhausted;
+  }
+
   /** Entries that are loaded get removed, so over the budget a load waits for the next flush. */
   void runWhenMemoryIsFree(Runnable load) {
     if (budget.isExceededBy(unflushedBytes)) {
@@ -61,6 +71,8 @@ final class StoredQueues implements RowKind {
     changedQueues = new ArrayList<>();
     flushingQueues.forEach(queue -> queue.collectChanges(batch));
     budget.addBytes(-unflushedBytes);
+    budget.addFlushingBytes(unflushedBytes);
+    flushingBytes += unflushedBytes;
     unflushedBytes = 0;
   }
 
@@ -68,6 +80,8 @@ final class StoredQueues implements RowKind {
   public void onChangesStored() {
     flushingQueues.forEach(StoredQueue::onChangesStored);
     flushingQueues = List.of();
+    budget.addFlushingBytes(-flushingBytes);
+    flushingBytes = 0;
     List<Runnable> loads = List.copyOf(deferredLoads);
     deferredLoads.clear();
     loads.forEach(Runnable::run);
@@ -76,6 +90,7 @@ final class StoredQueues implements RowKind {
   /** Returns this partition's bytes and share to the budget. */
   void close() {
     budget.addBytes(-unflushedBytes);
+    budget.addFlushingBytes(-flushingBytes);
     budget.addPartitions(-1);
   }
 }

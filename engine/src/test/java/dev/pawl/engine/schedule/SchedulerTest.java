@@ -19,7 +19,7 @@ class SchedulerTest implements Clock {
   private static final int SLICES_PER_CALLBACK = 16;
   private static final int TURN_COUNT = 10_000;
 
-  private final Scheduler scheduler = new Scheduler(this, 4);
+  private final Scheduler scheduler = new Scheduler(this, 4, 1 << 30);
   private long nowNanos;
 
   @ParameterizedTest

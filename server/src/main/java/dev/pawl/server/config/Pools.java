@@ -49,7 +49,7 @@ public record Pools(
         new Pool("call_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("catalog_calls", MAX_CATALOG_CALLS),
         new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
-        new Pool("module_bytes", heapBytes / 4),
+        new Pool("module_bytes", Math.max(heapBytes / 4 - 128 * Resources.MIB, heapBytes / 8)),
         // A tenant with its share of streams has requests left for sends and commits.
         new Pool("http_requests", Math.max(streamCount * 3 / 2, MIN_HTTP_REQUESTS)),
         new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),

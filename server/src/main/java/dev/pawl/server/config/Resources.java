@@ -39,6 +39,11 @@ public record Resources(
   private static final int MAX_DEFAULT_PARTITION_LOOP_COUNT = 16;
   private static final int DEFAULT_HISTORY_HOURS = 24;
   private static final long SMALL_FOOTPRINT_BYTES = 1024 * MIB;
+
+  /** What the default for instances leaves to buffers whose size does not follow the heap's. */
+  private static final long FIXED_OVERHEAD_BYTES = 256 * MIB;
+
+  private static final long SMALL_HEAP_BYTES = 2048 * MIB;
   private static final long MAX_YOUNG_GENERATION_MIB = 1024;
 
   /**
@@ -74,7 +79,7 @@ public record Resources(
         findBytes(settings, "memory-mib", MIN_MEMORY_MIB)
             .orElse(Math.max(getMachineMemoryBytes() * 3 / 4, MIN_MEMORY_MIB * MIB));
     long heapBytes = getHeapBytes(memoryBytes);
-    long instanceMemoryBytes = findBytes(settings, "instance-memory-mib", 1).orElse(heapBytes / 2);
+    long instanceMemoryBytes = findBytes(settings, "instance-memory-mib", 1).orElse(Math.max(heapBytes / 2 - FIXED_OVERHEAD_BYTES, heapBytes / 8));
     if (instanceMemoryBytes > heapBytes * 3 / 4) {
       throw settings.createError(
           "instance-memory-mib %d exceeds %d, the most that memory-mib %d allows"
@@ -108,7 +113,12 @@ public record Resources(
    * instead would burden a disk whose slowness is the usual cause of the lag.
    */
   public long getEntryCacheBytes() {
-    return getHeapBytes(memoryBytes) / (isSmallFootprint() ? 32 : 8) / loopCount;
+    return getHeapBytes(memoryBytes) / (isSmallHeap() ? 32 : 8) / loopCount;
+  }
+
+  /** Returns whether replication's windows and cache must be smaller than their defaults. */
+  public boolean isSmallHeap() {
+    return getHeapBytes(memoryBytes) < SMALL_HEAP_BYTES;
   }
 
   /** Returns whether the node trades speed for size, so that many fit on one machine. */
@@ -138,9 +148,10 @@ public record Resources(
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m"));
     } else {
       // Regions are large enough that a full peer frame is not a humongous allocation.
-      options.addAll(
-          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:G1HeapRegionSize=16m"));
+      // A small heap would lose too much to partly filled ones.
       long heapMib = getHeapBytes(memoryBytes) / MIB;
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+      options.add("-XX:G1HeapRegionSize=" + (isSmallHeap() ? "4m" : "16m"));
       options.add("-Xms" + heapMib + "m");
       options.add("-XX:+" + HeapManager.REQUIRED_FLAG);
       // G1 would leave 5% of the whole heap uncollected, however little of it is in use.

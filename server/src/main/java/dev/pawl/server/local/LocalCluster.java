@@ -170,6 +170,15 @@ public final class LocalCluster implements AutoCloseable {
     return getConfig(nodeId).dataDirectory();
   }
 
+  /** Copies the nodes' logs to a new temporary directory, which outlives the cluster. */
+  public Path copyLogs() throws IOException {
+    Path logDirectory = Files.createTempDirectory("pawl-logs-");
+    for (int nodeId : getNodeIds()) {
+      Files.copy(getLogFile(nodeId), logDirectory.resolve("node-" + nodeId + ".log"));
+    }
+    return logDirectory;
+  }
+
   public Path getLogFile(int nodeId) {
     return getNode(nodeId).getLogFile();
   }

@@ -119,6 +119,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     handshakeTimeout.cancel(false);
     unreadInput.forEach(ByteBuf::release);
     unreadInput.clear();
+    reader.discardPartialFrame();
     getListener().onClosed(failure);
   }
 

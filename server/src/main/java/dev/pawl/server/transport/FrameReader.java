@@ -71,6 +71,11 @@ final class FrameReader {
     return current;
   }
 
+  /** A timer may refer to a closed connection, whose frame is no longer charged to any pool. */
+  void discardPartialFrame() {
+    frame = null;
+  }
+
   /** Returns the loop index of the peer frame that {@link #read} has just returned. */
   int getLoopIndex() {
     return Byte.toUnsignedInt(header[LOOP_INDEX_OFFSET]);

@@ -36,7 +36,7 @@ class NodeConfigTest {
     Resources resources = readConfig("core-count = 4\nmemory-mib = 3072").resources();
 
     assertThat(resources.loopCount()).isEqualTo(4);
-    assertThat(resources.instanceMemoryBytes()).isEqualTo(1024 * Resources.MIB);
+    assertThat(resources.instanceMemoryBytes()).isEqualTo(768 * Resources.MIB);
     assertThat(resources.getJvmOptions()).contains("-Xmx2048m");
   }
 

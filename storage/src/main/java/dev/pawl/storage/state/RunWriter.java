@@ -27,6 +27,10 @@ final class RunWriter implements Closeable {
   /** A smaller run is read with one or two requests anyway. */
   private static final int MIN_BYTES_FOR_KEY_BLOCKS = 4 * BLOCK_BYTES;
 
+  /** The index keeps the last key of each block in memory, so a long key gets a larger block. */
+  private static final int BLOCK_BYTES_PER_KEY_BYTE = 128;
+
+
   private final RunFiles files;
   private final long expectedBytes;
   private final RunIndex.Builder index = new RunIndex.Builder();
@@ -71,7 +75,7 @@ final class RunWriter implements Closeable {
   private void appendRow(Row row) throws IOException {
     lastRowStart = pending.getSize();
     row.writeTo(pending);
-    if (pending.getSize() - blockStart >= BLOCK_BYTES) {
+    if (pending.getSize() - blockStart >= Math.max(BLOCK_BYTES, BLOCK_BYTES_PER_KEY_BYTE * row.getKeyLength())) {
       finishBlock();
     }
   }

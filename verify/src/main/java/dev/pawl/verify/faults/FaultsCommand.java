@@ -156,11 +156,7 @@ public final class FaultsCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.startTemporary(clusterSpec)) {
       RunResult result = run.checkCluster(cluster.getClientOptions(), cluster);
       if (result.violationCount() > 0) {
-        Path logDirectory = Files.createTempDirectory("pawl-verify-logs-");
-        for (int nodeId : cluster.getNodeIds()) {
-          Files.copy(cluster.getLogFile(nodeId), logDirectory.resolve("node-" + nodeId + ".log"));
-        }
-        errors.println("the nodes' logs are in " + logDirectory);
+        errors.println("the nodes' logs are in " + cluster.copyLogs());
       }
       return result;
     }

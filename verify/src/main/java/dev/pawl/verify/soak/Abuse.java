@@ -1,0 +1,57 @@
+package dev.pawl.verify.soak;
+
+import dev.pawl.protocol.Limits;
+
+/** A way to use much of a node within the default quotas, and the guest code that it needs. */
+enum Abuse {
+  LARGE_STATES("(call $state_resize (i32.const 65536)) (call $fill) (call $state_write (i32.const 0) (i32.const 0) (i32.const 65536))"),
+  TIMERS(repeat(64, "(call $timer_set (local.get $i) (i64.const 9000000000000))")),
+  EMPTY_OUTPUTS(repeat(256, "(call $emit (i32.const 0) (i32.const 0))")),
+  LARGE_OUTPUTS("(call $emit (i32.const 0) (i32.const " + Limits.MAX_PAYLOAD_BYTES + "))"),
+  LOG_LINES(repeat(32, "(call $log (i32.const 0) (i32.const 512))")),
+  TRAPS("unreachable"),
+  ENDLESS_LOOPS("(loop $again (br $again))"),
+  LARGE_MESSAGES(""),
+  LARGE_MODULES(""),
+  GROWING_UPGRADES("(call $state_resize (i32.const 1))"),
+  EVICTIONS("(call $state_resize (i32.const 1))"),
+  CONSUMERS("(call $emit (i32.const 0) (i32.const 65536))"),
+  OPEN_CALLS(""),
+  STALLED_FRAMES("");
+
+  private final String onMessage;
+
+  Abuse(String onMessage) {
+    this.onMessage = onMessage;
+  }
+
+  /** Returns a module that differs for each {@code version}. */
+  String createWat(int version) {
+    String declarations =
+        switch (this) {
+          case LARGE_MODULES -> "(table 3000000 funcref) (data (i32.const 0) \"" + "x".repeat(1 << 20) + "\")";
+          case GROWING_UPGRADES ->
+              "(func (export \"on_upgrade\") (param i32) (call $state_resize (i32.const 65536)) (call $emit (i32.const 0) (i32.const 65536)))";
+          default -> "";
+        };
+    return """
+        (module
+          (import "pawl" "state_resize" (func $state_resize (param i32)))
+          (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+          (import "pawl" "timer_set" (func $timer_set (param i32 i64)))
+          (import "pawl" "emit" (func $emit (param i32 i32)))
+          (import "pawl" "log" (func $log (param i32 i32)))
+          (memory (export "memory") 17)
+          %s
+          (func $fill (memory.fill (i32.const 0) (i32.const %d) (i32.const 65536)))
+          (func (export "on_timer") (param i32))
+          (func (export "on_message") (local $i i32) %s))
+        """
+        .formatted(declarations, version + 1, onMessage);
+  }
+
+  private static String repeat(int count, String instruction) {
+    return "(loop $next %s (br_if $next (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const %d))))"
+        .formatted(instruction, count);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pawl.verify.soak;
+
+import dev.pawl.server.DurationConverter;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code pawl verify soak}. */
+@Command(
+    name = "soak",
+    description = {
+      "Let many tenants push their limits on three nodes of 1 GiB, beside an honest one.",
+      "It fails if a node exits or exceeds its memory, if a message of the honest tenant is not"
+          + " applied once, or if that tenant's p99 more than doubles."
+    })
+public final class SoakCommand implements Callable<Integer> {
+  private static final double MAX_P99_RATIO = 2;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(names = "--tenants", paramLabel = "N", description = "Hostile tenants (default: 100).")
+  private int tenantCount = 100;
+
+  @Option(names = "--duration", paramLabel = "TIME", converter = DurationConverter.class, description = "How long they run (default: 30m).")
+  private Duration duration = Duration.ofMinutes(30);
+
+  @Option(names = "--seed", paramLabel = "N", description = "Decides what they do (default: random).")
+  private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--directory", paramLabel = "DIR", description = "Where the nodes keep their data. The tenants may fill its volume, so use a small one.", required = true)
+  private Path directory = Path.of("");
+
+  @Override
+  public Integer call() throws Exception {
+    CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
+    if (tenantCount < 1 || duration.toSeconds() < 1 || duration.toHours() >= 24) {
+      throw new ParameterException(commandLine, "--tenants must be positive, and --duration from 1s to below 24h");
+    }
+    PrintWriter out = commandLine.getOut();
+    try (LocalCluster cluster = startCluster(directory)) {
+      SoakRun.Result result = new SoakRun(cluster).run(seed, tenantCount, duration);
+      out.printf(
+          "seed %d: the honest tenant's p99 was %.1f ms, and %.1f ms alone; at most %d MiB resident; refusals %s%n",
+          seed, result.p99Millis(), result.quietP99Millis(), result.peakResidentMib(), result.refusalCounts());
+      result.violations().forEach(violation -> out.println("violation: " + violation));
+      if (!result.violations().isEmpty()) {
+        out.println("the nodes' logs are in " + cluster.copyLogs());
+      }
+      return result.violations().isEmpty() && result.p99Millis() <= MAX_P99_RATIO * result.quietP99Millis() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  static LocalCluster startCluster(Path directory) throws IOException {
+    return LocalCluster.startTemporary(directory, LocalClusterSpec.ofNodes(3).withSetting("memory-mib", Integer.toString(SoakRun.MEMORY_MIB)));
+  }
+}
