@@ -49,4 +49,4 @@ The limits still add up to more than a small heap. A tenant's first charge only 
 Waiting for a flush is not fair: it delays every tenant of the partition.
 
 A conversion that a read started could also grow states and outputs past the quotas. Returning the unconverted instance instead failed `P3_ATOMIC_REPLACEMENT` in 7 of 100 seeds,
-since a read after a deploy showed the old version. So such a request is refused, and the simulator's clients repeat it.
+since a read after a deploy showed the old version. So such a read is refused. A reset or delete goes ahead without the conversion.

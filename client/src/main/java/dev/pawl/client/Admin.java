@@ -311,8 +311,8 @@ public final class Admin {
   }
 
   /**
-   * Resets, deletes or evicts an instance. A reset or delete is always conditional on a generation,
-   * so that a delayed attempt cannot wipe a later lifetime of the instance.
+   * Resets, deletes or evicts an instance. A reset or delete is conditional on a generation, so
+   * that a delayed attempt cannot wipe a later lifetime of the instance.
    *
    * @param ifGeneration the generation that the caller read, or null for the current one
    */
@@ -329,7 +329,7 @@ public final class Admin {
     while (true) {
       Long generation = ifGeneration;
       if (readsGeneration) {
-        generation = call(partition, new GetInstance(streamId, module, key)).generation();
+        generation = findGeneration(partition, new GetInstance(streamId, module, key));
       }
       try {
         call(partition, new ChangeInstance(streamId, module, key, change, generation));
@@ -366,6 +366,18 @@ public final class Admin {
   /** Starts to do {@link #putInstance} for many keys. */
   public InstanceImport startImport(String tenant, String stream, String module) {
     return new InstanceImport(client, findStreamId(tenant, stream), module);
+  }
+
+  /** Returns null if a quota refuses the read, since a deletion is the way back under it. */
+  private @Nullable Long findGeneration(int partition, GetInstance request) {
+    try {
+      return call(partition, request).generation();
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.QUOTA_EXCEEDED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */

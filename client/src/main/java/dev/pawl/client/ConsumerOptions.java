@@ -43,6 +43,11 @@ public record ConsumerOptions(
     return new ConsumerOptions(streamId, subscription, cursor, stopsAtEnd, shard, budget, watcher);
   }
 
+  /** A page that arrives while the consumer holds more than this is read again later. */
+  public ConsumerOptions withBufferBytes(long bufferBytes) {
+    return withBudget((heldBytes, pageBytes) -> heldBytes <= Math.max(bufferBytes, 0));
+  }
+
   public ConsumerOptions withBudget(PageBudget budget) {
     return new ConsumerOptions(streamId, subscription, cursor, stopsAtEnd, shard, budget, watcher);
   }

@@ -6,19 +6,10 @@ package dev.pawl.client;
  */
 public interface PageBudget {
   /** Leaves the consumer's own bound of one page for each partition. */
-  PageBudget UNLIMITED =
-      new PageBudget() {
-        @Override
-        public boolean tryAcquire(long heldBytes, long pageBytes) {
-          return true;
-        }
-
-        @Override
-        public void release(long sizeBytes) {}
-      };
+  PageBudget UNLIMITED = (heldBytes, pageBytes) -> true;
 
   /** Charges a page to a consumer that already holds {@code heldBytes}. It must not block. */
   boolean tryAcquire(long heldBytes, long pageBytes);
 
-  void release(long sizeBytes);
+  default void release(long sizeBytes) {}
 }

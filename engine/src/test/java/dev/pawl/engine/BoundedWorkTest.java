@@ -33,6 +33,8 @@ class BoundedWorkTest {
     }
     assertThat(fixture.getUsage().stateBytes() + fixture.getUsage().backlogBytes())
         .isLessThan(3 * QUOTA_BYTES);
+    fixture.call(new ChangeInstance(1, "m", "k" + (KEY_COUNT - 1), Change.DELETE, null));
+    assertThat(fixture.getUsage().instanceCount()).isEqualTo(KEY_COUNT - 1);
 
     setQuota(kind, 1L << 30);
     assertThat(fixture.send(1, "k" + (KEY_COUNT - 1), "append b")).isEqualTo("APPLIED");
@@ -64,7 +66,9 @@ class BoundedWorkTest {
       fixture.runTurns(3);
       fixture.pauseMillis(100);
     } while (++sentCount < 100 && fixture.getOutcome(request).equals("APPLIED"));
-    assertThat(sentCount).as("the count of 1 MB outputs, under a limit of twice 16 MiB").isBetween(30, 40);
+    assertThat(sentCount)
+        .as("the count of 1 MB outputs, under a limit of twice 16 MiB")
+        .isBetween(30, 40);
 
     fixture.flush();
     assertThat(fixture.getOutcome(fixture.await(request))).isEqualTo("APPLIED");

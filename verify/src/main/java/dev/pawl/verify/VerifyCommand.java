@@ -1,8 +1,8 @@
 package dev.pawl.verify;
-import dev.pawl.verify.soak.SoakCommand;
 
 import dev.pawl.verify.faults.FaultsCommand;
 import dev.pawl.verify.simulation.SimulateCommand;
+import dev.pawl.verify.soak.SoakCommand;
 import picocli.CommandLine.Command;
 
 /** {@code pawl verify}. */

@@ -86,7 +86,7 @@ final class Callbacks {
   }
 
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */
-  Task.Progress prepareRequest(ActiveStream stream, ActiveModule module, Slice key) {
+  Task.Progress prepareRead(ActiveStream stream, ActiveModule module, Slice key) {
     Task.Progress progress = prepare(stream, module, key);
     Failure refusal =
         progress == Task.Progress.DONE ? quotas.checkConversion(stream.tenant()) : null;

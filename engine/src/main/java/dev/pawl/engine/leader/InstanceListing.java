@@ -42,7 +42,7 @@ final class InstanceListing {
 
   /** Reads an instance like a single one, so it is converted first. */
   private Task.Progress addInstance(ActiveStream stream, ActiveModule module, Slice key) {
-    Task.Progress progress = callbacks.prepareRequest(stream, module, key);
+    Task.Progress progress = callbacks.prepareRead(stream, module, key);
     if (progress != Task.Progress.DONE) {
       return progress;
     }

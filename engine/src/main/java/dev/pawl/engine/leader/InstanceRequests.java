@@ -55,6 +55,7 @@ final class InstanceRequests {
         target,
         request.module(),
         request.key(),
+        /* isRead= */ false,
         (stream, module, key, instance) -> {
           if (request.ifGeneration() != null) {
             checkGeneration(request.ifGeneration(), instance);
@@ -80,6 +81,17 @@ final class InstanceRequests {
 
   /** Runs {@code action} in the tenant's turn, or fails the call if there is no such instance. */
   void submit(Call call, ActiveStream target, String moduleName, String keyText, Action action) {
+    submit(call, target, moduleName, keyText, /* isRead= */ true, action);
+  }
+
+  /** A change shows no state, so it also takes an instance whose conversion a quota has paused. */
+  private void submit(
+      Call call,
+      ActiveStream target,
+      String moduleName,
+      String keyText,
+      boolean isRead,
+      Action action) {
     Slice key = encodeKey(target, keyText);
     RequestTask.submit(
         leader,
@@ -87,7 +99,10 @@ final class InstanceRequests {
         target,
         stream -> {
           ActiveModule module = stream.getModule(moduleName);
-          Task.Progress progress = callbacks.prepareRequest(stream, module, key);
+          Task.Progress progress =
+              isRead
+                  ? callbacks.prepareRead(stream, module, key)
+                  : callbacks.prepare(stream, module, key);
           if (progress == Task.Progress.DONE) {
             byte[] instance = callbacks.getPrepared(module, key);
             if (!Instances.exists(instance)) {

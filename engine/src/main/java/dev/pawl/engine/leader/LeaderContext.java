@@ -21,7 +21,8 @@ record LeaderContext(
     return isCatalogCurrent()
         && replica.hasCapacity()
         && log.hasTrustedTime()
-        && !loop.budget().isExhausted() && !state.awaitsFlush();
+        && !loop.budget().isExhausted()
+        && !state.awaitsFlush();
   }
 
   boolean canRunCallbacks(ActiveStream stream) {

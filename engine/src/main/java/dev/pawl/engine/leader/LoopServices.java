@@ -29,7 +29,8 @@ public record LoopServices(
       ModuleProvider modules,
       ForwardTransport transport,
       long memoryBudgetBytes) {
-    Scheduler scheduler = new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes), memoryBudgetBytes);
+    Scheduler scheduler =
+        new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes), memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
     StreamDirectory directory = new StreamDirectory(modules, metrics, scheduler);
     return new LoopServices(

@@ -2,8 +2,8 @@ package dev.pawl.engine.state;
 
 /**
  * The bytes that the unflushed changes of one event loop's stored queues may take. A partition can
- * always use an equal share of the limit, and waits for its flush once all together
- * hold twice the limit.
+ * always use an equal share of the limit, and waits for its flush once all together hold twice the
+ * limit.
  */
 public final class QueueBudget {
   private static final long MIN_LIMIT_BYTES = 4 << 20;

@@ -79,7 +79,9 @@ public record Resources(
         findBytes(settings, "memory-mib", MIN_MEMORY_MIB)
             .orElse(Math.max(getMachineMemoryBytes() * 3 / 4, MIN_MEMORY_MIB * MIB));
     long heapBytes = getHeapBytes(memoryBytes);
-    long instanceMemoryBytes = findBytes(settings, "instance-memory-mib", 1).orElse(Math.max(heapBytes / 2 - FIXED_OVERHEAD_BYTES, heapBytes / 8));
+    long instanceMemoryBytes =
+        findBytes(settings, "instance-memory-mib", 1)
+            .orElse(Math.max(heapBytes / 2 - FIXED_OVERHEAD_BYTES, heapBytes / 8));
     if (instanceMemoryBytes > heapBytes * 3 / 4) {
       throw settings.createError(
           "instance-memory-mib %d exceeds %d, the most that memory-mib %d allows"

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
-import dev.pawl.client.PageBudget;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
 import dev.pawl.sandbox.WatCompiler;
@@ -228,16 +227,7 @@ class HttpApiTest extends HttpTestBase {
         OutputConsumer consumer =
             client.createConsumer(
                 ConsumerOptions.of(client.findStream("buffer", "gps").id())
-                    .withBudget(
-                        new PageBudget() {
-                          @Override
-                          public boolean tryAcquire(long heldBytes, long pageBytes) {
-                            return heldBytes == 0;
-                          }
-
-                          @Override
-                          public void release(long sizeBytes) {}
-                        })
+                    .withBufferBytes(0)
                     .withStopAtEnd(true))) {
       while (!consumer.isAtEnd()) {
         // Lets the pages of several partitions arrive between polls.

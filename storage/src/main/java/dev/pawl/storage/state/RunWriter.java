@@ -30,7 +30,6 @@ final class RunWriter implements Closeable {
   /** The index keeps the last key of each block in memory, so a long key gets a larger block. */
   private static final int BLOCK_BYTES_PER_KEY_BYTE = 128;
 
-
   private final RunFiles files;
   private final long expectedBytes;
   private final RunIndex.Builder index = new RunIndex.Builder();

@@ -12,8 +12,6 @@ import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -66,18 +66,10 @@ final class Client {
   /** Ends the run unless the code is retryable or among {@code expectedCodes}. */
   static void requireExpected(Object request, Failure failure, ErrorCode... expectedCodes) {
     Invariant.NO_UNEXPECTED_ERROR.require(
-        RETRYABLE_CODES.contains(failure.code())
-            || isConversionRefusal(failure)
-            || List.of(expectedCodes).contains(failure.code()),
+        RETRYABLE_CODES.contains(failure.code()) || List.of(expectedCodes).contains(failure.code()),
         "%s failed with %s",
         request,
         failure);
-  }
-
-  /** A request for an unconverted instance has no effect while its tenant is at a quota. */
-  private static boolean isConversionRefusal(Failure failure) {
-    return failure.code() == ErrorCode.QUOTA_EXCEEDED
-        && failure.message().endsWith("on_upgrade cannot run");
   }
 
   /** Ends the process: no callback runs any more. */

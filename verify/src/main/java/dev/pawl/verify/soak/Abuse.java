@@ -4,7 +4,8 @@ import dev.pawl.protocol.Limits;
 
 /** A way to use much of a node within the default quotas, and the guest code that it needs. */
 enum Abuse {
-  LARGE_STATES("(call $state_resize (i32.const 65536)) (call $fill) (call $state_write (i32.const 0) (i32.const 0) (i32.const 65536))"),
+  LARGE_STATES(
+      "(call $state_resize (i32.const 65536)) (call $fill) (call $state_write (i32.const 0) (i32.const 0) (i32.const 65536))"),
   TIMERS(repeat(64, "(call $timer_set (local.get $i) (i64.const 9000000000000))")),
   EMPTY_OUTPUTS(repeat(256, "(call $emit (i32.const 0) (i32.const 0))")),
   LARGE_OUTPUTS("(call $emit (i32.const 0) (i32.const " + Limits.MAX_PAYLOAD_BYTES + "))"),
@@ -29,7 +30,8 @@ enum Abuse {
   String createWat(int version) {
     String declarations =
         switch (this) {
-          case LARGE_MODULES -> "(table 3000000 funcref) (data (i32.const 0) \"" + "x".repeat(1 << 20) + "\")";
+          case LARGE_MODULES ->
+              "(table 3000000 funcref) (data (i32.const 0) \"" + "x".repeat(1 << 20) + "\")";
           case GROWING_UPGRADES ->
               "(func (export \"on_upgrade\") (param i32) (call $state_resize (i32.const 65536)) (call $emit (i32.const 0) (i32.const 65536)))";
           default -> "";

@@ -47,7 +47,8 @@ final class HonestTenant {
 
   /** Sends for {@code duration}, waits for every outcome, and returns the p99 in milliseconds. */
   double measureP99Millis(Duration duration) {
-    long[] latenciesNanos = new long[Math.toIntExact(duration.toMillis() * MESSAGES_PER_SECOND / 1_000)];
+    long[] latenciesNanos =
+        new long[Math.toIntExact(duration.toMillis() * MESSAGES_PER_SECOND / 1_000)];
     try (Producer producer = client.createProducer()) {
       EphemeralSource source = producer.createSource(client.findStream(NAME, "events").id());
       long startNanos = System.nanoTime();
@@ -82,7 +83,13 @@ final class HonestTenant {
   /** Returns the sum of the instances' counters. */
   long readAppliedCount() {
     AtomicLong total = new AtomicLong();
-    client.getAdmin().forEachInstance(NAME, "events", "counter", instance -> total.addAndGet(Bytes.getLong(instance.state(), 0)));
+    client
+        .getAdmin()
+        .forEachInstance(
+            NAME,
+            "events",
+            "counter",
+            instance -> total.addAndGet(Bytes.getLong(instance.state(), 0)));
     return total.get();
   }
 }

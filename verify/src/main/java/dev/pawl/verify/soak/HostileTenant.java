@@ -41,16 +41,7 @@ final class HostileTenant {
   private static final int PAUSE_MILLIS = 100;
 
   /** Makes consumers discard what they read, so that this process does not hold it. */
-  private static final PageBudget NO_MEMORY =
-      new PageBudget() {
-        @Override
-        public boolean tryAcquire(long heldBytes, long pageBytes) {
-          return false;
-        }
-
-        @Override
-        public void release(long sizeBytes) {}
-      };
+  private static final PageBudget NO_MEMORY = (_, _) -> false;
 
   private final String tenant;
   private final ClientOptions options;
@@ -58,7 +49,11 @@ final class HostileTenant {
   private final Consumer<ErrorCode> onRefusal;
   private int version;
 
-  HostileTenant(String tenant, ClientOptions options, SplittableRandom random, Consumer<ErrorCode> onRefusal) {
+  HostileTenant(
+      String tenant,
+      ClientOptions options,
+      SplittableRandom random,
+      Consumer<ErrorCode> onRefusal) {
     this.tenant = tenant;
     this.options = options.withTimeout(TIMEOUT);
     this.random = random;
@@ -68,10 +63,12 @@ final class HostileTenant {
   void runUntil(BooleanSupplier isDone) throws InterruptedException, InvalidModuleException {
     while (!isDone.getAsBoolean()) {
       Abuse abuse = Abuse.values()[random.nextInt(Abuse.values().length)];
-      long endNanos = System.nanoTime() + Duration.ofMillis(random.nextInt(MAX_EPISODE_MILLIS)).toNanos();
+      long endNanos =
+          System.nanoTime() + Duration.ofMillis(random.nextInt(MAX_EPISODE_MILLIS)).toNanos();
       boolean removesStream = random.nextInt(4) == 0;
       try (PawlClient client = PawlClient.connect(options)) {
-        Producer producer = client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(TIMEOUT));
+        Producer producer =
+            client.createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(TIMEOUT));
         try {
           deploy(client.getAdmin(), abuse);
           while (System.nanoTime() - endNanos < 0 && !isDone.getAsBoolean()) {
@@ -112,7 +109,10 @@ final class HostileTenant {
       }
       case CONSUMERS -> {
         List<OutputConsumer> consumers =
-            IntStream.range(0, 100).mapToObj(_ -> client.createConsumer(ConsumerOptions.of(streamId).withBudget(NO_MEMORY))).toList();
+            IntStream.range(0, 100)
+                .mapToObj(
+                    _ -> client.createConsumer(ConsumerOptions.of(streamId).withBudget(NO_MEMORY)))
+                .toList();
         try {
           send(producer, streamId, 10, 0);
         } finally {
@@ -120,25 +120,29 @@ final class HostileTenant {
         }
       }
       case OPEN_CALLS ->
-          PawlClient.await(
-              CompletableFuture.allOf(
-                  IntStream.range(0, 2_000)
-                      .mapToObj(_ -> client.call(Frames.CATALOG_GROUP, new ListStreams(tenant)))
-                      .toArray(CompletableFuture<?>[]::new)));
+          IntStream.range(0, 2_000)
+              .mapToObj(_ -> client.call(Frames.CATALOG_GROUP, new ListStreams(tenant)))
+              .toList()
+              .forEach(PawlClient::await);
       case STALLED_FRAMES -> stallFrames();
       default -> send(producer, streamId, 100, 0);
     }
   }
 
   private void deploy(Admin admin, Abuse abuse) throws InvalidModuleException {
-    admin.deployModule(tenant, abuse.name(), MODULE, WatCompiler.compile(abuse.createWat(version++)), false);
+    admin.deployModule(
+        tenant, abuse.name(), MODULE, WatCompiler.compile(abuse.createWat(version++)), false);
   }
 
   /** Sends to new, long keys and returns them, or throws the first refusal. */
   private List<String> send(Producer producer, int streamId, int count, int payloadBytes) {
-    List<String> keys = random.longs(count, 0, Long.MAX_VALUE).mapToObj("%01000d"::formatted).toList();
+    List<String> keys =
+        random.longs(count, 0, Long.MAX_VALUE).mapToObj("%01000d"::formatted).toList();
     byte[] payload = new byte[payloadBytes];
-    for (var result : producer.sendBatch(streamId, keys.stream().map(key -> Message.of(key, payload)).toList()).join()) {
+    for (var result :
+        producer
+            .sendBatch(streamId, keys.stream().map(key -> Message.of(key, payload)).toList())
+            .join()) {
       Failure failure = result.failure();
       if (failure != null) {
         throw failure.toException();
@@ -149,18 +153,28 @@ final class HostileTenant {
 
   /** Announces frames of the largest size, and sends none of their bytes. */
   private void stallFrames() throws IOException, InterruptedException {
-    byte[] hello = Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, options.token()));
+    byte[] hello =
+        Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, options.token()));
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int count = 0; count < 10; count++) {
-        Address address = Address.parse(options.addresses().get(random.nextInt(options.addresses().size())));
+        Address address =
+            Address.parse(options.addresses().get(random.nextInt(options.addresses().size())));
         Socket socket = new Socket(address.host(), address.port());
         sockets.add(socket);
         socket.setSoTimeout((int) TIMEOUT.toMillis());
-        socket.getOutputStream().write(new WireWriter().writeInt(hello.length).writeRaw(hello, 0, hello.length).toByteArray());
+        socket
+            .getOutputStream()
+            .write(
+                new WireWriter()
+                    .writeInt(hello.length)
+                    .writeRaw(hello, 0, hello.length)
+                    .toByteArray());
         DataInputStream input = new DataInputStream(socket.getInputStream());
         input.skipNBytes(Integer.reverseBytes(input.readInt()));
-        socket.getOutputStream().write(new WireWriter().writeInt(Limits.MAX_CLIENT_FRAME_BYTES).toByteArray());
+        socket
+            .getOutputStream()
+            .write(new WireWriter().writeInt(Limits.MAX_CLIENT_FRAME_BYTES).toByteArray());
       }
       Thread.sleep(TIMEOUT.dividedBy(2));
     } finally {

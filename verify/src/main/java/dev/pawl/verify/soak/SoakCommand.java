@@ -5,7 +5,6 @@ import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -36,36 +35,59 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(names = "--tenants", paramLabel = "N", description = "Hostile tenants (default: 100).")
   private int tenantCount = 100;
 
-  @Option(names = "--duration", paramLabel = "TIME", converter = DurationConverter.class, description = "How long they run (default: 30m).")
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "How long they run (default: 30m).")
   private Duration duration = Duration.ofMinutes(30);
 
-  @Option(names = "--seed", paramLabel = "N", description = "Decides what they do (default: random).")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Decides what they do (default: random).")
   private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
-  @Option(names = "--directory", paramLabel = "DIR", description = "Where the nodes keep their data. The tenants may fill its volume, so use a small one.", required = true)
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description =
+          "Where the nodes keep their data. The tenants may fill its volume, so use a small one.",
+      required = true)
   private Path directory = Path.of("");
 
   @Override
   public Integer call() throws Exception {
     CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
     if (tenantCount < 1 || duration.toSeconds() < 1 || duration.toHours() >= 24) {
-      throw new ParameterException(commandLine, "--tenants must be positive, and --duration from 1s to below 24h");
+      throw new ParameterException(
+          commandLine, "--tenants must be positive, and --duration from 1s to below 24h");
     }
     PrintWriter out = commandLine.getOut();
     try (LocalCluster cluster = startCluster(directory)) {
       SoakRun.Result result = new SoakRun(cluster).run(seed, tenantCount, duration);
       out.printf(
           "seed %d: the honest tenant's p99 was %.1f ms, and %.1f ms alone; at most %d MiB resident; refusals %s%n",
-          seed, result.p99Millis(), result.quietP99Millis(), result.peakResidentMib(), result.refusalCounts());
+          seed,
+          result.p99Millis(),
+          result.quietP99Millis(),
+          result.peakResidentMib(),
+          result.refusalCounts());
       result.violations().forEach(violation -> out.println("violation: " + violation));
       if (!result.violations().isEmpty()) {
         out.println("the nodes' logs are in " + cluster.copyLogs());
       }
-      return result.violations().isEmpty() && result.p99Millis() <= MAX_P99_RATIO * result.quietP99Millis() ? ExitCode.OK : ExitCode.SOFTWARE;
+      return result.violations().isEmpty()
+              && result.p99Millis() <= MAX_P99_RATIO * result.quietP99Millis()
+          ? ExitCode.OK
+          : ExitCode.SOFTWARE;
     }
   }
 
   static LocalCluster startCluster(Path directory) throws IOException {
-    return LocalCluster.startTemporary(directory, LocalClusterSpec.ofNodes(3).withSetting("memory-mib", Integer.toString(SoakRun.MEMORY_MIB)));
+    return LocalCluster.startTemporary(
+        directory,
+        LocalClusterSpec.ofNodes(3)
+            .withSetting("memory-mib", Integer.toString(SoakRun.MEMORY_MIB)));
   }
 }

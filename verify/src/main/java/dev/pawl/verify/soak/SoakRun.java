@@ -23,7 +23,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** One soak of a local cluster: a quiet period, the hostile tenants, a restart and their removal. */
+/**
+ * One soak of a local cluster: a quiet period, the hostile tenants, a restart and their removal.
+ */
 final class SoakRun {
   static final int MEMORY_MIB = 1024;
 
@@ -51,15 +53,22 @@ final class SoakRun {
       throws IOException, InterruptedException, ExecutionException, InvalidModuleException {
     double quietP99Millis;
     double p99Millis;
-    try (PawlClient operator = PawlClient.connect(cluster.getClientOptions().withTimeout(Duration.ofMinutes(2)));
-        PawlClient honestClient = PawlClient.connect(createTenant(operator.getAdmin(), HonestTenant.NAME));
+    try (PawlClient operator =
+            PawlClient.connect(cluster.getClientOptions().withTimeout(Duration.ofMinutes(2)));
+        PawlClient honestClient =
+            PawlClient.connect(createTenant(operator.getAdmin(), HonestTenant.NAME));
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       HonestTenant honest = new HonestTenant(honestClient);
       SplittableRandom random = new SplittableRandom(seed);
       List<HostileTenant> hostiles = new ArrayList<>();
       for (int index = 0; index < tenantCount; index++) {
         String name = getHostileName(index);
-        hostiles.add(new HostileTenant(name, createTenant(operator.getAdmin(), name), random.split(), code -> refusalCounts.merge(code, 1L, Long::sum)));
+        hostiles.add(
+            new HostileTenant(
+                name,
+                createTenant(operator.getAdmin(), name),
+                random.split(),
+                code -> refusalCounts.merge(code, 1L, Long::sum)));
       }
       Duration quietTime = Collections.min(List.of(duration.dividedBy(4), MAX_QUIET_TIME));
       honest.measureP99Millis(quietTime); // A warm-up.
@@ -68,10 +77,12 @@ final class SoakRun {
       List<Future<?>> tasks = new ArrayList<>();
       tasks.add(threads.submit(this::sampleMemory));
       for (HostileTenant hostile : hostiles) {
-        tasks.add(threads.submit(() -> {
-          hostile.runUntil(() -> isDone);
-          return hostile;
-        }));
+        tasks.add(
+            threads.submit(
+                () -> {
+                  hostile.runUntil(() -> isDone);
+                  return hostile;
+                }));
       }
       try {
         p99Millis = honest.measureP99Millis(duration);
@@ -84,7 +95,12 @@ final class SoakRun {
       checkNodes();
       checkRecovery(operator.getAdmin(), honest, tenantCount);
     }
-    return new Result(quietP99Millis, p99Millis, peakResidentBytes >> 20, new TreeMap<>(refusalCounts), List.copyOf(violations));
+    return new Result(
+        quietP99Millis,
+        p99Millis,
+        peakResidentBytes >> 20,
+        new TreeMap<>(refusalCounts),
+        List.copyOf(violations));
   }
 
   private static String getHostileName(int index) {
@@ -93,7 +109,9 @@ final class SoakRun {
 
   private ClientOptions createTenant(Admin admin, String name) {
     admin.createTenant(name);
-    return ClientOptions.of(cluster.getClientOptions().addresses(), admin.createToken(name, Principal.Role.ADMIN).secret());
+    return ClientOptions.of(
+        cluster.getClientOptions().addresses(),
+        admin.createToken(name, Principal.Role.ADMIN).secret());
   }
 
   private boolean sampleMemory() throws InterruptedException {
@@ -115,7 +133,9 @@ final class SoakRun {
         .filter(id -> cluster.findProcess(id).isEmpty())
         .forEach(id -> violations.add("node " + id + " has exited"));
     if (peakResidentBytes >> 20 > MEMORY_MIB) {
-      violations.add("a node had %d MiB resident, over its memory-mib of %d".formatted(peakResidentBytes >> 20, MEMORY_MIB));
+      violations.add(
+          "a node had %d MiB resident, over its memory-mib of %d"
+              .formatted(peakResidentBytes >> 20, MEMORY_MIB));
     }
     if (refusalCounts.containsKey(ErrorCode.INTERNAL)) {
       violations.add("a request failed with INTERNAL");
@@ -136,7 +156,9 @@ final class SoakRun {
       }
       long appliedCount = honest.readAppliedCount();
       if (appliedCount != honest.getSentCount()) {
-        violations.add("the honest tenant sent %d messages, but its states count %d".formatted(honest.getSentCount(), appliedCount));
+        violations.add(
+            "the honest tenant sent %d messages, but its states count %d"
+                .formatted(honest.getSentCount(), appliedCount));
       }
     } catch (IOException | PawlException e) {
       violations.add("the cluster did not recover: " + e.getMessage());

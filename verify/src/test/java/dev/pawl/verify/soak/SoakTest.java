@@ -12,7 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SoakTest {
   @Test
   @Timeout(600)
-  void hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage(@TempDir Path directory) throws Exception {
+  void hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage(@TempDir Path directory)
+      throws Exception {
     try (LocalCluster cluster = SoakCommand.startCluster(directory)) {
       SoakRun.Result result = new SoakRun(cluster).run(1, 14, Duration.ofSeconds(16));
 
