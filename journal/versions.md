@@ -64,3 +64,16 @@ Five faults were planted in the planner, and run on seeds 1 to 80.
 | `--force` is ignored | 29 |
 | Idle instances on a withdrawn layout are not counted | 22 |
 | A withdrawn `on_upgrade` still runs | At least 19; the run was stopped when one seed did not end |
+
+## Dropping old versions
+
+A daily deploy of 328 KB reached `module-bytes` on day 205, because any version might still have an idle instance or an `on_upgrade` to run.
+
+| Option | Verdict |
+|---|---|
+| Drop only versions that a later one of the same layout replaces | Not enough: once a module exports `on_upgrade`, every binary starts a layout |
+| Partitions report their versions in every heartbeat | Rejected: 3,000 modules on 240 partitions, for something that happens daily |
+| The catalog's leader asks one partition after another, which converts its idle instances and reports | Chosen |
+
+The background conversion stops before the first kept layout. Otherwise it would run the newest `on_upgrade` on every state, and a rollback would have nothing to return to.
+`VersionRetentionTest` compares each instance's path with and without the dropped versions over 3,000 random histories, also after a later rollback. The simulator's runs are too short to start a collection.

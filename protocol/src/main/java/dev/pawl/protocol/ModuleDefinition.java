@@ -22,7 +22,7 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
    * @param restoredNumber the version that a rollback returned to, or 0 after a deploy
    * @param isForced whether the rollback also takes the states of later layouts, unchanged
    * @param configSha256 of the configuration, or {@link CodeId#NO_CONFIG}
-   * @param expiredCount 0, unless the configuration is no longer retained. The version then cannot
+   * @param expiredCount 0, unless its code or configuration is no longer retained. The version then cannot
    *     run, and stands for this many consecutive versions of its binary.
    */
   public record Version(
@@ -70,6 +70,9 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
 
     /** Returns the hashes of the catalog's binaries that this version needs. */
     public List<String> listBinaryHashes() {
+      if (isExpired()) {
+ return List.of();
+}
       return configBytes == 0 ? List.of(sha256) : List.of(sha256, configSha256);
     }
 
@@ -123,7 +126,7 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
             () ->
                 new PawlException(
                     ErrorCode.NOT_FOUND,
-                    "module %s has no version %d; it retains versions %d to %d, since its state was last reset"
+                    "module %s has no version %d; it retains versions %d to %d"
                         .formatted(
                             name, number, versions.get(0).number(), getCurrentVersion().number())));
   }

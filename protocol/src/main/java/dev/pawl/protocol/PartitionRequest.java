@@ -299,6 +299,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long failedUpgradeCount) {}
 
   /**
+   * Moves a page of idle instances off the versions before {@code firstKept}, for the catalog's
+   * leader. It runs no {@code on_upgrade} from that version on, since a rollback may still undo it.
+   *
+   * @param currentVersion the module's, or else the request fails
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record RetireVersions(int streamId, int moduleId, int currentVersion, int firstKept, byte[] pageToken)
+      implements PartitionRequest<VersionsInUse> {}
+
+  /** The versions that instances are on. {@code nextPageToken} is empty after the last page. */
+  record VersionsInUse(List<Integer> numbers, byte[] nextPageToken) {}
+
+  /**
    * The prepare phase of a catalog change, for operators only: once it is answered, this and every
    * later leader of the partition works with {@link Definitions} of at least {@code revision}.
    */

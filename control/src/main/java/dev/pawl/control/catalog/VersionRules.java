@@ -74,7 +74,7 @@ public final class VersionRules {
     if (target.isExpired()) {
       throw new PawlException(
           ErrorCode.NOT_FOUND,
-          "module %s no longer retains the configuration of version %d; name one of its last %d versions, or the last version of a binary"
+          "module %s no longer retains version %d; name one of its last %d versions"
               .formatted(module.name(), targetNumber, RECENT_VERSION_COUNT));
     }
     if (current.getCodeId().equals(target.getCodeId()) && (current.isForced() || !isForced)) {

@@ -104,6 +104,7 @@ public final class CatalogService {
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
     limiter = new ChangeLimiter(clock);
+    new VersionCollector(writer, clock, timers, peers).start();
   }
 
   /** Serves an authorized request. Only a change has a {@code changeId}. */

@@ -173,7 +173,7 @@ final class ModuleCommands {
     Checks.requireRoom(
         base.versions().size(),
         MAX_VERSIONS_PER_MODULE,
-        "versions since the module's state was reset");
+        "retained versions per module");
     ModuleDefinition module =
         new ModuleDefinition(
             base.id(), base.name(), VersionRules.expireConfigs(append(base.versions(), version)));
@@ -237,9 +237,9 @@ final class ModuleCommands {
   }
 
   /** Counts each distinct pair of a binary, or its image if larger, and a configuration. */
-  private void requireModuleQuota(TenantRow tenant) {
+  static long computeModuleBytes(Catalog catalog, TenantRow tenant) {
     Map<CodeId, Integer> sizesByCode = new HashMap<>();
-    for (StreamRow stream : transaction.getCatalog().getStreams(tenant)) {
+    for (StreamRow stream : catalog.getStreams(tenant)) {
       stream.getVersions().stream()
           .filter(version -> !version.isExpired())
           .forEach(
@@ -249,7 +249,11 @@ final class ModuleCommands {
                       Math.max(version.sizeBytes(), version.imageBytes()) + version.configBytes(),
                       Math::max));
     }
-    long totalBytes = sizesByCode.values().stream().mapToLong(Integer::longValue).sum();
+    return sizesByCode.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  private void requireModuleQuota(TenantRow tenant) {
+    long totalBytes = computeModuleBytes(transaction.getCatalog(), tenant);
     if (totalBytes > tenant.quotas().moduleBytes()) {
       throw new PawlException(
           ErrorCode.QUOTA_EXCEEDED,

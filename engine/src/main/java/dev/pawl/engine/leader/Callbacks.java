@@ -46,6 +46,11 @@ final class Callbacks {
    * omits them if {@link StorageQuotas#checkConversion} fails; no callback may run then.
    */
   Task.Progress prepare(ActiveStream stream, ActiveModule module, Slice key) {
+    return prepareBefore(stream, module, key, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #prepare}, but converts to no layout from {@code layoutLimit} on. */
+  Task.Progress prepareBefore(ActiveStream stream, ActiveModule module, Slice key, int layoutLimit) {
     byte[] instance = instances.find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
@@ -57,9 +62,9 @@ final class Callbacks {
     if (Instances.isEmpty(instance)) {
       // A reset left nothing to convert, and an on_upgrade that reads the state would trap.
       change(RecordType.RESET, stream, module, key, instance);
-      return prepare(stream, module, key);
+      return prepareBefore(stream, module, key, layoutLimit);
     }
-    switch (module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance))) {
+    switch (module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance), layoutLimit)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
       }
@@ -82,7 +87,7 @@ final class Callbacks {
         }
       }
     }
-    return prepare(stream, module, key);
+    return prepareBefore(stream, module, key, layoutLimit);
   }
 
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */

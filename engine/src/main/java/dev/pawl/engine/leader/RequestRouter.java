@@ -1,4 +1,5 @@
 package dev.pawl.engine.leader;
+import dev.pawl.protocol.PartitionRequest.RetireVersions;
 
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
@@ -123,6 +124,8 @@ final class RequestRouter {
               call,
               authorize(call, request.streamId()),
               new InstanceListing(leader, callbacks, call, request)::runStep);
+      case RetireVersions request ->
+          RequestTask.submit(leader, call, authorize(call, request.streamId()), new VersionRetirement(leader, callbacks, call, request)::runStep);
       case ChangeInstance request ->
           instances.changeInstance(call, authorize(call, request.streamId()), request);
       case PutInstances request ->

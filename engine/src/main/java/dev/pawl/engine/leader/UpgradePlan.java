@@ -67,6 +67,12 @@ final class UpgradePlan {
     return stepsByOrigin.computeIfAbsent(new Origin(version, attemptedVersion), this::planStep);
   }
 
+  /** Like {@link #getNextStep(int, int)}, but converts to no layout from {@code layoutLimit} on. */
+  Step getNextStep(int version, int attemptedVersion, int layoutLimit) {
+    Step step = getNextStep(version, attemptedVersion);
+    return step instanceof Convert convert && getLayout(convert.version()) >= layoutLimit ? new Stay() : step;
+  }
+
   /**
    * Returns how many instances on {@code version} the current version cannot take as they are, and
    * has not merely yet to convert.

@@ -1,0 +1,55 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.VersionCounts;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.RetireVersions;
+import dev.pawl.protocol.PartitionRequest.VersionsInUse;
+import dev.pawl.protocol.PawlException;
+import java.util.List;
+
+/** Serves one page of a {@link RetireVersions}. Its token is that of an {@link InstanceScan}. */
+final class VersionRetirement {
+  private static final int FUEL_PER_INSTANCE = 500;
+
+  private final LeaderContext leader;
+  private final Callbacks callbacks;
+  private final Call call;
+  private final RetireVersions request;
+  private final InstanceScan scan;
+
+  VersionRetirement(LeaderContext leader, Callbacks callbacks, Call call, RetireVersions request) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.call = call;
+    this.request = request;
+    scan = new InstanceScan(leader, request.pageToken());
+  }
+
+  Task.Progress runStep(ActiveStream stream) {
+    ActiveModule module = stream.findModule(request.moduleId());
+    if (module == null || module.getCurrentVersion() != request.currentVersion()) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "module " + request.moduleId() + " is not on version " + request.currentVersion());
+    }
+    List<Integer> numbers =
+        leader.state().getVersionCounts().listCounts(module.getId()).stream().map(VersionCounts.Count::getVersion).toList();
+    boolean hasMovableInstance = numbers.stream().anyMatch(number -> canLeave(module, number));
+    if (!hasMovableInstance || scan.isAtEndOfBatch()) {
+      call.replyAfterConfirmation(new VersionsInUse(numbers, hasMovableInstance ? scan.createToken() : Bytes.EMPTY));
+      return Task.Progress.DONE;
+    }
+    return leader.canRunCallbacks() ? scan.runStep(module.getId(), key -> convert(stream, module, key)) : Task.Progress.BLOCKED;
+  }
+
+  private boolean canLeave(ActiveModule module, int version) {
+    return version < request.firstKept()
+        && !(module.getUpgradePlan().getNextStep(version, version, request.firstKept()) instanceof UpgradePlan.Stay);
+  }
+
+  private Task.Progress convert(ActiveStream stream, ActiveModule module, Slice key) {
+    leader.loop().scheduler().chargeFuel(stream.tenant(), FUEL_PER_INSTANCE);
+    return callbacks.prepareBefore(stream, module, key, request.firstKept());
+  }
+}

@@ -1,0 +1,84 @@
+package dev.pawl.engine.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.control.catalog.VersionRetention;
+import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Checks the catalog's choice of versions against the engine's plan, so it needs both modules. */
+class VersionRetentionTest {
+  @Test
+  void droppingVersionsChangesNoInstancesPath() {
+    int droppedCount = 0;
+    for (int seed = 0; seed < 3_000; seed++) {
+      Random random = new Random(seed);
+      ModuleDefinition full = createHistory(random);
+      int lastNumber = full.getCurrentVersion().number();
+      int firstKept = VersionRetention.getFirstKept(full, 0, true);
+      List<Integer> used = random.ints(random.nextInt(3), 1, lastNumber + 1).boxed().toList();
+      ModuleDefinition kept = new ModuleDefinition(1, "m", VersionRetention.dropUnused(full, firstKept, used));
+      droppedCount += lastNumber - kept.versions().size();
+
+      int target = random.nextInt(firstKept, lastNumber + 1);
+      boolean isForced = random.nextBoolean();
+      for (int number : used) {
+        assertThat(tracePath(kept, number)).as("seed %d", seed).isEqualTo(tracePath(full, number));
+        assertThat(tracePath(rollBack(kept, target, isForced), number)).as("seed %d", seed).isEqualTo(tracePath(rollBack(full, target, isForced), number));
+      }
+    }
+    assertThat(droppedCount).isGreaterThan(3_000);
+  }
+
+  /** Lists an instance's steps, each with whether the code that it would run there exists. */
+  private static List<String> tracePath(ModuleDefinition module, int number) {
+    UpgradePlan plan = new UpgradePlan(module);
+    List<String> steps = new ArrayList<>();
+    for (int version = number; ; ) {
+      UpgradePlan.Step step = plan.getNextStep(version, version);
+      version =
+          switch (step) {
+            case UpgradePlan.Adopt adopt -> adopt.version();
+            case UpgradePlan.Convert convert -> convert.version();
+            case UpgradePlan.Stay _ -> version;
+          };
+      steps.add(step + (module.getVersion(version).isExpired() ? " without code" : ""));
+      if (step instanceof UpgradePlan.Stay) {
+        return steps;
+      }
+    }
+  }
+
+  private static ModuleDefinition createHistory(Random random) {
+    double upgradeShare = random.nextDouble();
+    ModuleDefinition module = new ModuleDefinition(1, "m", List.of());
+    for (int count = random.nextInt(9, 40); count > 0; count--) {
+      int number = module.versions().size() + 1;
+      if (number > 2 && random.nextInt(8) == 0) {
+        module = rollBack(module, random.nextInt(Math.max(1, number - 8), number), random.nextBoolean());
+      } else {
+        int binary = random.nextInt(10) == 0 ? random.nextInt(number) : number;
+        VersionRules.Code code = new VersionRules.Code("binary-" + binary, 1, 0, 0, random.nextDouble() < upgradeShare);
+        module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+      }
+    }
+    return module;
+  }
+
+  private static ModuleDefinition rollBack(ModuleDefinition module, int target, boolean isForced) {
+    return VersionRules.createRollback(module, module.getCurrentVersion().number() + 1, target, isForced, 0)
+        .map(version -> append(module, version))
+        .orElse(module);
+  }
+
+  private static ModuleDefinition append(ModuleDefinition module, Version version) {
+    List<Version> versions = new ArrayList<>(module.versions());
+    versions.add(version);
+    return new ModuleDefinition(1, "m", versions);
+  }
+}
