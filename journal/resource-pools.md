@@ -50,3 +50,10 @@ Waiting for a flush is not fair: it delays every tenant of the partition.
 
 A conversion that a read started could also grow states and outputs past the quotas. Returning the unconverted instance instead failed `P3_ATOMIC_REPLACEMENT` in 7 of 100 seeds,
 since a read after a deploy showed the old version. So such a read is refused. A reset or delete goes ahead without the conversion.
+
+Seed 2 then ran for 5 minutes with 100 tenants, on one 12 GiB volume for all three nodes and a machine that other work kept at twice its cores. No node exited, but the soak **failed**:
+
+- The hostile tenants filled the volume, and a full volume refuses every tenant, the honest one too. Refusing the largest tenants one reserve earlier is not built.
+- One node had 1,029 MiB resident.
+- The restart failed with `No space left on device`, because the launcher's own files were on that volume.
+- The honest tenant's p99 was seconds, also in a 40 s run that filled nothing. That machine cannot separate its load from the wait for flushes.
