@@ -203,10 +203,39 @@ final class InstanceCommand {
     }
   }
 
-  @Command(name = "evict", description = "Drops an instance from memory. Its state is kept.")
-  static final class Evict extends ChangeOneInstance {
-    Evict() {
-      super(Change.EVICT, "Evicted");
+  @Command(name = "evict", description = "Drops instances from memory. Their state is kept.")
+  static final class Evict extends ClientCommand {
+    @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
+    private ModuleName name;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "KEY", description = "Put -- before one that starts with -.")
+    private @Nullable String key;
+
+    @Option(names = "--all", description = "Evicts every instance of the module, instead of KEY.")
+    private boolean evictsAll;
+
+    @Option(
+        names = "--if-generation",
+        paramLabel = "N",
+        description = "Fails if the instance was created, reset or converted after generation N.")
+    private @Nullable Long ifGeneration;
+
+    @Override
+    void validateArguments() {
+      if (evictsAll == (key != null) || (evictsAll && ifGeneration != null)) {
+        throw createUsageError("Specify either KEY or --all; only KEY takes --if-generation");
+      }
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      if (key == null) {
+        long count = client.getAdmin().evictInstances(name.tenant(), name.stream(), name.module());
+        printer.printOutcome("Evicted %,d instances of %s.".formatted(count, name), new Row().add("evicted_count", count));
+      } else {
+        client.getAdmin().changeInstance(name.tenant(), name.stream(), name.module(), key, Change.EVICT, ifGeneration);
+        printer.printOutcome("Evicted instance " + key + " of " + name + ".", new Row().add("key", key).add("change", "evict"));
+      }
     }
   }
 

@@ -138,14 +138,11 @@ final class TenantCommand {
     }
   }
 
-  @Command(name = "usage", description = "Shows what each stream of a tenant holds.")
+  @Command(name = "usage", description = "Shows what each stream of a tenant holds, and has used in total.")
   static final class ShowUsage extends OneTenant {
     @Override
     void run(PawlClient client, Printer printer) {
-      for (StreamDefinition stream : client.getAdmin().listStreams(tenant)) {
-        StreamUsage usage = client.getAdmin().getUsage(tenant, stream.name());
-        printer.printRow(Rows.describeUsage(stream.name(), usage));
-      }
+      Rows.describeUsage(client.getAdmin(), tenant).forEach(printer::printRow);
     }
   }
 }

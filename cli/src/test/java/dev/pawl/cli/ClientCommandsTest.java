@@ -1,4 +1,5 @@
 package dev.pawl.cli;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +80,26 @@ class ClientCommandsTest extends ClientCommandsTestBase {
                 .asInt())
         .isEqualTo(1);
     assertThat(getState("bus").replaceAll("[^0-9]", "")).isEqualTo("213");
+  }
+
+  @Test
+  void totalsAreExactAcrossEvictionsARestartAndAStreamsRemoval() throws IOException {
+    sendCsv(0, 500).assertSuccess();
+    String state = getState("bus-1");
+    assertThat(run("instance", "evict", module, "--all", "--json").parseRecord().get("evicted_count").asInt()).isEqualTo(37);
+    assertThat(getState("bus-1")).isEqualTo(state);
+    JsonNode before = run("tenant", "usage", tenant, "--json").parseRecord();
+    cluster.killAll();
+    cluster.startAll();
+    cluster.waitUntilReady();
+    sendCsv(0, 1000).assertSuccess();
+    run("stream", "remove", stream).assertSuccess();
+
+    JsonNode after = run("tenant", "usage", tenant, "--json").parseRecord();
+    assertThat(after.get("stream").isNull()).isTrue();
+    assertThat(before.get("applied_message_count").asInt()).isEqualTo(500);
+    assertThat(after.get("applied_message_count").asInt()).isEqualTo(1000);
+    assertThat(after.get("fuel_used").asLong()).isCloseTo(2 * before.get("fuel_used").asLong(), withinPercentage(5)).isPositive();
   }
 
   @Test

@@ -1,4 +1,6 @@
 package dev.pawl.client;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -380,6 +382,11 @@ public final class Admin {
     }
   }
 
+  /** Evicts every instance of a module, and returns their count. It converts none. */
+  public long evictInstances(String tenant, String stream, String module) {
+    return listings.evictInstances(findStreamId(tenant, stream), module);
+  }
+
   /** Executes an instance's retained history again, and compares it with what was recorded. */
   public Replay replayInstance(String tenant, String stream, String module, String key) {
     int streamId = findStreamId(tenant, stream);
@@ -443,6 +450,16 @@ public final class Admin {
     int streamId = findStreamId(tenant, stream);
     return getUsageByStreamId(streamId)
         .getOrDefault(streamId, new StreamUsage(streamId, 0, 0, 0, 0, 0, 0));
+  }
+
+  /**
+   * Returns the messages and fuel of a tenant since its creation, by stream id, with its removed
+   * streams. They are replicated with the states, so they are exact across any fault.
+   */
+  public Map<Integer, StreamTotals> getTotals(String tenant) {
+    return PawlClient.await(client.callPartitions(new GetTotals(getTenant(tenant).id()))).stream()
+        .flatMap(reply -> reply.streams().stream())
+        .collect(Collectors.toMap(StreamTotals::streamId, totals -> totals, StreamTotals::add));
   }
 
   /** Sums the usage of one stream, or of each of {@link PartitionRequest#ALL_STREAMS}. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * not. The producer's lock guards it.
  */
 final class Ledger {
+  /** Longer than a throttled message waits in its partition. */
+  private static final long MAX_ANSWER_MILLIS = 6_000;
+
   /** The approximate size of a pending message's bookkeeping. */
   private static final int MESSAGE_OVERHEAD_BYTES = 40;
 
@@ -165,6 +168,16 @@ final class Ledger {
     }
   }
 
+  /** An attempt that is in flight at the deadline would turn a quota's refusal into an unknown. */
+  private boolean isLastAttemptPast(Backlog backlog, long nowMillis) {
+    Failure failure = backlog.getLastFailure();
+    long marginMillis = Math.min(MAX_ANSWER_MILLIS, options.deliveryTimeout().toMillis() / 3);
+    return !backlog.isEmpty()
+        && failure != null
+        && failure.code() == ErrorCode.QUOTA_EXCEEDED
+        && backlog.messages.element().deadlineMillis() - nowMillis < marginMillis;
+  }
+
   private static @Nullable Failure findEarlierFailure(DetachedMessage message) {
     if (message.callback() instanceof SequencedSend send) {
       return send.findEarlierFailure();
@@ -195,7 +208,7 @@ final class Ledger {
     for (Iterator<Chain> iterator = backloggedChains.iterator(); iterator.hasNext(); ) {
       Chain chain = iterator.next();
       Backlog backlog = requireNonNull(chain.backlog);
-      if (chain.batchedCount > 0) {
+      if (chain.batchedCount > 0 || isLastAttemptPast(backlog, nowMillis)) {
         continue;
       } else if (!backlog.isEmpty() && backlog.getResendAtMillis() > nowMillis) {
         nextDueMillis = Math.min(nextDueMillis, backlog.getResendAtMillis());

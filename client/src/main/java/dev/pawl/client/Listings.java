@@ -1,4 +1,9 @@
 package dev.pawl.client;
+import dev.pawl.protocol.PartitionRequest.EvictionPage;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.Request;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 import dev.pawl.client.Admin.DeadLetterList;
 import dev.pawl.client.Admin.InstanceList;
@@ -42,24 +47,33 @@ final class Listings {
   }
 
   void forEachInstance(int streamId, String module, Consumer<Instance> action) {
-    record PageRead(int partition, CompletableFuture<InstancePage> page) {}
+    forEachPage(token -> new ListInstances(streamId, module, token), InstancePage::nextPageToken, page -> page.instances().forEach(action));
+  }
 
-    BiFunction<Integer, byte[], PageRead> startRead =
-        (partition, pageToken) ->
-            new PageRead(
-                partition, client.call(partition, new ListInstances(streamId, module, pageToken)));
+  long evictInstances(int streamId, String module) {
+    LongAdder count = new LongAdder();
+    forEachPage(token -> new EvictInstances(streamId, module, token), EvictionPage::nextPageToken, page -> count.add(page.evictedCount()));
+    return count.sum();
+  }
+
+  /** Requests every page of every partition, from a few partitions at a time. */
+  private <P extends Record> void forEachPage(
+      Function<byte[], Request<P>> createRequest, Function<P, byte[]> getNextToken, Consumer<P> action) {
+    record PageRead<T>(int partition, CompletableFuture<T> page) {}
+    BiFunction<Integer, byte[], PageRead<P>> startRead =
+        (partition, pageToken) -> new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
     int partitionCount = getPartitionCount();
-    Queue<PageRead> reads = new ArrayDeque<>();
+    Queue<PageRead<P>> reads = new ArrayDeque<>();
     for (int partition = 1; partition <= partitionCount || !reads.isEmpty(); ) {
       while (partition <= partitionCount && reads.size() < LISTED_PARTITION_CONCURRENCY) {
         reads.add(startRead.apply(partition++, Bytes.EMPTY));
       }
-      PageRead read = reads.remove();
-      InstancePage page = PawlClient.await(read.page());
-      if (page.nextPageToken().length > 0) {
-        reads.add(startRead.apply(read.partition(), page.nextPageToken()));
+      PageRead<P> read = reads.remove();
+      P page = PawlClient.await(read.page());
+      if (getNextToken.apply(page).length > 0) {
+        reads.add(startRead.apply(read.partition(), getNextToken.apply(page)));
       }
-      page.instances().forEach(action);
+      action.accept(page);
     }
   }
 

@@ -1,4 +1,6 @@
 package dev.pawl.engine;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
@@ -21,6 +23,7 @@ final class FakeCatalog implements Definitions {
   private List<Subscription> clusterSubscriptions = List.of();
   private long revision;
   private int lastModuleId;
+  final Set<Integer> removedTenantIds = new HashSet<>();
   Quotas quotas = Quotas.DEFAULT;
 
   FakeCatalog() {
@@ -145,6 +148,11 @@ final class FakeCatalog implements Definitions {
   public int getLastStreamId() {
     return NEXT_STREAM_ID;
   }
+
+  @Override
+  public boolean hasTenant(int tenantId) {
+ return !removedTenantIds.contains(tenantId);
+}
 
   @Override
   public Quotas getQuotas(int tenantId) {

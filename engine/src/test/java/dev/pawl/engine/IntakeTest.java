@@ -1,4 +1,6 @@
 package dev.pawl.engine;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import static dev.pawl.protocol.PartitionRequest.ALL_STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +110,26 @@ class IntakeTest {
     assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_FENCED");
     assertThat(send(source, newer, 1, "append b")).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("ab");
+  }
+
+  @Test
+  void totalsCountOnlyWhatSurvivesAndEndWithTheirTenant() {
+    fixture.send(1, "k", "append a; timer 1 10");
+    fixture.send(1, "k", "trap bad");
+    fixture.flush();
+    fixture.advanceMillis(20);
+    fixture.submit(1, "k", "append lost");
+    fixture.engine.endTurn();
+    fixture.replica.failGate();
+    fixture.replica.log.removeLast();
+    fixture.restart();
+    assertThat(fixture.call(new GetTotals(1)).streams()).containsExactly(new StreamTotals(1, 1, 2, 300));
+
+    fixture.changeCatalog(catalog -> catalog.removedTenantIds.add(1));
+    fixture.advanceMillis(40_000);
+    fixture.flush();
+    fixture.restart();
+    assertThat(fixture.call(new GetTotals(1)).streams()).isEmpty();
   }
 
   @Test

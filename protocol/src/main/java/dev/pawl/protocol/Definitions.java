@@ -19,6 +19,8 @@ public interface Definitions {
 
   Quotas getQuotas(int tenantId);
 
+  boolean hasTenant(int tenantId);
+
   /** Returns the subscriptions that cover every stream of every tenant. */
   List<Subscription> getClusterSubscriptions();
 }

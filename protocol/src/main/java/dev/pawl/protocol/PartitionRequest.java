@@ -134,6 +134,13 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
     }
   }
 
+  /** Evicts a page of a module's instances. {@code pageToken} is empty for the first page. */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  record EvictInstances(int streamId, String module, byte[] pageToken) implements PartitionRequest<EvictionPage> {}
+
+  /** {@code nextPageToken} is empty after the last page. */
+  record EvictionPage(int evictedCount, byte[] nextPageToken) {}
+
   /** An administrative write. A reset leaves an empty instance; a delete leaves none. */
   enum Change {
     RESET,
@@ -284,6 +291,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record GetUsage(int streamId) implements PartitionRequest<Usage> {}
 
   record Usage(List<StreamUsage> streams) {}
+
+  /** Reads the totals of one tenant's streams, removed ones included. */
+  @Operation(roles = READ, effect = NONE)
+  record GetTotals(int tenantId) implements PartitionRequest<Totals> {}
+
+  record Totals(List<StreamTotals> streams) {}
+
+  /** Every applied message counts once, and every logged callback's fuel. */
+  record StreamTotals(int tenantId, int streamId, long appliedMessageCount, long fuelUsed) {
+    public StreamTotals add(StreamTotals other) {
+      return new StreamTotals(tenantId, streamId, appliedMessageCount + other.appliedMessageCount, fuelUsed + other.fuelUsed);
+    }
+  }
 
   /**
    * {@code failedUpgradeCount} instances are left on an old version, because {@code on_upgrade}

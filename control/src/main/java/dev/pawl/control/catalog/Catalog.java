@@ -274,6 +274,11 @@ public final class Catalog implements Definitions {
   }
 
   @Override
+  public boolean hasTenant(int tenantId) {
+ return tenants.get(tenantId) != null;
+}
+
+  @Override
   public List<Subscription> getClusterSubscriptions() {
     return subscriptions.values().stream().map(SubscriptionRow::subscription).toList();
   }

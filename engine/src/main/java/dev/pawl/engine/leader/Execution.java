@@ -36,6 +36,7 @@ final class Execution {
   private final ExecutionRouter router;
   private int stepCount;
   private int finishedCount;
+  private long fuelUsed;
 
   Execution(CallbackContext context, ExecutionRouter router) {
     this.router = router;
@@ -51,6 +52,7 @@ final class Execution {
   Execution reset(int streamId, int hopCount) {
     router.setCause(streamId, hopCount);
     stepCount = finishedCount = 0;
+    fuelUsed = 0;
     return this;
   }
 
@@ -88,7 +90,13 @@ final class Execution {
     return steps[finishedCount];
   }
 
+  /** Returns the fuel of the finished steps. */
+  long getFuelUsed() {
+    return fuelUsed;
+  }
+
   void finishStep() {
+    fuelUsed += context.getFuelUsed();
     finishedCount++;
   }
 

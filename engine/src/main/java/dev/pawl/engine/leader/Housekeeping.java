@@ -1,4 +1,5 @@
 package dev.pawl.engine.leader;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.Resource;
@@ -24,6 +25,8 @@ final class Housekeeping {
 
   /** Any tenant's deploy starts a sweep, so a sweep of thousands of streams takes many turns. */
   private static final int STREAMS_PER_TURN = 32;
+
+  private static final int DROPPED_TENANTS_PER_SWEEP = 8;
 
   private final LeaderContext leader;
   private final Subscriptions subscriptions;
@@ -100,6 +103,11 @@ final class Housekeeping {
     leader.state().getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
     expireSources();
     logs.dropRemovedStreams();
+    leader.state().getTotals().list(tenantId -> !directory.getDefinitions().hasTenant(tenantId)).stream()
+        .mapToInt(StreamTotals::tenantId)
+        .distinct()
+        .limit(DROPPED_TENANTS_PER_SWEEP)
+        .forEach(tenantId -> leader.log().append(RecordType.DROP_TOTALS, tenantId, 0, 0, 0));
     dropForwardMarks();
   }
 

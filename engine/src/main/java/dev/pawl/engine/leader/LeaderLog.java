@@ -1,4 +1,6 @@
 package dev.pawl.engine.leader;
+import dev.pawl.sandbox.Callback;
+import dev.pawl.engine.log.Invocation;
 
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
@@ -31,6 +33,7 @@ final class LeaderLog {
   private final RecordApplier applier;
   private final LoopServices loop;
   private final EntryWriter entry = new EntryWriter();
+  private final EntryUsage usage = new EntryUsage(this::appendTotals);
   private final List<GatedAction> awaitingCommit = new ArrayList<>();
   private final List<GatedAction> awaitingConfirmation = new ArrayList<>();
 
@@ -209,6 +212,13 @@ final class LeaderLog {
       LogRecord record = entry.writeCheckpoint(checkpoint);
       applier.applyCheckpoint(record, entry.getArray(), execution.getStep(index).slot);
     }
+    Invocation invocation = execution.getInvocation();
+    boolean isMessage = invocation.getCallback() == Callback.MESSAGE && !invocation.isResubmitted();
+    usage.add(stream.tenant().getId(), stream.id(), isMessage ? 1 : 0, execution.getFuelUsed());
+  }
+
+  private void appendTotals(int tenantId, int streamId, long messageCount, long fuel) {
+    apply(entry.writeStreamRecord(RecordType.ADD_TOTALS, tenantId, streamId, messageCount, fuel));
   }
 
   /** Gates an action on everything written so far. */
@@ -236,6 +246,7 @@ final class LeaderLog {
 
   void propose() {
     if (entry.isOpen()) {
+      usage.drain();
       replica.propose(entry.close());
     }
     awaitingCommit.forEach(replica::afterCommit);

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
@@ -163,6 +165,9 @@ final class RequestRouter {
         authorizeScope(call, request.streamId());
         usage.getUsage(call, request.streamId());
       }
+      case GetTotals request -> usage.getTotals(call, request.tenantId());
+      case EvictInstances request ->
+          RequestTask.submit(leader, call, authorize(call, request.streamId()), new InstanceEviction(leader, callbacks, call, request)::runStep);
       case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }
   }

@@ -1,4 +1,8 @@
 package dev.pawl.engine.leader;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.PartitionRequest.Totals;
+import dev.pawl.protocol.Principal;
+import java.util.List;
 
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
@@ -10,6 +14,8 @@ import dev.pawl.protocol.PartitionRequest.Usage;
 
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {
+  private static final int TOTALS_BYTES = 40;
+
   private final LeaderContext leader;
   private final Housekeeping housekeeping;
 
@@ -24,6 +30,13 @@ final class UsageRequests {
     streams.select(streamId).forEach(housekeeping::dropUndefined);
     call.replyAfterConfirmation(
         new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
+  }
+
+  void getTotals(Call call, int tenantId) {
+    call.getPrincipal().require(Principal.Role.READ, tenantId);
+    List<StreamTotals> totals = leader.state().getTotals().list(id -> id == tenantId);
+    call.reserveReply((long) TOTALS_BYTES * totals.size());
+    call.replyAfterConfirmation(new Totals(totals));
   }
 
   private StreamUsage describeUsage(StreamState stream) {

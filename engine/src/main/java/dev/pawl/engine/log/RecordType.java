@@ -99,5 +99,9 @@ public enum RecordType {
    * {@code module, generation, version, effects}: starts a new lifetime. The effects are its state,
    * sized, and then the timers that it keeps, so that a replay can start here.
    */
-  PUT
+  PUT,
+  /** {@code tenant, stream, id, value}: adds {@code id} messages and {@code value} fuel to the totals. */
+  ADD_TOTALS,
+  /** {@code tenant, stream, id, value}: drops the totals of a tenant that was removed. */
+  DROP_TOTALS
 }

@@ -45,6 +45,7 @@ public final class PartitionState {
   private final RetainedLog retained;
   private final Outboxes outboxes;
   private final InstanceCache instances;
+  private final UsageTotals totals = new UsageTotals();
   private final VersionCounts versionCounts = new VersionCounts();
 
   /** In order of loading. Rows are dropped in the reverse order. */
@@ -85,6 +86,7 @@ public final class PartitionState {
     rowKinds =
         List.of(
             streams,
+ totals,
             queues,
             retained,
             outboxes,
@@ -268,6 +270,10 @@ public final class PartitionState {
   public boolean awaitsFlush() {
     return queues.awaitsFlush();
   }
+
+  public UsageTotals getTotals() {
+ return totals;
+}
 
   public VersionCounts getVersionCounts() {
     return versionCounts;

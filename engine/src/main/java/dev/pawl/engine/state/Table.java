@@ -15,6 +15,8 @@ enum Table {
   STREAMS('s'),
   /** By page of the table of source marks. */
   MARKS('m'),
+  /** By page of the streams' totals of messages and fuel. */
+  TOTALS('t'),
   /** By module and key: an instance's fields, timers and first page. */
   INSTANCES('i'),
   /** By module: the number of its instances on each version. */

@@ -218,6 +218,7 @@ final class Api {
             Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
                 .withInputs(BODY)
                 .allowRepeat(),
+            Route.of("POST", MODULE + "/evict", bindAdmin(InstanceEndpoints::evictInstances)).allowRepeat(),
             Route.of("POST", INSTANCE + "/evict", bindAdmin(InstanceEndpoints::evictInstance))
                 .allowRepeat(),
             Route.of("GET", INSTANCE + "/replay", bindAdmin(InstanceEndpoints::replayInstance)),

@@ -90,11 +90,7 @@ final class CatalogEndpoints {
   }
 
   static FullHttpResponse getUsage(Exchange exchange, Admin admin) throws IOException {
-    String tenant = exchange.getPathParameter("tenant");
-    List<Row> streams =
-        admin.listStreams(tenant).stream()
-            .map(stream -> Rows.describeUsage(stream.name(), admin.getUsage(tenant, stream.name())))
-            .toList();
+    List<Row> streams = Rows.describeUsage(admin, exchange.getPathParameter("tenant"));
     return Responses.createJson(new Row().add("streams", streams));
   }
 

@@ -65,6 +65,11 @@ final class InstanceEndpoints {
     return changeInstance(exchange, admin, Change.DELETE);
   }
 
+  static FullHttpResponse evictInstances(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    return Responses.createJson(new Row().add("evicted_count", admin.evictInstances(path.tenant(), path.stream(), path.module())));
+  }
+
   static FullHttpResponse evictInstance(Exchange exchange, Admin admin) {
     return changeInstance(exchange, admin, Change.EVICT);
   }

@@ -1,4 +1,10 @@
 package dev.pawl.server.rendering;
+import org.jspecify.annotations.Nullable;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.client.Admin;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.pawl.client.Admin.SubscriptionStatus;
 import dev.pawl.client.SubscriptionLag;
@@ -91,7 +97,19 @@ public final class Rows {
         .add("text", line.text());
   }
 
-  public static Row describeUsage(String stream, StreamUsage usage) {
+  /** Has a row for each stream of a tenant, and one without a name for its removed streams. */
+  public static List<Row> describeUsage(Admin admin, String tenant) {
+    Map<Integer, StreamTotals> totals = new HashMap<>(admin.getTotals(tenant));
+    List<Row> rows = new ArrayList<>();
+    for (StreamDefinition stream : admin.listStreams(tenant)) {
+      rows.add(describeUsage(stream.name(), admin.getUsage(tenant, stream.name()), totals.remove(stream.id())));
+    }
+    totals.values().stream().reduce(StreamTotals::add)
+        .ifPresent(removed -> rows.add(describeUsage(null, new StreamUsage(0, 0, 0, 0, 0, 0, 0), removed)));
+    return rows;
+  }
+
+  private static Row describeUsage(@Nullable String stream, StreamUsage usage, @Nullable StreamTotals totals) {
     return new Row()
         .add("stream", stream)
         .add("instance_count", usage.instanceCount())
@@ -99,7 +117,9 @@ public final class Rows {
         .add("timer_count", usage.timerCount())
         .add("backlog_bytes", usage.backlogBytes())
         .add("dead_letter_count", usage.deadLetterCount())
-        .add("failed_upgrade_count", usage.failedUpgradeCount());
+        .add("failed_upgrade_count", usage.failedUpgradeCount())
+.add("applied_message_count", totals == null ? 0 : totals.appliedMessageCount())
+.add("fuel_used", totals == null ? 0 : totals.fuelUsed());
   }
 
   /** Omits the steps. */

@@ -471,6 +471,17 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/VersionList" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/evict:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: evictInstances
+      summary: Drops every instance of a module from memory, and keeps their states.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Eviction" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/evict:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -922,6 +933,11 @@ components:
       required: [versions]
       properties:
         versions: { type: array, items: { $ref: "#/components/schemas/Module" } }
+    Eviction:
+      type: object
+      required: [evicted_count]
+      properties:
+        evicted_count: { type: integer, format: int64 }
     UsageList:
       type: object
       required: [streams]
@@ -929,9 +945,11 @@ components:
         streams: { type: array, items: { $ref: "#/components/schemas/Usage" } }
     Usage:
       type: object
-      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count]
+      required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count, applied_message_count, fuel_used]
       properties:
-        stream: { type: string }
+        stream: { type: [string, "null"], description: "Null for the totals of the removed streams." }
+        applied_message_count: { type: integer, format: int64 }
+        fuel_used: { type: integer, format: int64 }
         instance_count: { type: integer, format: int64 }
         state_bytes: { type: integer, format: int64 }
         timer_count: { type: integer, format: int64 }

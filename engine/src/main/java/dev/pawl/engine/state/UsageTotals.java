@@ -1,0 +1,102 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntHashMap;
+
+/**
+ * The messages and fuel of each stream since its creation. They outlive the stream, until its
+ * tenant is removed. Pages of slots are stored as rows.
+ *
+ * <pre>
+ * row: | tenant, stream, message count and fuel, until the end |
+ * </pre>
+ */
+public final class UsageTotals implements RowKind {
+  private static final int TENANT = 0;
+  private static final int STREAM = 1;
+  private static final int MESSAGE_COUNT = 2;
+  private static final int FUEL = 3;
+  private static final int SLOT_LENGTH = 4;
+  private static final int PAGE_LENGTH = 256 * SLOT_LENGTH;
+  private static final int NO_SLOT = -1;
+
+  private final Int2IntHashMap slotsByStreamId = new Int2IntHashMap(NO_SLOT);
+  private final BitSet dirtyPages = new BitSet();
+  private long[] slots = new long[0];
+  private int length;
+
+  void add(int tenantId, int streamId, long messageCount, long fuel) {
+    int slot = slotsByStreamId.get(streamId);
+    if (slot == NO_SLOT) {
+      slot = length;
+      length += SLOT_LENGTH;
+      if (length > slots.length) {
+        slots = Arrays.copyOf(slots, 2 * length);
+      }
+      slotsByStreamId.put(streamId, slot);
+      slots[slot + TENANT] = tenantId;
+      slots[slot + STREAM] = streamId;
+    }
+    slots[slot + MESSAGE_COUNT] += messageCount;
+    slots[slot + FUEL] += fuel;
+    dirtyPages.set(slot / PAGE_LENGTH);
+  }
+
+  /** Lists the totals of the tenants that {@code tenantFilter} accepts. */
+  public List<StreamTotals> list(IntPredicate tenantFilter) {
+    List<StreamTotals> totals = new ArrayList<>();
+    for (int slot = 0; slot < length; slot += SLOT_LENGTH) {
+      if (tenantFilter.test((int) slots[slot + TENANT])) {
+        totals.add(new StreamTotals((int) slots[slot + TENANT], (int) slots[slot + STREAM], slots[slot + MESSAGE_COUNT], slots[slot + FUEL]));
+      }
+    }
+    return totals;
+  }
+
+  void dropTenant(int tenantId) {
+    List<StreamTotals> kept = list(id -> id != tenantId);
+    dirtyPages.set(0, Math.ceilDiv(length, PAGE_LENGTH));
+    slotsByStreamId.clear();
+    Arrays.fill(slots, 0);
+    length = 0;
+    kept.forEach(totals -> add(totals.tenantId(), totals.streamId(), totals.appliedMessageCount(), totals.fuelUsed()));
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(new TableLoad(Table.TOTALS, this::loadPage));
+  }
+
+  /** Pages load in order, so each slot returns to its page. */
+  private void loadPage(KeyValue row) {
+    for (WireReader reader = new WireReader(row.value()); reader.hasRemaining(); ) {
+      add(reader.readCount(), reader.readCount(), reader.readVarint(), reader.readVarint());
+    }
+    dirtyPages.clear();
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch) {
+    for (int page = dirtyPages.nextSetBit(0); page >= 0; page = dirtyPages.nextSetBit(page + 1)) {
+      WireWriter row = new WireWriter();
+      for (int index = page * PAGE_LENGTH; index < Math.min(length, (page + 1) * PAGE_LENGTH); index++) {
+        row.writeVarint(slots[index]);
+      }
+      if (row.getSize() == 0) {
+        batch.delete(Table.TOTALS.createKey(page));
+      } else {
+        batch.put(Table.TOTALS.createKey(page), row.toByteArray());
+      }
+    }
+    dirtyPages.clear();
+  }
+}
