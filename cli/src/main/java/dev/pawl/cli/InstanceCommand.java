@@ -208,7 +208,11 @@ final class InstanceCommand {
     @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
     private ModuleName name;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "KEY", description = "Put -- before one that starts with -.")
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "KEY",
+        description = "Put -- before one that starts with -.")
     private @Nullable String key;
 
     @Option(names = "--all", description = "Evicts every instance of the module, instead of KEY.")
@@ -231,10 +235,17 @@ final class InstanceCommand {
     void run(PawlClient client, Printer printer) {
       if (key == null) {
         long count = client.getAdmin().evictInstances(name.tenant(), name.stream(), name.module());
-        printer.printOutcome("Evicted %,d instances of %s.".formatted(count, name), new Row().add("evicted_count", count));
+        printer.printOutcome(
+            "Evicted %,d instances of %s.".formatted(count, name),
+            new Row().add("evicted_count", count));
       } else {
-        client.getAdmin().changeInstance(name.tenant(), name.stream(), name.module(), key, Change.EVICT, ifGeneration);
-        printer.printOutcome("Evicted instance " + key + " of " + name + ".", new Row().add("key", key).add("change", "evict"));
+        client
+            .getAdmin()
+            .changeInstance(
+                name.tenant(), name.stream(), name.module(), key, Change.EVICT, ifGeneration);
+        printer.printOutcome(
+            "Evicted instance " + key + " of " + name + ".",
+            new Row().add("key", key).add("change", "evict"));
       }
     }
   }

@@ -3,11 +3,9 @@ package dev.pawl.cli;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest.Tenant;
-import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
-import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
@@ -138,7 +136,9 @@ final class TenantCommand {
     }
   }
 
-  @Command(name = "usage", description = "Shows what each stream of a tenant holds, and has used in total.")
+  @Command(
+      name = "usage",
+      description = "Shows what each stream of a tenant holds, and has used in total.")
   static final class ShowUsage extends OneTenant {
     @Override
     void run(PawlClient client, Printer printer) {

@@ -1,7 +1,7 @@
 package dev.pawl.cli;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -86,7 +86,12 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   void totalsAreExactAcrossEvictionsARestartAndAStreamsRemoval() throws IOException {
     sendCsv(0, 500).assertSuccess();
     String state = getState("bus-1");
-    assertThat(run("instance", "evict", module, "--all", "--json").parseRecord().get("evicted_count").asInt()).isEqualTo(37);
+    assertThat(
+            run("instance", "evict", module, "--all", "--json")
+                .parseRecord()
+                .get("evicted_count")
+                .asInt())
+        .isEqualTo(37);
     assertThat(getState("bus-1")).isEqualTo(state);
     JsonNode before = run("tenant", "usage", tenant, "--json").parseRecord();
     cluster.killAll();
@@ -99,7 +104,9 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     assertThat(after.get("stream").isNull()).isTrue();
     assertThat(before.get("applied_message_count").asInt()).isEqualTo(500);
     assertThat(after.get("applied_message_count").asInt()).isEqualTo(1000);
-    assertThat(after.get("fuel_used").asLong()).isCloseTo(2 * before.get("fuel_used").asLong(), withinPercentage(5)).isPositive();
+    assertThat(after.get("fuel_used").asLong())
+        .isCloseTo(2 * before.get("fuel_used").asLong(), withinPercentage(5))
+        .isPositive();
   }
 
   @Test

@@ -1,6 +1,4 @@
 package dev.pawl.client;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
-import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -38,6 +36,7 @@ import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
@@ -45,6 +44,7 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.SoleBacklog;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;

@@ -1,25 +1,25 @@
 package dev.pawl.client;
-import dev.pawl.protocol.PartitionRequest.EvictionPage;
-import dev.pawl.protocol.PartitionRequest.EvictInstances;
-import dev.pawl.protocol.Request;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 
 import dev.pawl.client.Admin.DeadLetterList;
 import dev.pawl.client.Admin.InstanceList;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.PartitionRequest.EvictionPage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pages of all partitions into one listing, for {@link Admin}. Thread-safe. */
@@ -47,21 +47,30 @@ final class Listings {
   }
 
   void forEachInstance(int streamId, String module, Consumer<Instance> action) {
-    forEachPage(token -> new ListInstances(streamId, module, token), InstancePage::nextPageToken, page -> page.instances().forEach(action));
+    forEachPage(
+        token -> new ListInstances(streamId, module, token),
+        InstancePage::nextPageToken,
+        page -> page.instances().forEach(action));
   }
 
   long evictInstances(int streamId, String module) {
     LongAdder count = new LongAdder();
-    forEachPage(token -> new EvictInstances(streamId, module, token), EvictionPage::nextPageToken, page -> count.add(page.evictedCount()));
+    forEachPage(
+        token -> new EvictInstances(streamId, module, token),
+        EvictionPage::nextPageToken,
+        page -> count.add(page.evictedCount()));
     return count.sum();
   }
 
   /** Requests every page of every partition, from a few partitions at a time. */
   private <P extends Record> void forEachPage(
-      Function<byte[], Request<P>> createRequest, Function<P, byte[]> getNextToken, Consumer<P> action) {
+      Function<byte[], Request<P>> createRequest,
+      Function<P, byte[]> getNextToken,
+      Consumer<P> action) {
     record PageRead<T>(int partition, CompletableFuture<T> page) {}
     BiFunction<Integer, byte[], PageRead<P>> startRead =
-        (partition, pageToken) -> new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
+        (partition, pageToken) ->
+            new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
     int partitionCount = getPartitionCount();
     Queue<PageRead<P>> reads = new ArrayDeque<>();
     for (int partition = 1; partition <= partitionCount || !reads.isEmpty(); ) {

@@ -1,6 +1,4 @@
 package dev.pawl.engine;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
@@ -10,8 +8,10 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Streams 1 and 2, of tenants 1 and 2, each with a module {@code m}, in a single partition. */
@@ -151,8 +151,8 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public boolean hasTenant(int tenantId) {
- return !removedTenantIds.contains(tenantId);
-}
+    return !removedTenantIds.contains(tenantId);
+  }
 
   @Override
   public Quotas getQuotas(int tenantId) {

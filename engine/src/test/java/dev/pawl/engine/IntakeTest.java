@@ -1,6 +1,4 @@
 package dev.pawl.engine;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
-import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import static dev.pawl.protocol.PartitionRequest.ALL_STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
@@ -15,6 +14,7 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -123,7 +123,8 @@ class IntakeTest {
     fixture.replica.failGate();
     fixture.replica.log.removeLast();
     fixture.restart();
-    assertThat(fixture.call(new GetTotals(1)).streams()).containsExactly(new StreamTotals(1, 1, 2, 300));
+    assertThat(fixture.call(new GetTotals(1)).streams())
+        .containsExactly(new StreamTotals(1, 1, 2, 300));
 
     fixture.changeCatalog(catalog -> catalog.removedTenantIds.add(1));
     fixture.advanceMillis(40_000);

@@ -22,8 +22,8 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
    * @param restoredNumber the version that a rollback returned to, or 0 after a deploy
    * @param isForced whether the rollback also takes the states of later layouts, unchanged
    * @param configSha256 of the configuration, or {@link CodeId#NO_CONFIG}
-   * @param expiredCount 0, unless its code or configuration is no longer retained. The version then cannot
-   *     run, and stands for this many consecutive versions of its binary.
+   * @param expiredCount 0, unless its code or configuration is no longer retained. The version then
+   *     cannot run, and stands for this many consecutive versions of its binary.
    */
   public record Version(
       int number,
@@ -71,8 +71,8 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
     /** Returns the hashes of the catalog's binaries that this version needs. */
     public List<String> listBinaryHashes() {
       if (isExpired()) {
- return List.of();
-}
+        return List.of();
+      }
       return configBytes == 0 ? List.of(sha256) : List.of(sha256, configSha256);
     }
 

@@ -136,7 +136,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /** Evicts a page of a module's instances. {@code pageToken} is empty for the first page. */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
-  record EvictInstances(int streamId, String module, byte[] pageToken) implements PartitionRequest<EvictionPage> {}
+  record EvictInstances(int streamId, String module, byte[] pageToken)
+      implements PartitionRequest<EvictionPage> {}
 
   /** {@code nextPageToken} is empty after the last page. */
   record EvictionPage(int evictedCount, byte[] nextPageToken) {}
@@ -301,7 +302,11 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /** Every applied message counts once, and every logged callback's fuel. */
   record StreamTotals(int tenantId, int streamId, long appliedMessageCount, long fuelUsed) {
     public StreamTotals add(StreamTotals other) {
-      return new StreamTotals(tenantId, streamId, appliedMessageCount + other.appliedMessageCount, fuelUsed + other.fuelUsed);
+      return new StreamTotals(
+          tenantId,
+          streamId,
+          appliedMessageCount + other.appliedMessageCount,
+          fuelUsed + other.fuelUsed);
     }
   }
 
@@ -325,7 +330,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param currentVersion the module's, or else the request fails
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record RetireVersions(int streamId, int moduleId, int currentVersion, int firstKept, byte[] pageToken)
+  record RetireVersions(
+      int streamId, int moduleId, int currentVersion, int firstKept, byte[] pageToken)
       implements PartitionRequest<VersionsInUse> {}
 
   /** The versions that instances are on. {@code nextPageToken} is empty after the last page. */

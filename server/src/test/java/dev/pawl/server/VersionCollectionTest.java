@@ -25,25 +25,42 @@ class VersionCollectionTest {
 
   @Test
   void deploysGoOnPastTheQuotaAndIdleInstancesConvertOnlyUpToTheRollbackWindow() throws Exception {
-    try (LocalCluster cluster = LocalCluster.startTemporary(LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(4));
+    try (LocalCluster cluster =
+            LocalCluster.startTemporary(
+                LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(4));
         PawlClient client = cluster.connect();
         Producer producer = client.createProducer()) {
       Admin admin = client.getAdmin();
       admin.createTenant("acme");
-      admin.changeQuotas("acme", List.of(new Quotas.Limit(Quotas.Kind.MODULE_BYTES, 14L * BINARY_BYTES)));
+      admin.changeQuotas(
+          "acme", List.of(new Quotas.Limit(Quotas.Kind.MODULE_BYTES, 14L * BINARY_BYTES)));
       deploy(admin, 'a');
-      producer.sendBatch(client.findStream("acme", "gps").id(), IntStream.range(0, 200).mapToObj(index -> Message.of("key-" + index, new byte[0])).toList()).join();
+      producer
+          .sendBatch(
+              client.findStream("acme", "gps").id(),
+              IntStream.range(0, 200)
+                  .mapToObj(index -> Message.of("key-" + index, new byte[0]))
+                  .toList())
+          .join();
 
       for (char letter = 'b'; letter <= 't'; letter++) {
         deploy(admin, letter);
         if (letter % 3 == 0 || letter == 't') {
-          assertThat(Polling.waitUntil(Duration.ofMinutes(2), () -> admin.getModule("acme", "gps", "m").versions().size() <= 9)).isTrue();
+          assertThat(
+                  Polling.waitUntil(
+                      Duration.ofMinutes(2),
+                      () -> admin.getModule("acme", "gps", "m").versions().size() <= 9))
+              .isTrue();
         }
       }
 
       // Version 13 is the oldest of the last eight, so nothing after it may have run yet.
       admin.rollBackModule("acme", "gps", "m", 13);
-      admin.forEachInstance("acme", "gps", "m", instance -> assertThat(new String(instance.state(), UTF_8)).isEqualTo("abcdefghijklm"));
+      admin.forEachInstance(
+          "acme",
+          "gps",
+          "m",
+          instance -> assertThat(new String(instance.state(), UTF_8)).isEqualTo("abcdefghijklm"));
       assertThat(admin.getUsage("acme", "gps").instanceCount()).isEqualTo(200);
       assertThat(admin.getUsage("acme", "gps").failedUpgradeCount()).isZero();
       assertThat(admin.replayInstance("acme", "gps", "m", "key-0").isMatch()).isTrue();

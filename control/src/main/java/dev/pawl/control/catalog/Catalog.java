@@ -275,8 +275,8 @@ public final class Catalog implements Definitions {
 
   @Override
   public boolean hasTenant(int tenantId) {
- return tenants.get(tenantId) != null;
-}
+    return tenants.get(tenantId) != null;
+  }
 
   @Override
   public List<Subscription> getClusterSubscriptions() {

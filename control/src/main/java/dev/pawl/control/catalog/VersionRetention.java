@@ -42,15 +42,24 @@ public final class VersionRetention {
    *
    * @param usedNumbers the versions that any instance is on
    */
-  public static List<Version> dropUnused(ModuleDefinition module, int firstKept, Collection<Integer> usedNumbers) {
+  public static List<Version> dropUnused(
+      ModuleDefinition module, int firstKept, Collection<Integer> usedNumbers) {
     List<Version> versions = module.versions();
-    int minNumber = Math.min(firstKept, usedNumbers.stream().mapToInt(number -> number).min().orElse(firstKept));
+    int minNumber =
+        Math.min(
+            firstKept, usedNumbers.stream().mapToInt(number -> number).min().orElse(firstKept));
     // A forced rollback moves the instances before it back to its layout.
-    List<Version> forced = versions.stream().filter(version -> version.isForced() && version.number() > minNumber).toList();
+    List<Version> forced =
+        versions.stream()
+            .filter(version -> version.isForced() && version.number() > minNumber)
+            .toList();
     int minLayout =
         Stream.concat(
                 usedNumbers.stream().flatMap(number -> module.findVersion(number).stream()),
-                versions.stream().filter(version -> version.getLastNumber() >= firstKept || forced.contains(version)))
+                versions.stream()
+                    .filter(
+                        version ->
+                            version.getLastNumber() >= firstKept || forced.contains(version)))
             .mapToInt(Version::layout)
             .min()
             .orElseThrow();
@@ -65,16 +74,24 @@ public final class VersionRetention {
     }
     return versions.stream()
         .skip(firstIndex)
-        .map(version -> version.isExpired() || version.number() >= firstKept || runnable.contains(version) ? version : version.withExpiredCount(1))
+        .map(
+            version ->
+                version.isExpired() || version.number() >= firstKept || runnable.contains(version)
+                    ? version
+                    : version.withExpiredCount(1))
         .toList();
   }
 
   /** The version before a change of layout gives a conversion its source and its argument. */
   private static boolean isLayoutBoundary(Version version, Version next, int minLayout) {
-    return version.layout() != next.layout() && (version.layout() >= minLayout || next.layout() > minLayout);
+    return version.layout() != next.layout()
+        && (version.layout() >= minLayout || next.layout() > minLayout);
   }
 
-  /** Finds the last version of each layout from {@code minLayout} on, and the later ones' converters. */
+  /**
+   * Finds the last version of each layout from {@code minLayout} on, and the later ones'
+   * converters.
+   */
   private static Set<Version> findRunnable(ModuleDefinition module, int minLayout) {
     Map<Integer, Version> lastByLayout = new HashMap<>();
     Map<Integer, Version> convertersByLayout = new HashMap<>();
@@ -83,7 +100,10 @@ public final class VersionRetention {
         lastByLayout.put(version.layout(), version);
       }
       if (version.layout() > minLayout
-          && module.findVersion(version.layout()).filter(first -> first.sha256().equals(version.sha256())).isPresent()) {
+          && module
+              .findVersion(version.layout())
+              .filter(first -> first.sha256().equals(version.sha256()))
+              .isPresent()) {
         convertersByLayout.put(version.layout(), version);
       }
     }

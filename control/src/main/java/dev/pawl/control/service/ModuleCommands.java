@@ -171,9 +171,7 @@ final class ModuleCommands {
   private Deployment addVersion(
       StreamRow stream, ModuleDefinition base, ModuleDefinition.Version version) {
     Checks.requireRoom(
-        base.versions().size(),
-        MAX_VERSIONS_PER_MODULE,
-        "retained versions per module");
+        base.versions().size(), MAX_VERSIONS_PER_MODULE, "retained versions per module");
     ModuleDefinition module =
         new ModuleDefinition(
             base.id(), base.name(), VersionRules.expireConfigs(append(base.versions(), version)));

@@ -1,7 +1,7 @@
 package dev.pawl.control.service;
+
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.control.rpc.Timers;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -10,6 +10,7 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ModuleDefinition;
@@ -67,19 +68,23 @@ final class VersionCollector {
       for (ModuleDefinition module : stream.definition().modules()) {
         if (module.versions().size() > VersionRules.RECENT_VERSION_COUNT) {
           int lastKept = collected.getOrDefault(module.id(), module.versions().getFirst().number());
-          int firstKept = VersionRetention.getFirstKept(module, clock.getEpochMillis(), isShortOfSpace(catalog, stream, module));
+          int firstKept =
+              VersionRetention.getFirstKept(
+                  module, clock.getEpochMillis(), isShortOfSpace(catalog, stream, module));
           boolean starts = firstKept > lastKept && runningCount < MAX_RUNNING_COUNT;
           firstKeptByModuleId.put(module.id(), starts ? firstKept : lastKept);
           if (starts) {
             runningCount++;
-            new Collection(stream.definition().id(), module, firstKept).askPartition(Bytes.EMPTY, 0);
+            new Collection(stream.definition().id(), module, firstKept)
+                .askPartition(Bytes.EMPTY, 0);
           }
         }
       }
     }
   }
 
-  private static boolean isShortOfSpace(Catalog catalog, StreamRow stream, ModuleDefinition module) {
+  private static boolean isShortOfSpace(
+      Catalog catalog, StreamRow stream, ModuleDefinition module) {
     TenantRow tenant = requireNonNull(catalog.findTenant(stream.definition().tenant()));
     return module.versions().size() > MAX_REPLAYABLE_VERSION_COUNT
         || ModuleCommands.computeModuleBytes(catalog, tenant) > tenant.quotas().moduleBytes() / 4;
@@ -112,7 +117,8 @@ final class VersionCollector {
       peers.call(
           hostIds.get(hostIndex),
           partition,
-          new RetireVersions(streamId, module.id(), module.getCurrentVersion().number(), firstKept, pageToken),
+          new RetireVersions(
+              streamId, module.id(), module.getCurrentVersion().number(), firstKept, pageToken),
           CALL_TIMEOUT_MILLIS,
           reply -> onReply(reply, hostIndex),
           _ -> askPartition(pageToken, hostIndex + 1));
@@ -142,7 +148,12 @@ final class VersionCollector {
       if (stream != null && index >= 0) {
         firstKeptByModuleId.put(module.id(), firstKept);
         List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
-        modules.set(index, new ModuleDefinition(module.id(), module.name(), VersionRetention.dropUnused(module, firstKept, usedNumbers)));
+        modules.set(
+            index,
+            new ModuleDefinition(
+                module.id(),
+                module.name(),
+                VersionRetention.dropUnused(module, firstKept, usedNumbers)));
         if (!modules.get(index).equals(module)) {
           transaction.put(stream.withModules(modules));
         }

@@ -97,7 +97,8 @@ class VersionRulesTest {
     assertThat(getModule().getVersion(1_997).layout()).isEqualTo(5);
     assertThat(versions.stream().flatMap(version -> version.listBinaryHashes().stream()).distinct())
         .hasSize(2 + 1 + VersionRules.RECENT_VERSION_COUNT);
-    assertThatThrownBy(() -> rollBack(3, false)).hasMessageContaining("configuration of version 3");
+    assertThatThrownBy(() -> rollBack(3, false))
+        .hasMessageContaining("no longer retains version 3");
     assertThat(rollBack(4, false)).map(Version::configSha256).hasValue("config-4");
   }
 

@@ -50,10 +50,17 @@ final class ActiveModule {
         : provider.findModule(version.getCodeId());
   }
 
-  /** Returns whether the catalog has dropped the code or configuration with which {@code version} ran. */
+  /**
+   * Returns whether the catalog has dropped the code or configuration with which {@code version}
+   * ran.
+   */
   boolean isExpired(int version) {
     return version != currentVersion
-        && (version < definition.versions().getFirst().number() || definition.findVersion(version).filter(ModuleDefinition.Version::isExpired).isPresent());
+        && (version < definition.versions().getFirst().number()
+            || definition
+                .findVersion(version)
+                .filter(ModuleDefinition.Version::isExpired)
+                .isPresent());
   }
 
   UpgradePlan getUpgradePlan() {

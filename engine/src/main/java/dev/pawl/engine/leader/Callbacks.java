@@ -50,7 +50,8 @@ final class Callbacks {
   }
 
   /** Like {@link #prepare}, but converts to no layout from {@code layoutLimit} on. */
-  Task.Progress prepareBefore(ActiveStream stream, ActiveModule module, Slice key, int layoutLimit) {
+  Task.Progress prepareBefore(
+      ActiveStream stream, ActiveModule module, Slice key, int layoutLimit) {
     byte[] instance = instances.find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
@@ -64,7 +65,9 @@ final class Callbacks {
       change(RecordType.RESET, stream, module, key, instance);
       return prepareBefore(stream, module, key, layoutLimit);
     }
-    switch (module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance), layoutLimit)) {
+    switch (module
+        .getUpgradePlan()
+        .getNextStep(version, Instances.getAttemptedVersion(instance), layoutLimit)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
       }

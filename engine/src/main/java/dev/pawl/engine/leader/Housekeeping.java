@@ -1,11 +1,11 @@
 package dev.pawl.engine.leader;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
 
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
@@ -103,7 +103,11 @@ final class Housekeeping {
     leader.state().getStreams().list().forEach(held -> unsweptStreamIds.addInt(held.getId()));
     expireSources();
     logs.dropRemovedStreams();
-    leader.state().getTotals().list(tenantId -> !directory.getDefinitions().hasTenant(tenantId)).stream()
+    leader
+        .state()
+        .getTotals()
+        .list(tenantId -> !directory.getDefinitions().hasTenant(tenantId))
+        .stream()
         .mapToInt(StreamTotals::tenantId)
         .distinct()
         .limit(DROPPED_TENANTS_PER_SWEEP)

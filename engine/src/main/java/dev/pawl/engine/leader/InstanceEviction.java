@@ -32,7 +32,9 @@ final class InstanceEviction {
       call.replyAfterConfirmation(new EvictionPage(evictedCount, scan.createToken()));
       return Task.Progress.DONE;
     }
-    return leader.canRunCallbacks() ? scan.runStep(module.getId(), key -> evict(stream, module, key)) : Task.Progress.BLOCKED;
+    return leader.canRunCallbacks()
+        ? scan.runStep(module.getId(), key -> evict(stream, module, key))
+        : Task.Progress.BLOCKED;
   }
 
   /** It converts no instance, so that a rollback still finds the idle ones unchanged. */

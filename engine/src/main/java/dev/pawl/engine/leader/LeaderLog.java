@@ -1,6 +1,4 @@
 package dev.pawl.engine.leader;
-import dev.pawl.sandbox.Callback;
-import dev.pawl.engine.log.Invocation;
 
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
@@ -16,6 +14,7 @@ import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
+import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,4 @@
 package dev.pawl.engine.leader;
-import dev.pawl.protocol.PartitionRequest.RetireVersions;
-import dev.pawl.protocol.PartitionRequest.EvictInstances;
-import dev.pawl.protocol.PartitionRequest.GetTotals;
 
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
@@ -15,10 +12,12 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
@@ -31,6 +30,7 @@ import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -127,7 +127,11 @@ final class RequestRouter {
               authorize(call, request.streamId()),
               new InstanceListing(leader, callbacks, call, request)::runStep);
       case RetireVersions request ->
-          RequestTask.submit(leader, call, authorize(call, request.streamId()), new VersionRetirement(leader, callbacks, call, request)::runStep);
+          RequestTask.submit(
+              leader,
+              call,
+              authorize(call, request.streamId()),
+              new VersionRetirement(leader, callbacks, call, request)::runStep);
       case ChangeInstance request ->
           instances.changeInstance(call, authorize(call, request.streamId()), request);
       case PutInstances request ->
@@ -167,7 +171,11 @@ final class RequestRouter {
       }
       case GetTotals request -> usage.getTotals(call, request.tenantId());
       case EvictInstances request ->
-          RequestTask.submit(leader, call, authorize(call, request.streamId()), new InstanceEviction(leader, callbacks, call, request)::runStep);
+          RequestTask.submit(
+              leader,
+              call,
+              authorize(call, request.streamId()),
+              new InstanceEviction(leader, callbacks, call, request)::runStep);
       case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }
   }

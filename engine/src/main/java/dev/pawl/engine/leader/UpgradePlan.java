@@ -70,7 +70,9 @@ final class UpgradePlan {
   /** Like {@link #getNextStep(int, int)}, but converts to no layout from {@code layoutLimit} on. */
   Step getNextStep(int version, int attemptedVersion, int layoutLimit) {
     Step step = getNextStep(version, attemptedVersion);
-    return step instanceof Convert convert && getLayout(convert.version()) >= layoutLimit ? new Stay() : step;
+    return step instanceof Convert convert && getLayout(convert.version()) >= layoutLimit
+        ? new Stay()
+        : step;
   }
 
   /**

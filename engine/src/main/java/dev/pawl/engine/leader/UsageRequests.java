@@ -1,16 +1,16 @@
 package dev.pawl.engine.leader;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
-import dev.pawl.protocol.PartitionRequest.Totals;
-import dev.pawl.protocol.Principal;
-import java.util.List;
 
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.VersionCounts;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
+import dev.pawl.protocol.PartitionRequest.Totals;
 import dev.pawl.protocol.PartitionRequest.Usage;
+import dev.pawl.protocol.Principal;
+import java.util.List;
 
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {

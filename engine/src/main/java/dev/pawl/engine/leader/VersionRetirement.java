@@ -31,21 +31,29 @@ final class VersionRetirement {
   Task.Progress runStep(ActiveStream stream) {
     ActiveModule module = stream.findModule(request.moduleId());
     if (module == null || module.getCurrentVersion() != request.currentVersion()) {
-      throw new PawlException(ErrorCode.UNAVAILABLE, "module " + request.moduleId() + " is not on version " + request.currentVersion());
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "module " + request.moduleId() + " is not on version " + request.currentVersion());
     }
     List<Integer> numbers =
-        leader.state().getVersionCounts().listCounts(module.getId()).stream().map(VersionCounts.Count::getVersion).toList();
+        leader.state().getVersionCounts().listCounts(module.getId()).stream()
+            .map(VersionCounts.Count::getVersion)
+            .toList();
     boolean hasMovableInstance = numbers.stream().anyMatch(number -> canLeave(module, number));
     if (!hasMovableInstance || scan.isAtEndOfBatch()) {
-      call.replyAfterConfirmation(new VersionsInUse(numbers, hasMovableInstance ? scan.createToken() : Bytes.EMPTY));
+      call.replyAfterConfirmation(
+          new VersionsInUse(numbers, hasMovableInstance ? scan.createToken() : Bytes.EMPTY));
       return Task.Progress.DONE;
     }
-    return leader.canRunCallbacks() ? scan.runStep(module.getId(), key -> convert(stream, module, key)) : Task.Progress.BLOCKED;
+    return leader.canRunCallbacks()
+        ? scan.runStep(module.getId(), key -> convert(stream, module, key))
+        : Task.Progress.BLOCKED;
   }
 
   private boolean canLeave(ActiveModule module, int version) {
     return version < request.firstKept()
-        && !(module.getUpgradePlan().getNextStep(version, version, request.firstKept()) instanceof UpgradePlan.Stay);
+        && !(module.getUpgradePlan().getNextStep(version, version, request.firstKept())
+            instanceof UpgradePlan.Stay);
   }
 
   private Task.Progress convert(ActiveStream stream, ActiveModule module, Slice key) {

@@ -100,7 +100,10 @@ public enum RecordType {
    * sized, and then the timers that it keeps, so that a replay can start here.
    */
   PUT,
-  /** {@code tenant, stream, id, value}: adds {@code id} messages and {@code value} fuel to the totals. */
+  /**
+   * {@code tenant, stream, id, value}: adds {@code id} messages and {@code value} fuel to the
+   * totals.
+   */
   ADD_TOTALS,
   /** {@code tenant, stream, id, value}: drops the totals of a tenant that was removed. */
   DROP_TOTALS

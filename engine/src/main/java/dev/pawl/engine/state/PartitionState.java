@@ -86,7 +86,7 @@ public final class PartitionState {
     rowKinds =
         List.of(
             streams,
- totals,
+            totals,
             queues,
             retained,
             outboxes,
@@ -272,8 +272,8 @@ public final class PartitionState {
   }
 
   public UsageTotals getTotals() {
- return totals;
-}
+    return totals;
+  }
 
   public VersionCounts getVersionCounts() {
     return versionCounts;

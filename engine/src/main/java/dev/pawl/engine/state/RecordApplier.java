@@ -176,7 +176,10 @@ public final class RecordApplier {
               .getChangeResults()
               .add(record.getId(), record.viewEffects(entry, view).toByteArray());
       case DROP_MODULE -> state.dropModule(editStream(record), (int) record.getId());
-      case ADD_TOTALS -> state.getTotals().add(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
+      case ADD_TOTALS ->
+          state
+              .getTotals()
+              .add(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
       case DROP_TOTALS -> state.getTotals().dropTenant(record.getTenantId());
       case DROP_STREAM -> state.dropStream(editStream(record));
       case START_TERM -> state.startTerm(record.getId(), record.getValue());

@@ -56,7 +56,12 @@ public final class UsageTotals implements RowKind {
     List<StreamTotals> totals = new ArrayList<>();
     for (int slot = 0; slot < length; slot += SLOT_LENGTH) {
       if (tenantFilter.test((int) slots[slot + TENANT])) {
-        totals.add(new StreamTotals((int) slots[slot + TENANT], (int) slots[slot + STREAM], slots[slot + MESSAGE_COUNT], slots[slot + FUEL]));
+        totals.add(
+            new StreamTotals(
+                (int) slots[slot + TENANT],
+                (int) slots[slot + STREAM],
+                slots[slot + MESSAGE_COUNT],
+                slots[slot + FUEL]));
       }
     }
     return totals;
@@ -68,7 +73,13 @@ public final class UsageTotals implements RowKind {
     slotsByStreamId.clear();
     Arrays.fill(slots, 0);
     length = 0;
-    kept.forEach(totals -> add(totals.tenantId(), totals.streamId(), totals.appliedMessageCount(), totals.fuelUsed()));
+    kept.forEach(
+        totals ->
+            add(
+                totals.tenantId(),
+                totals.streamId(),
+                totals.appliedMessageCount(),
+                totals.fuelUsed()));
   }
 
   @Override
@@ -88,7 +99,9 @@ public final class UsageTotals implements RowKind {
   public void collectChanges(WriteBatch batch) {
     for (int page = dirtyPages.nextSetBit(0); page >= 0; page = dirtyPages.nextSetBit(page + 1)) {
       WireWriter row = new WireWriter();
-      for (int index = page * PAGE_LENGTH; index < Math.min(length, (page + 1) * PAGE_LENGTH); index++) {
+      for (int index = page * PAGE_LENGTH;
+          index < Math.min(length, (page + 1) * PAGE_LENGTH);
+          index++) {
         row.writeVarint(slots[index]);
       }
       if (row.getSize() == 0) {

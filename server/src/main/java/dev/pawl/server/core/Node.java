@@ -36,6 +36,7 @@ public final class Node {
   private final Executor controlExecutor;
   private final ControlLoop controlLoop;
   private final PartitionLoopSet partitionLoops;
+  private final int id;
   private final Authenticator authenticator;
   private final ReplicaEventLog eventLog = new ReplicaEventLog();
   private volatile boolean isStopping;
@@ -56,6 +57,7 @@ public final class Node {
     GuestRuntime runtime = environment.getGuestRuntime();
     ModuleCache modules =
         new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
+    id = settings.spec().id();
     EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
     IntakeTick tick = new IntakeTick(settings.tick(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();
@@ -116,6 +118,10 @@ public final class Node {
 
   public boolean isStopping() {
     return isStopping;
+  }
+
+  public int getId() {
+    return id;
   }
 
   /** Returns {@link NodeStatus#NO_CLUSTER} until the node has joined one. */

@@ -218,7 +218,8 @@ final class Api {
             Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
                 .withInputs(BODY)
                 .allowRepeat(),
-            Route.of("POST", MODULE + "/evict", bindAdmin(InstanceEndpoints::evictInstances)).allowRepeat(),
+            Route.of("POST", MODULE + "/evict", bindAdmin(InstanceEndpoints::evictInstances))
+                .allowRepeat(),
             Route.of("POST", INSTANCE + "/evict", bindAdmin(InstanceEndpoints::evictInstance))
                 .allowRepeat(),
             Route.of("GET", INSTANCE + "/replay", bindAdmin(InstanceEndpoints::replayInstance)),
@@ -414,7 +415,8 @@ final class Api {
         Responses.createJson(
             Responses.createObject()
                 .put("role", principal.role().name().toLowerCase(Locale.ROOT))
-                .put("is_cluster_wide", principal.canReach(Principal.ALL_TENANTS))));
+                .put("is_cluster_wide", principal.canReach(Principal.ALL_TENANTS))
+                .put("node_id", node.getId())));
   }
 
   private static void getConsoleFile(Exchange exchange, String name) throws IOException {

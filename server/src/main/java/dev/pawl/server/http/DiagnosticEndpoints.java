@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Reads a stream's guest logs, and reads and removes its dead letters. */
 final class DiagnosticEndpoints {
-  private static final int MAX_LOG_LINES = 200;
+  private static final int MAX_LOG_LINES = 1_000;
 
   private DiagnosticEndpoints() {}
 
@@ -47,6 +47,8 @@ final class DiagnosticEndpoints {
         admin.readLogs(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
     List<LogLine> newest = lines.subList(Math.max(0, lines.size() - MAX_LOG_LINES), lines.size());
     return Responses.createJson(
-        new Row().add("lines", newest.stream().map(Rows::describeLogLine).toList()));
+        new Row()
+            .add("lines", newest.stream().map(Rows::describeLogLine).toList())
+            .add("omitted_count", lines.size() - newest.size()));
   }
 }

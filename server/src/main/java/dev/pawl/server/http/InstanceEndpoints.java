@@ -67,7 +67,11 @@ final class InstanceEndpoints {
 
   static FullHttpResponse evictInstances(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
-    return Responses.createJson(new Row().add("evicted_count", admin.evictInstances(path.tenant(), path.stream(), path.module())));
+    return Responses.createJson(
+        new Row()
+            .add(
+                "evicted_count",
+                admin.evictInstances(path.tenant(), path.stream(), path.module())));
   }
 
   static FullHttpResponse evictInstance(Exchange exchange, Admin admin) {

@@ -1,11 +1,6 @@
 package dev.pawl.server.rendering;
-import org.jspecify.annotations.Nullable;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
-import dev.pawl.protocol.StreamDefinition;
-import dev.pawl.client.Admin;
-import java.util.HashMap;
-import java.util.Map;
 
+import dev.pawl.client.Admin;
 import dev.pawl.client.Admin.SubscriptionStatus;
 import dev.pawl.client.SubscriptionLag;
 import dev.pawl.protocol.CatalogRequest.Token;
@@ -15,12 +10,17 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
+import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Describes each kind of object once, for both the command line and the HTTP API. */
 public final class Rows {
@@ -102,14 +102,20 @@ public final class Rows {
     Map<Integer, StreamTotals> totals = new HashMap<>(admin.getTotals(tenant));
     List<Row> rows = new ArrayList<>();
     for (StreamDefinition stream : admin.listStreams(tenant)) {
-      rows.add(describeUsage(stream.name(), admin.getUsage(tenant, stream.name()), totals.remove(stream.id())));
+      rows.add(
+          describeUsage(
+              stream.name(), admin.getUsage(tenant, stream.name()), totals.remove(stream.id())));
     }
-    totals.values().stream().reduce(StreamTotals::add)
-        .ifPresent(removed -> rows.add(describeUsage(null, new StreamUsage(0, 0, 0, 0, 0, 0, 0), removed)));
+    totals.values().stream()
+        .reduce(StreamTotals::add)
+        .ifPresent(
+            removed ->
+                rows.add(describeUsage(null, new StreamUsage(0, 0, 0, 0, 0, 0, 0), removed)));
     return rows;
   }
 
-  private static Row describeUsage(@Nullable String stream, StreamUsage usage, @Nullable StreamTotals totals) {
+  private static Row describeUsage(
+      @Nullable String stream, StreamUsage usage, @Nullable StreamTotals totals) {
     return new Row()
         .add("stream", stream)
         .add("instance_count", usage.instanceCount())
@@ -118,8 +124,8 @@ public final class Rows {
         .add("backlog_bytes", usage.backlogBytes())
         .add("dead_letter_count", usage.deadLetterCount())
         .add("failed_upgrade_count", usage.failedUpgradeCount())
-.add("applied_message_count", totals == null ? 0 : totals.appliedMessageCount())
-.add("fuel_used", totals == null ? 0 : totals.fuelUsed());
+        .add("applied_message_count", totals == null ? 0 : totals.appliedMessageCount())
+        .add("fuel_used", totals == null ? 0 : totals.fuelUsed());
   }
 
   /** Omits the steps. */

@@ -2,12 +2,16 @@
 
 const TOKEN_STORAGE_KEY = "pawl-token";
 const TIMEOUT_MILLIS = 30_000;
+const HEALTH_TIMEOUT_MILLIS = 3_000;
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
 }
 
 export function setToken(token) {
+  if (!/^[ -~]*$/.test(token)) {
+    throw new Error("The token has a character that no token has, such as a curly quote.");
+  }
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 }
 
@@ -21,12 +25,27 @@ export async function getJson(segments, query = {}) {
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` },
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  }).catch(() => {
+    throw new Error("The node did not answer.");
   });
+  if (!response.headers.get("Content-Type")?.includes("json")) {
+    throw new Error(`A proxy in front of the node answered with status ${response.status}.`);
+  }
   const body = JSON.parse(await response.text(), keepLargeIntegers);
+  if (response.status === 401) {
+    window.dispatchEvent(new Event("tokenrefused"));
+  }
   if (!response.ok) {
     throw new Error(`${body.code}: ${body.detail}`);
   }
   return body;
+}
+
+export function isNodeAnswering() {
+  return fetch("healthz", { signal: AbortSignal.timeout(HEALTH_TIMEOUT_MILLIS) }).then(
+    (response) => response.ok,
+    () => false,
+  );
 }
 
 function encodeSegment(segment) {

@@ -5,6 +5,7 @@ import { formatCount, formatMebibytes } from "./format.js";
 
 const NODE_COLOR_COUNT = 6;
 const NO_LEADER = 0;
+const MAX_OTHER_HOSTS = 3;
 
 const NODE_COLUMNS = [
   { title: "Node", render: createNodeName },
@@ -15,19 +16,41 @@ const NODE_COLUMNS = [
   { title: "Memory", style: "number", render: (node) => formatMebibytes(node.resident_bytes) },
 ];
 
+let nodes = [];
+
 export function showCluster(cluster) {
+  nodes = cluster.nodes;
   showHealth(...(cluster.is_healthy ? ["Healthy", "good"] : ["Degraded", "bad"]));
   setText(getElement("cluster-error"), "");
   getElement("problems").replaceChildren(
     ...cluster.problems.map((problem) => createElement("li", {}, problem)),
   );
-  getElement("nodes").replaceChildren(createTable(NODE_COLUMNS, cluster.nodes, "No nodes."));
+  showNodes(nodes);
   showPartitions(cluster.partition_leader_ids);
 }
 
 export function showClusterError(error) {
   showHealth("Unknown", "caution");
   setText(getElement("cluster-error"), `The health of the nodes is out of date. ${error.message}`);
+}
+
+export function showSilentNode(nodeId) {
+  if (nodes.length > 0) {
+    showHealth("Unknown", "caution");
+    showNodes(nodes.map((node) => ({ ...node, isSilent: node.id === nodeId })));
+  }
+}
+
+/** Returns a few hosts of the last known nodes, other than that of `nodeId`. */
+export function getOtherHosts(nodeId) {
+  const getHost = (node) => node.address.replace(/:\d+$/, "");
+  const hosts = new Set(nodes.map(getHost));
+  hosts.delete(nodes.filter((node) => node.id === nodeId).map(getHost)[0]);
+  return [...hosts].slice(0, MAX_OTHER_HOSTS);
+}
+
+function showNodes(rows) {
+  getElement("nodes").replaceChildren(createTable(NODE_COLUMNS, rows, "No nodes."));
 }
 
 function showHealth(text, tone) {
@@ -64,6 +87,9 @@ function createStateBadge(node) {
 }
 
 function getNodeState(node) {
+  if (node.isSilent) {
+    return ["No answer", "bad"];
+  }
   if (!node.is_up) {
     return ["Down", "bad"];
   }

@@ -1,8 +1,11 @@
 // Loads a stream's instances, dead letters and logs, and returns them as elements.
 
 import { getJson } from "./api.js";
-import { createButton, createElement, createFact, createTable } from "./dom.js";
+import { createButton, createElement, createFact } from "./dom.js";
 import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
+import { createPagedTable } from "./paging.js";
+
+const MAX_DEAD_LETTER_BYTES = 16 << 20;
 
 export async function loadInstance(streamPath, module, key) {
   const instance = await getJson([...streamPath, "modules", module, "instances", key]);
@@ -24,9 +27,16 @@ export async function loadInstance(streamPath, module, key) {
   ];
 }
 
-/** `showPage` is called with the query of the next page, if the user asks for that. */
-export async function loadDeadLetters(streamPath, query, selectInstance, showPage) {
-  const page = await getJson([...streamPath, "dead-letters"], query);
+export async function loadDeadLetters(streamPath, selectInstance) {
+  const letters = [];
+  let sizeBytes = 0;
+  let query = {};
+  while (query !== null && sizeBytes < MAX_DEAD_LETTER_BYTES) {
+    const page = await getJson([...streamPath, "dead-letters"], query);
+    letters.push(...page.dead_letters);
+    sizeBytes += JSON.stringify(page).length;
+    query = page.next_page_token === null ? null : { page_token: page.next_page_token };
+  }
   const columns = [
     ...createEventColumns(selectInstance),
     { title: "Id", render: (letter) => letter.id },
@@ -34,19 +44,29 @@ export async function loadDeadLetters(streamPath, query, selectInstance, showPag
     { title: "Reason", style: "text", render: (letter) => letter.reason },
     { title: "Input", style: "text", render: (letter) => createInputDetails(letter.input_base64) },
   ];
-  const table = createTable(columns, page.dead_letters, "No dead letters.");
-  return page.next_page_token === null
-    ? [table]
-    : [table, createButton("Next page", () => showPage({ page_token: page.next_page_token }))];
+  const getText = ({ key, module, id, reason }) => [key, module, id, reason].join("\n");
+  return [
+    ...(query === null ? [] : [createNotice("There are more; 'pawl dead-letter list' shows all.")]),
+    ...createPagedTable(columns, letters, getText, "No dead letters."),
+  ];
 }
 
 export async function loadLogs(streamPath, selectInstance) {
-  const { lines } = await getJson([...streamPath, "logs"]);
+  const { lines, omitted_count: omittedCount } = await getJson([...streamPath, "logs"]);
   const columns = [
     ...createEventColumns(selectInstance),
     { title: "Text", style: "text", render: (line) => createElement("code", {}, line.text) },
   ];
-  return [createTable(columns, lines.toReversed(), "No recent log lines.")];
+  const getText = ({ key, module, text }) => [key, module, text].join("\n");
+  const notice = `${formatCount(omittedCount)} older lines are omitted; 'pawl logs' shows all.`;
+  return [
+    ...(omittedCount === 0 ? [] : [createNotice(notice)]),
+    ...createPagedTable(columns, lines.toReversed(), getText, "No recent log lines."),
+  ];
+}
+
+function createNotice(text) {
+  return createElement("p", { class: "warning" }, text);
 }
 
 function createEventColumns(selectInstance) {

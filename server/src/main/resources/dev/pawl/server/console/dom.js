@@ -34,8 +34,8 @@ export function createTable(columns, rows, emptyText) {
     createElement(
       "tr",
       {},
-      ...columns.map(({ render, style = "" }) =>
-        createElement("td", { class: style }, render(row)),
+      ...columns.map(({ title, render, style = "" }) =>
+        createElement("td", { class: style, "data-title": title }, render(row)),
       ),
     );
   return createElement(

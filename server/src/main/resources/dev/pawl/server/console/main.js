@@ -1,12 +1,19 @@
 // The entry point: signs in, and shows the page that the URL's fragment names.
 
 import { getJson, hasToken, removeToken, setToken } from "./api.js";
+import { watchNode } from "./connection.js";
 import { getElement, setText } from "./dom.js";
 import { startOverview } from "./overview.js";
 import { showStreams, startStreams } from "./streams.js";
 
-async function signIn() {
+const NOTICE_STORAGE_KEY = "pawl-notice";
+
+/** Without a `token`, it uses the one of this tab. */
+async function signIn(token) {
   try {
+    if (token !== undefined) {
+      setToken(token);
+    }
     const caller = await getJson(["caller"]);
     if (caller.role === "send") {
       throw new Error("The console needs the role read, consume or admin, not the role send.");
@@ -25,6 +32,15 @@ function signOut() {
   location.replace(location.pathname);
 }
 
+function onTokenRefused() {
+  sessionStorage.setItem(
+    NOTICE_STORAGE_KEY,
+    "The token was revoked or has expired. Sign in again.",
+  );
+  removeToken();
+  location.reload();
+}
+
 function showSignIn() {
   getElement("sign-in").hidden = false;
   getElement("token").focus();
@@ -40,12 +56,14 @@ function startConsole(caller) {
   );
   startOverview(caller.is_cluster_wide);
   startStreams();
+  watchNode(caller.node_id);
+  window.addEventListener("tokenrefused", onTokenRefused, { once: true });
   window.addEventListener("hashchange", showPage);
   showPage();
 }
 
 function showPage() {
-  const [fragment, tenant] = location.hash.split("/");
+  const [fragment, tenant, stream] = location.hash.split("/");
   const pageId = fragment === "#streams" ? "streams" : "overview";
   for (const link of getElement("navigation").children) {
     const isCurrent = link.hash === `#${pageId}`;
@@ -53,7 +71,7 @@ function showPage() {
     document.querySelector(link.hash).hidden = !isCurrent;
   }
   if (pageId === "streams") {
-    showStreams(tenant);
+    showStreams(tenant, stream);
   }
 }
 
@@ -61,13 +79,14 @@ getElement("sign-out").addEventListener("click", signOut);
 getElement("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   event.submitter.disabled = true;
-  setToken(getElement("token").value.trim());
-  await signIn();
+  await signIn(getElement("token").value.trim());
   event.submitter.disabled = false;
 });
 
 if (hasToken()) {
   signIn();
 } else {
+  setText(getElement("sign-in-error"), sessionStorage.getItem(NOTICE_STORAGE_KEY) ?? "");
+  sessionStorage.removeItem(NOTICE_STORAGE_KEY);
   showSignIn();
 }

@@ -3,68 +3,91 @@
 import { getJson } from "./api.js";
 import { loadDeadLetters, loadInstance, loadLogs } from "./details.js";
 import { getElement, loadContent, setText } from "./dom.js";
+import { createModuleTable, loadQuotaUse, loadSubscriptions } from "./summary.js";
 
 const tenantSelect = getElement("tenant");
 const streamSelect = getElement("stream");
 const moduleSelect = getElement("module");
 const keyInput = getElement("key");
 
-let streams = [];
 let latestLoadNumber = 0;
 
 export function startStreams() {
-  tenantSelect.addEventListener("change", () => showStreams());
-  streamSelect.addEventListener("change", showStream);
-  getElement("reload").addEventListener("click", () => showStreams());
+  tenantSelect.addEventListener("change", () => {
+    location.hash = `#streams/${tenantSelect.value}`;
+  });
+  streamSelect.addEventListener("change", () => {
+    location.hash = getFragment();
+  });
+  getElement("reload").addEventListener("click", () =>
+    showStreams(...location.hash.split("/").slice(1)),
+  );
   getElement("look-up").addEventListener("submit", (event) => {
     event.preventDefault();
     showInstance();
   });
 }
 
-export async function showStreams(preferredTenant = tenantSelect.value) {
+/** Without a name, it shows the current or else the first tenant, or its first stream. */
+export async function showStreams(tenantName = tenantSelect.value, streamName = "") {
   const loadNumber = ++latestLoadNumber;
   getElement("stream-details").hidden = true;
+  setText(getElement("streams-error"), "");
+  setText(getElement("streams-status"), "Loading…");
   streamSelect.disabled = true;
-  const catalog = await readCatalog(preferredTenant).catch((error) => ({ error }));
-  if (loadNumber !== latestLoadNumber) {
+  try {
+    const { tenants } = await getJson(["tenants"]);
+    if (loadNumber !== latestLoadNumber) {
+      return;
+    }
+    const tenant = selectItem(tenantSelect, tenants, tenantName, "tenant");
+    const { streams } = tenant
+      ? await getJson(["tenants", tenant.name, "streams"])
+      : { streams: [] };
+    if (loadNumber === latestLoadNumber) {
+      streamSelect.disabled = false;
+      showStream(selectItem(streamSelect, streams, streamName, "stream"));
+    }
+  } catch (error) {
+    if (loadNumber === latestLoadNumber) {
+      setText(getElement("streams-status"), "");
+      setText(getElement("streams-error"), error.message);
+    }
+  }
+}
+
+/** Fills `select`, and returns the item with that name, or the first if the name is empty. */
+function selectItem(select, items, name, kind) {
+  setOptions(select, items, name);
+  const item = name === "" ? items[0] : items.find((candidate) => candidate.name === name);
+  if (item === undefined && name !== "") {
+    select.selectedIndex = -1;
+    throw new Error(`There is no ${kind} "${name}" that this token can read.`);
+  }
+  return item;
+}
+
+function showStream(stream) {
+  setText(getElement("streams-status"), stream ? "" : "There is no stream to show.");
+  if (stream === undefined) {
     return;
   }
-  setText(getElement("streams-error"), catalog.error?.message ?? "");
-  if (!catalog.error) {
-    streams = catalog.streams;
-    setOptions(tenantSelect, catalog.tenants, catalog.tenant.name);
-    setOptions(streamSelect, streams, streamSelect.value);
-    streamSelect.disabled = false;
-    showStream();
+  if (location.hash.startsWith("#streams")) {
+    history.replaceState(null, "", getFragment());
   }
+  const path = getStreamPath();
+  getElement("stream-details").hidden = false;
+  setOptions(moduleSelect, stream.modules, moduleSelect.value);
+  getElement("modules").replaceChildren(createModuleTable(stream.modules));
+  loadContent(getElement("subscriptions"), () => loadSubscriptions(path));
+  loadContent(getElement("quota-use"), () => loadQuotaUse(tenantSelect.value, stream.name));
+  loadContent(getElement("instance"), async () => []);
+  loadContent(getElement("dead-letters"), () => loadDeadLetters(path, selectInstance));
+  loadContent(getElement("logs"), () => loadLogs(path, selectInstance));
 }
 
-async function readCatalog(preferredTenant) {
-  const { tenants } = await getJson(["tenants"]);
-  const tenant = tenants.find(({ name }) => name === preferredTenant) ?? tenants[0];
-  if (tenant === undefined) {
-    return { tenants, tenant: { name: "" }, streams: [] };
-  }
-  return { tenants, tenant, ...(await getJson(["tenants", tenant.name, "streams"])) };
-}
-
-function showStream() {
-  const stream = streams.find(({ name }) => name === streamSelect.value);
-  getElement("no-stream").hidden = stream !== undefined;
-  getElement("stream-details").hidden = stream === undefined;
-  if (stream !== undefined) {
-    setOptions(moduleSelect, stream.modules, moduleSelect.value);
-    loadContent(getElement("instance"), async () => []);
-    showDeadLetters({});
-    loadContent(getElement("logs"), () => loadLogs(getStreamPath(), selectInstance));
-  }
-}
-
-function showDeadLetters(query) {
-  loadContent(getElement("dead-letters"), () =>
-    loadDeadLetters(getStreamPath(), query, selectInstance, showDeadLetters),
-  );
+function getFragment() {
+  return `#streams/${tenantSelect.value}/${streamSelect.value}`;
 }
 
 function selectInstance({ module, key }) {

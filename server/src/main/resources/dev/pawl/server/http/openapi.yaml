@@ -254,7 +254,7 @@ paths:
     get:
       operationId: readLogs
       x-commands: [logs]
-      summary: Reads up to 200 of the latest guest log lines, oldest first.
+      summary: Reads up to 1,000 of the latest guest log lines, oldest first.
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Logs" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -870,8 +870,9 @@ components:
         text: { type: string }
     Logs:
       type: object
-      required: [lines]
+      required: [lines, omitted_count]
       properties:
+        omitted_count: { type: integer, description: "The older lines that the leaders also hold." }
         lines: { type: array, items: { $ref: "#/components/schemas/LogLine" } }
     Node:
       type: object
@@ -1024,8 +1025,9 @@ components:
         address: { type: string }
     Caller:
       type: object
-      required: [role, is_cluster_wide]
+      required: [role, is_cluster_wide, node_id]
       properties:
+        node_id: { type: integer, description: "The node that has answered." }
         role: { type: string, enum: [send, read, consume, admin] }
         is_cluster_wide: { type: boolean }
     Status:

@@ -22,14 +22,17 @@ class VersionRetentionTest {
       int lastNumber = full.getCurrentVersion().number();
       int firstKept = VersionRetention.getFirstKept(full, 0, true);
       List<Integer> used = random.ints(random.nextInt(3), 1, lastNumber + 1).boxed().toList();
-      ModuleDefinition kept = new ModuleDefinition(1, "m", VersionRetention.dropUnused(full, firstKept, used));
+      ModuleDefinition kept =
+          new ModuleDefinition(1, "m", VersionRetention.dropUnused(full, firstKept, used));
       droppedCount += lastNumber - kept.versions().size();
 
       int target = random.nextInt(firstKept, lastNumber + 1);
       boolean isForced = random.nextBoolean();
       for (int number : used) {
         assertThat(tracePath(kept, number)).as("seed %d", seed).isEqualTo(tracePath(full, number));
-        assertThat(tracePath(rollBack(kept, target, isForced), number)).as("seed %d", seed).isEqualTo(tracePath(rollBack(full, target, isForced), number));
+        assertThat(tracePath(rollBack(kept, target, isForced), number))
+            .as("seed %d", seed)
+            .isEqualTo(tracePath(rollBack(full, target, isForced), number));
       }
     }
     assertThat(droppedCount).isGreaterThan(3_000);
@@ -60,10 +63,12 @@ class VersionRetentionTest {
     for (int count = random.nextInt(9, 40); count > 0; count--) {
       int number = module.versions().size() + 1;
       if (number > 2 && random.nextInt(8) == 0) {
-        module = rollBack(module, random.nextInt(Math.max(1, number - 8), number), random.nextBoolean());
+        module =
+            rollBack(module, random.nextInt(Math.max(1, number - 8), number), random.nextBoolean());
       } else {
         int binary = random.nextInt(10) == 0 ? random.nextInt(number) : number;
-        VersionRules.Code code = new VersionRules.Code("binary-" + binary, 1, 0, 0, random.nextDouble() < upgradeShare);
+        VersionRules.Code code =
+            new VersionRules.Code("binary-" + binary, 1, 0, 0, random.nextDouble() < upgradeShare);
         module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
       }
     }
@@ -71,7 +76,8 @@ class VersionRetentionTest {
   }
 
   private static ModuleDefinition rollBack(ModuleDefinition module, int target, boolean isForced) {
-    return VersionRules.createRollback(module, module.getCurrentVersion().number() + 1, target, isForced, 0)
+    return VersionRules.createRollback(
+            module, module.getCurrentVersion().number() + 1, target, isForced, 0)
         .map(version -> append(module, version))
         .orElse(module);
   }

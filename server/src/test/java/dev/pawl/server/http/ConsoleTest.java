@@ -2,6 +2,7 @@ package dev.pawl.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.WatCompiler;
@@ -125,7 +126,7 @@ class ConsoleTest extends HttpTestBase {
         List.of(
             "#instance code",
             "#instance pre",
-            "#dead-letters button",
+            "#dead-letters td button",
             "#dead-letters pre",
             "#logs code")) {
       browser.waitForText(selector, MARKUP::equals);
@@ -152,7 +153,7 @@ class ConsoleTest extends HttpTestBase {
       assertThat(browser.getText("body")).doesNotContain("competitor");
     }
     browser.evaluate("location.hash = '#streams/competitor'");
-    browser.waitForText("#dead-letters", "No dead letters");
+    browser.waitForText("#streams-error", "no tenant \"competitor\"");
     assertThat(browser.getText("#tenant option")).isEqualTo("visible");
     assertThat(browser.getText("#nodes")).isEmpty();
     assertThat(browser.takeErrors()).isEmpty();
@@ -161,6 +162,51 @@ class ConsoleTest extends HttpTestBase {
     browser.findElement("#token").sendKeys("unknown", Keys.ENTER);
     browser.waitForText("#sign-in-error", "UNAUTHENTICATED");
     assertThat(browser.getText("body")).doesNotContain("visible");
+  }
+
+  @Test
+  void summarizesAStreamAndFindsOneOfManyDeadLetters() throws Exception {
+    Caller caller = createTenant("letters");
+    try (PawlClient client = cluster.connect()) {
+      client
+          .getAdmin()
+          .deployModule("letters", "gps", "faulty", WatCompiler.compile(LOG_AND_TRAP_WAT), false);
+    }
+    caller.callSuccessfully("POST", "/messages", createBatch(300));
+    signIn(caller.token());
+    browser.findElement("nav a[href='#streams']").click();
+
+    browser.waitForText("#modules", "faulty");
+    browser.waitForText("#subscriptions", "300");
+    browser.waitForText("#quota-use", "20,000,000");
+    assertThat(browser.evaluate("location.hash")).isEqualTo("#streams/letters/gps");
+    browser.waitForText("#dead-letters .pager", "1 to 25 of 300");
+    browser.findElement("#dead-letters .pager button:last-child").click();
+    browser.waitForText("#dead-letters .pager", "26 to 50 of 300");
+    assertThat(browser.evaluate("document.activeElement.textContent")).isEqualTo("Next");
+    browser.findElement("#dead-letters input").sendKeys("key-277");
+    browser.waitForText("#dead-letters .pager", "1 to 1 of 1 that match, among 300");
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  @Test
+  void namesItsOwnPausedNodeAndSignsOutARevokedToken() throws Exception {
+    createTenant("session");
+    JsonNode token = createToken("session", "read");
+    signIn(token.get("secret").asText());
+    browser.waitForText("#scope", "read");
+    cluster.pause(1);
+    try {
+      browser.waitForText("#connection-error", "Node 1");
+    } finally {
+      cluster.resume(1);
+      cluster.waitUntilReady();
+    }
+    browser.waitForText("#connection-error", String::isEmpty);
+
+    operator.callSuccessfully("DELETE", "/v1/tokens/" + token.get("id").asText(), "");
+    browser.findElement("#token").sendKeys("\u201Ctoken\u201D", Keys.ENTER);
+    browser.waitForText("#sign-in-error", "curly quote");
   }
 
   private static void signIn(String token) {

@@ -74,7 +74,8 @@ final class RunWriter implements Closeable {
   private void appendRow(Row row) throws IOException {
     lastRowStart = pending.getSize();
     row.writeTo(pending);
-    if (pending.getSize() - blockStart >= Math.max(BLOCK_BYTES, BLOCK_BYTES_PER_KEY_BYTE * row.getKeyLength())) {
+    if (pending.getSize() - blockStart
+        >= Math.max(BLOCK_BYTES, BLOCK_BYTES_PER_KEY_BYTE * row.getKeyLength())) {
       finishBlock();
     }
   }
