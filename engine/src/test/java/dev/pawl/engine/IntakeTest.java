@@ -126,6 +126,13 @@ class IntakeTest {
     assertThat(fixture.call(new GetTotals(1)).streams())
         .containsExactly(new StreamTotals(1, 1, 2, 300));
 
+    fixture.rewindSource(1);
+    fixture.submit(1, "k", "write 0 x");
+    fixture.await(fixture.submit(1, "k", "write 0 y"));
+    assertThat(fixture.call(new GetTotals(1)).streams())
+        .as("with two messages whose deltas merge")
+        .containsExactly(new StreamTotals(1, 1, 4, 500));
+
     fixture.changeCatalog(catalog -> catalog.removedTenantIds.add(1));
     fixture.advanceMillis(40_000);
     fixture.flush();

@@ -38,7 +38,9 @@ class MergedDeltasTest {
         cursor.advance(); ) {
       types.add(cursor.getType());
     }
-    assertThat(types).containsExactly(RecordType.SUBJECT, RecordType.CHECKPOINT, RecordType.MARK);
+    assertThat(types)
+        .containsExactly(
+            RecordType.SUBJECT, RecordType.CHECKPOINT, RecordType.MARK, RecordType.ADD_TOTALS);
     fixture.restart();
     assertThat(fixture.getState("k")).isEqualTo("\0cc\0");
     var replay = fixture.call(new PartitionRequest.ReplayInstance(1, "m", "k"));

@@ -140,6 +140,7 @@ final class LeaderLog {
     } else {
       appendSteps(execution);
     }
+    addUsage(stream, execution);
   }
 
   /** Like {@link #appendMessage}, for a sequenced message whose key's row is in memory. */
@@ -200,6 +201,7 @@ final class LeaderLog {
   void appendCheckpoints(ActiveStream stream, Execution execution) {
     appendSubject(stream, execution.getInvocation().getKey(), execution.getInvocation().getInput());
     appendSteps(execution);
+    addUsage(stream, execution);
   }
 
   private void appendSteps(Execution execution) {
@@ -211,6 +213,9 @@ final class LeaderLog {
       LogRecord record = entry.writeCheckpoint(checkpoint);
       applier.applyCheckpoint(record, entry.getArray(), execution.getStep(index).slot);
     }
+  }
+
+  private void addUsage(ActiveStream stream, Execution execution) {
     Invocation invocation = execution.getInvocation();
     boolean isMessage = invocation.getCallback() == Callback.MESSAGE && !invocation.isResubmitted();
     usage.add(stream.tenant().getId(), stream.id(), isMessage ? 1 : 0, execution.getFuelUsed());
