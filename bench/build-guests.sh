@@ -8,7 +8,7 @@ output_directory=../resources/dev/pawl/bench/workload
 compile_guest() {
   name=$1
   shift
-  "$root/sdk/c/pawl-cc" -Werror -I "$root/examples" -o "$output_directory/$name.wasm" "$@"
+  "$root/sdk/c/pawl-cc" -Werror -Wl,--strip-all,-z,stack-size=8192 -I "$root/examples" -o "$output_directory/$name.wasm" "$@"
   chmod -x "$output_directory/$name.wasm"
 }
 

@@ -3,7 +3,7 @@
 set -eu
 cd "$(dirname "$0")"
 for detector in fuel_theft driver_fatigue route_deviation; do
-  ../sdk/c/pawl-cc -Werror -o "$detector.wasm" detector_main.c "$detector.c"
+  ../sdk/c/pawl-cc -Werror -Wl,--strip-all,-z,stack-size=8192 -o "$detector.wasm" detector_main.c "$detector.c"
 done
-../sdk/c/pawl-cc -Werror -o vehicle_distance.wasm vehicle_distance.c
+../sdk/c/pawl-cc -Werror -Wl,--strip-all,-z,stack-size=8192 -o vehicle_distance.wasm vehicle_distance.c
 chmod -x ./*.wasm

@@ -84,4 +84,15 @@ PAWL_IMPORT("abort") __attribute__((noreturn)) void pawl_abort(const void *sourc
 /* Traps with a string literal as the message. */
 #define PAWL_ABORT(literal) pawl_abort("" literal, sizeof(literal) - 1)
 
+/* Clang calls this for a 128-bit product, which it also derives from a 64-bit sum in a loop. */
+__attribute__((weak)) unsigned __int128 __multi3(unsigned __int128 left, unsigned __int128 right) {
+  uint64_t left_low = (uint32_t)left, left_high = (uint64_t)left >> 32;
+  uint64_t right_low = (uint32_t)right, right_high = (uint64_t)right >> 32;
+  uint64_t first = left_high * right_low + (left_low * right_low >> 32);
+  uint64_t second = left_low * right_high + (uint32_t)first;
+  uint64_t high = left_high * right_high + (first >> 32) + (second >> 32) +
+                  (uint64_t)(left >> 64) * (uint64_t)right + (uint64_t)left * (uint64_t)(right >> 64);
+  return (unsigned __int128)high << 64 | (uint64_t)left * (uint64_t)right;
+}
+
 #endif

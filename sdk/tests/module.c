@@ -10,6 +10,9 @@ __attribute__((constructor)) static void count_steps(void) {
 }
 
 void on_message(void) {
+  volatile uint64_t factors[4096];
+  factors[0] = UINT64_MAX;
+  if ((unsigned __int128)factors[0] * factors[0] >> 64 != UINT64_MAX - 1) PAWL_ABORT("wrong product");
   if (step_count == 3000000) pawl_emit(config, pawl_config_size());
   pawl_send("sink", 4, "total", 5, "sent", 4);
 }

@@ -8,6 +8,8 @@ for (let index = 0; index < 3_000_000; index++) stepCounts[0]++;
 
 export function on_message(): void {
   assert(stepCounts[0] == 3_000_000);
+  assert(Date.now() == pawl.getNowMillis() && Math.random() != Math.random());
+  console.log("checked");
   pawl.emit(config);
   pawl.send("sink", "total", String.UTF8.encode("sent"));
 }

@@ -81,7 +81,7 @@ final class ModuleCommand {
       description =
           "Deploys or replaces a module, and creates its stream if needed. A repeat changes nothing.")
   static final class Deploy extends OneModule {
-    @Parameters(index = "1", paramLabel = "FILE", description = "A .wasm or .wat file.")
+    @Parameters(index = "1", paramLabel = "FILE", description = "A .wasm, .wat or .js file.")
     private Path file;
 
     @Option(names = "--reset-state", description = "Discards every instance's state and timers.")

@@ -18,7 +18,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a module from a {@code .wasm} or {@code .wat} file, and its configuration. */
+/** Reads a module from a {@code .wasm}, {@code .wat} or {@code .js} file, and its configuration. */
 final class ModuleFiles {
   /** Text is several times larger than its binary. */
   private static final int MAX_TEXT_BYTES = 8 * Limits.MAX_MODULE_BYTES;
@@ -28,7 +28,7 @@ final class ModuleFiles {
   static byte[] readBinary(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new PawlException(
-          ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a .wasm or .wat file");
+          ErrorCode.INVALID_ARGUMENT, file + " is a directory, not a .wasm, .wat or .js file");
     } else if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".wat")) {
       return readBytes(file, "module", Limits.MAX_MODULE_BYTES);
     }

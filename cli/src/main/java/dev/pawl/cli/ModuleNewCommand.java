@@ -31,7 +31,8 @@ final class ModuleNewCommand implements Callable<Integer> {
     C,
     RUST,
     ASSEMBLYSCRIPT,
-    GO;
+    GO,
+    JAVASCRIPT;
 
     List<String> getSdkFiles() {
       return switch (this) {
@@ -39,6 +40,7 @@ final class ModuleNewCommand implements Callable<Integer> {
         case RUST -> List.of("Cargo.toml", "src/lib.rs");
         case ASSEMBLYSCRIPT -> List.of("host.ts", "index.ts");
         case GO -> List.of("go.mod", "host.go", "pawl.go", "runtime.go");
+        case JAVASCRIPT -> List.of("pawl.d.ts");
       };
     }
 
@@ -48,6 +50,7 @@ final class ModuleNewCommand implements Callable<Integer> {
         case RUST -> List.of("build.sh", "Cargo.toml", "src/lib.rs");
         case ASSEMBLYSCRIPT -> List.of("build.sh", "package.json", "module.ts");
         case GO -> List.of("build.sh", "go.mod", "main.go");
+        case JAVASCRIPT -> List.of("jsconfig.json", "module.js");
       };
     }
   }
@@ -60,7 +63,7 @@ final class ModuleNewCommand implements Callable<Integer> {
   @Option(
       names = "--language",
       required = true,
-      paramLabel = "c|rust|assemblyscript|go",
+      paramLabel = "c|rust|assemblyscript|go|javascript",
       description = "The module's language.")
   private Language language;
 
@@ -81,10 +84,12 @@ final class ModuleNewCommand implements Callable<Integer> {
         .printf(
             """
             Created a project in %s. In that directory, run:
-              ./build.sh
-              pawl module run module.wasm --input messages.jsonl --advance 1m
+              %s --input messages.jsonl --advance 1m
             """,
-            TerminalText.escape(directory.toString()))
+            TerminalText.escape(directory.toString()),
+            language == Language.JAVASCRIPT
+                ? "pawl module run module.js"
+                : "./build.sh\n  pawl module run module.wasm")
         .flush();
     return ExitCode.OK;
   }

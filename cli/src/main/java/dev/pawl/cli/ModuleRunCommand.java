@@ -36,7 +36,7 @@ final class ModuleRunCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private InputOptions inputOptions;
 
-  @Parameters(paramLabel = "FILE", description = "A .wasm or .wat file.")
+  @Parameters(paramLabel = "FILE", description = "A .wasm, .wat or .js file.")
   private Path moduleFile;
 
   @Option(

@@ -83,6 +83,31 @@ class ModuleConfigTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void scriptIsConfiguredUpgradedAndReplayed() throws IOException {
+    String script =
+        """
+        const suffix = pawl.config.text();
+        export function onMessage(message, { state }) {
+          state.text = (state.text ?? "") + message.text() + suffix;
+          state.values = [Math.random(), Date.now()];
+        }
+        """;
+    run("module", "deploy", module, writeFile("rule.js", script).toString(), "--reset-state")
+        .assertSuccess();
+    sendPayloads("truck", "x");
+    setConfig("é").assertSuccess();
+    sendPayloads("truck", "y");
+    String upgrade = "export function onUpgrade(version, { state }) { state.text += version; }";
+    run("module", "deploy", module, writeFile("rule.js", script + upgrade).toString())
+        .assertSuccess();
+    sendPayloads("truck", "z");
+
+    assertThat(getState("truck")).startsWith("{\"text\":\"xyé3zé\"");
+    JsonNode replay = run("instance", "replay", module, "truck", "--json").parseRecord();
+    assertThat(decodeField(replay, "replayed_state_base64")).isEqualTo(getState("truck"));
+  }
+
+  @Test
   void moduleRunTakesAConfiguration() throws IOException {
     CommandResult result =
         CommandResult.execute(

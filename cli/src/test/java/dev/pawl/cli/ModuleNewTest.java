@@ -32,6 +32,24 @@ class ModuleNewTest {
   }
 
   @Test
+  void javaScriptProjectRunsWithNoBuild() {
+    Path project = directory.resolve("script");
+    createProject(project, "javascript").assertSuccess();
+
+    CommandResult result =
+        CommandResult.execute(
+            "module",
+            "run",
+            project.resolve("module.js").toString(),
+            "--input",
+            project.resolve("messages.jsonl").toString(),
+            "--advance",
+            "1m");
+
+    assertThat(result.out()).contains("{\"message\":2}", "{\"silent\":\"truck-2\"}", "traps: 0");
+  }
+
+  @Test
   void neverOverwritesFiles() throws IOException {
     Path file = Files.writeString(directory.resolve("module.c"), "existing");
 

@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.WireWriter;
 
 /**
@@ -14,6 +16,10 @@ public final class WarmUp {
 
   /** Returns {@code wasm} with one more warm-up message. A module may have 100. */
   public static byte[] appendMessage(byte[] wasm, String key, byte[] payload) {
+    if (wasm.length == 0 || wasm[0] != 0) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "only a WebAssembly binary takes warm-up messages");
+    }
     WireWriter section =
         new WireWriter()
             .writeString(SECTION_NAME)

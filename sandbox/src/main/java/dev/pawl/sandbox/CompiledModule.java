@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param globals the mutable globals, then the remaining length of each of {@code dataSegments}
  * @param dataSegments the sources of {@code memory.init}
  * @param functionNames null if traps have no call stack, as in the history of release 0.1.0
+ * @param isCodeShared whether only the globals and the image belong to this module
  */
 record CompiledModule(
     long[] code,
@@ -32,6 +33,7 @@ record CompiledModule(
     byte[][] dataSegments,
     byte[] config,
     @Nullable FunctionNames functionNames,
+    boolean isCodeShared,
     CodePrefetcher.Profile profile)
     implements GuestModule {
   /** The header of an array, and the reference to it. */
@@ -49,6 +51,9 @@ record CompiledModule(
 
   @Override
   public long getLoadedBytes() {
+    if (isCodeShared) {
+      return (long) Long.BYTES * globals.length + getImageBytes();
+    }
     return (long) Long.BYTES * (code.length + globals.length)
         + (long) Integer.BYTES * functionTypeIds.length
         + getImageBytes()
@@ -75,6 +80,26 @@ record CompiledModule(
     };
   }
 
+  /** Returns the engine as a script uses it. A script reports its own call stack. */
+  CompiledModule forScript(byte[] scriptConfig, boolean hasTimer, boolean hasUpgrade) {
+    return new CompiledModule(
+        code,
+        messageEntry,
+        hasTimer ? timerEntry : ABSENT,
+        hasUpgrade ? upgradeEntry : ABSENT,
+        globals,
+        image,
+        initialPages,
+        maxPages,
+        functionTypeIds,
+        tables,
+        dataSegments,
+        scriptConfig,
+        null,
+        true,
+        profile);
+  }
+
   CompiledModule withInitialState(long[] newGlobals, LinearMemory memory) {
     return new CompiledModule(
         code,
@@ -90,6 +115,7 @@ record CompiledModule(
         dataSegments,
         config,
         functionNames,
+        isCodeShared,
         profile);
   }
 }

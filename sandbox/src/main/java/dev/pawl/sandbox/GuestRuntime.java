@@ -3,7 +3,8 @@ package dev.pawl.sandbox;
 /** Loads and runs tenants' modules. Thread-safe. */
 public interface GuestRuntime {
   /**
-   * Validates, compiles and initializes a WebAssembly binary that follows the guest ABI.
+   * Validates, compiles and initializes a WebAssembly binary that follows the guest ABI, or a
+   * script.
    *
    * @param config what {@code config_read} returns. The module keeps the array.
    */

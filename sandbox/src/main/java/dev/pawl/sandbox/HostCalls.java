@@ -66,11 +66,20 @@ final class HostCalls {
           host.writeState(first, machine.accessMemory(second, third), second, third);
       case NOW_MILLIS -> machine.setRegister(result, host.getNowMillis());
       case RANDOM_U64 -> machine.setRegister(result, host.nextRandom());
+      case ASSEMBLYSCRIPT_SEED ->
+          machine.setRegister(result, Double.doubleToLongBits((double) (host.nextRandom() >>> 11)));
+      case ASSEMBLYSCRIPT_NOW ->
+          machine.setRegister(result, Double.doubleToLongBits((double) host.getNowMillis()));
       default -> {
         machine.charge(EFFECT_WORDS);
         switch (function) {
           case EMIT -> host.emit(machine.accessMemory(first, second), first, second);
           case SEND -> send(machine, host, first, second, third);
+          case ASSEMBLYSCRIPT_LOG -> {
+            byte[] line = readString(machine, first).getBytes(StandardCharsets.UTF_8);
+            machine.charge(line.length);
+            host.log(line, 0, line.length);
+          }
           case TIMER_SET -> host.setTimer(first, wideSecond);
           case TIMER_CANCEL -> host.cancelTimer(first);
           default -> host.log(machine.accessMemory(first, second), first, second);

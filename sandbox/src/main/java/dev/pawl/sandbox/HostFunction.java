@@ -1,5 +1,6 @@
 package dev.pawl.sandbox;
 
+import static dev.pawl.sandbox.ValueType.F64;
 import static dev.pawl.sandbox.ValueType.I32;
 import static dev.pawl.sandbox.ValueType.I64;
 
@@ -27,7 +28,10 @@ enum HostFunction implements ImportedFunction {
   LOG("pawl.log", List.of(I32, I32), List.of()),
   ABORT("pawl.abort", List.of(I32, I32), List.of()),
   /** AssemblyScript's {@code abort(message, fileName, line, column)}. */
-  ASSEMBLYSCRIPT_ABORT("env.abort", List.of(I32, I32, I32, I32), List.of());
+  ASSEMBLYSCRIPT_ABORT("env.abort", List.of(I32, I32, I32, I32), List.of()),
+  ASSEMBLYSCRIPT_SEED("env.seed", List.of(), List.of(F64)),
+  ASSEMBLYSCRIPT_NOW("env.Date.now", List.of(), List.of(F64)),
+  ASSEMBLYSCRIPT_LOG("env.console.log", List.of(I32), List.of());
 
   private final String importName;
   private final FunctionType type;

@@ -47,7 +47,8 @@ final class ModuleDecoder {
   ModuleDefinition decode(byte[] wasm) throws InvalidModuleException {
     BinaryReader reader = new BinaryReader(wasm);
     if (wasm.length < 8 || reader.readLittleEndian(4) != MAGIC) {
-      throw new InvalidModuleException("not a WebAssembly binary: the header is missing");
+      throw new InvalidModuleException(
+          "not a WebAssembly binary, nor a script that exports onMessage");
     }
     reader.require(reader.readLittleEndian(4) == 1, "unknown binary version or a component");
     int previousRank = -1;

@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,27 @@ final class ModuleInitializer {
         initializer.invoke("warm-up message " + (index + 1), module.messageEntry(), host);
       }
       return initializer.interpreter.captureInitialState(module);
+    }
+  }
+
+  /**
+   * Passes a script to {@code loadFunction} as its input.
+   *
+   * @param finish receives the module with the resulting image, and the function's result
+   */
+  static CompiledModule evaluateScript(
+      CompiledModule engine,
+      int loadFunction,
+      byte[] script,
+      BiFunction<CompiledModule, Long, CompiledModule> finish)
+      throws InvalidModuleException {
+    try (Arena arena = Arena.ofConfined()) {
+      ModuleInitializer initializer = new ModuleInitializer(engine, arena);
+      InitializationHost host = new InitializationHost();
+      host.setMessage(new WarmUpMessage("", script));
+      initializer.invoke("the script", engine.getFunctionEntry(loadFunction), host);
+      Interpreter interpreter = initializer.interpreter;
+      return finish.apply(interpreter.captureInitialState(engine), interpreter.getResult(0));
     }
   }
 

@@ -3,7 +3,10 @@ package dev.pawl.sandbox;
 import java.lang.foreign.Arena;
 import java.util.List;
 
-/** Loads WebAssembly guests and runs them on a deterministic interpreter. Thread-safe. */
+/**
+ * Loads WebAssembly and JavaScript guests and runs them on a deterministic interpreter.
+ * Thread-safe.
+ */
 public final class WasmRuntime implements GuestRuntime {
   public static final int MAX_MODULE_BYTES = 6 << 20;
   public static final int MAX_MEMORY_BYTES = 16 << 20;
@@ -19,8 +22,16 @@ public final class WasmRuntime implements GuestRuntime {
       throw new InvalidModuleException(
           "module of " + wasm.length + " bytes exceeds the limit of 6 MiB");
     }
+    if (ScriptEngine.isScript(wasm)) {
+      return ScriptEngine.load(wasm, config);
+    }
     WorkBudget budget = new WorkBudget(wasm.length);
-    ModuleDefinition module = new ModuleDecoder(budget).decode(wasm);
+    return build(new ModuleDecoder(budget).decode(wasm), budget, level, config);
+  }
+
+  static CompiledModule build(
+      ModuleDefinition module, WorkBudget budget, ExecutionLevel level, byte[] config)
+      throws InvalidModuleException {
     CompiledModule compiled =
         ModuleCompiler.compile(
             module, budget, MAX_MEMORY_BYTES / LinearMemory.PAGE_BYTES, level, config);

@@ -160,7 +160,7 @@ class InitializationTest {
   void refusesHostCalls(HostFunction function) {
     StringBuilder body = new StringBuilder();
     function.getType().parameters().forEach(type -> body.append(type).append(".const 0 "));
-    body.append(function.getImportName().replace("pawl.", "call $")).append(" return");
+    body.append("call $" + function.getImportName().replace("pawl.", "")).append(" return");
     assertThatThrownBy(() -> Guests.load(1, "(func (export \"_initialize\") " + body + ")", ""))
         .isInstanceOf(InvalidModuleException.class)
         .hasMessage(

@@ -1,0 +1,156 @@
+// The objects that scripts see, built on the functions of engine.c. pawl.d.ts documents them.
+(function (host) {
+  "use strict";
+  const { read, writeState, emit, send, log, setTimer, cancelTimer } = host;
+  const { stringify } = JSON;
+  const [INPUT, STATE, CONFIG, KEY] = [0, 1, 2, 3];
+  const [AS_JSON, AS_TEXT, AS_BYTES] = [0, 1, 2];
+
+  let onMessage, onTimer, onUpgrade;
+  let state;
+  let isEncoding = false;
+  let unhandledReasonsByPromise;
+
+  function createPayload(source) {
+    return {
+      json: () => read(source, AS_JSON),
+      text: () => read(source, AS_TEXT),
+      bytes: () => new Uint8Array(read(source, AS_BYTES)),
+    };
+  }
+
+  function encodeJson(value) {
+    isEncoding = true;
+    try {
+      return stringify(value) ?? throwError(`a value of type ${typeof value} has no JSON form`);
+    } finally {
+      isEncoding = false;
+    }
+  }
+
+  function throwError(text) {
+    throw new TypeError(text);
+  }
+
+  function encodePayload(value) {
+    return value instanceof Uint8Array ? value.slice().buffer : encodeJson(value);
+  }
+
+  function checkTimerId(id) {
+    return id === (id | 0) ? id : throwError(`timer id ${String(id)} is not a 32-bit integer`);
+  }
+
+  function checkString(value, name) {
+    return typeof value === "string" ? value : throwError(`${name} has type ${typeof value}, not string`);
+  }
+
+  function formatValue(value) {
+    if (typeof value !== "object" || value instanceof Error) return String(value);
+    try {
+      return stringify(value);
+    } catch {
+      return String(value);
+    }
+  }
+
+  // JSON would silently turn these into {}.
+  for (const type of [Map, Set]) {
+    Object.defineProperty(type.prototype, "toJSON", {
+      configurable: true,
+      writable: true,
+      value() {
+        return isEncoding ? throwError(`a ${type.name} has no JSON form; use an object or an array`) : this;
+      },
+    });
+  }
+
+  const message = {
+    ...createPayload(INPUT),
+    get key() {
+      return read(KEY, AS_TEXT);
+    },
+  };
+
+  const context = {
+    get key() {
+      return read(KEY, AS_TEXT);
+    },
+    get state() {
+      return (state ??= read(STATE, AS_JSON));
+    },
+    set state(value) {
+      state = typeof value === "object" && value !== null ? value : throwError("state must be an object");
+    },
+    emit(value) {
+      emit(encodePayload(value));
+    },
+    send(stream, key, value) {
+      send(checkString(stream, "stream"), checkString(key, "key"), encodePayload(value));
+    },
+    setTimer(id, deadline) {
+      const deadlineMillis = +deadline;
+      if (!(Math.abs(deadlineMillis) <= Number.MAX_SAFE_INTEGER)) throwError(`deadline ${deadline} is not a time`);
+      setTimer(checkTimerId(id), deadlineMillis);
+    },
+    cancelTimer(id) {
+      cancelTimer(checkTimerId(id));
+    },
+  };
+  // So that a misspelled assignment throws.
+  Object.freeze(message);
+  Object.freeze(context);
+
+  const writeLog = (...values) => log(values.map(formatValue).join(" "));
+  globalThis.console = { debug: writeLog, error: writeLog, info: writeLog, log: writeLog, warn: writeLog };
+  globalThis.pawl = { config: createPayload(CONFIG) };
+  Math.random = host.random;
+
+  // QuickJS creates a built-in function on first use, which each callback would repeat.
+  for (const object of [Array, Array.prototype, Date, JSON, Math, Number, Object, String.prototype]) {
+    Object.getOwnPropertyDescriptors(object);
+  }
+
+  function bindExports(exports) {
+    throwIfRejected();
+    ({ onMessage, onTimer, onUpgrade } = exports);
+    if (typeof onMessage !== "function") throwError("the script must export a function named onMessage");
+    for (const name of ["onTimer", "onUpgrade"]) {
+      if (name in exports && typeof exports[name] !== "function") throwError(`export ${name} is not a function`);
+    }
+    return (onTimer ? 1 : 0) | (onUpgrade ? 2 : 0);
+  }
+
+  function trackRejection(promise, reason, isHandled) {
+    unhandledReasonsByPromise ??= new Map();
+    if (isHandled) unhandledReasonsByPromise.delete(promise);
+    else unhandledReasonsByPromise.set(promise, reason);
+  }
+
+  function throwIfRejected() {
+    if (unhandledReasonsByPromise?.size) throw unhandledReasonsByPromise.values().next().value;
+  }
+
+  function finishCallback() {
+    throwIfRejected();
+    if (state !== undefined) {
+      const text = encodeJson(state);
+      writeState(text === "{}" ? "" : text);
+    }
+  }
+
+  function describeError(error) {
+    const frames = typeof error?.stack === "string" ? error.stack.split("\n") : [];
+    const scriptFrames = frames.filter((frame) => frame.includes("script.js")).slice(0, 16);
+    return [formatValue(error), ...scriptFrames.map((frame) => frame.trim())].join("; ");
+  }
+
+  return [
+    bindExports,
+    () => onMessage(message, context),
+    (id) => onTimer(id, context),
+    (previousVersion) => onUpgrade(previousVersion, context),
+    finishCallback,
+    trackRejection,
+    describeError,
+  ];
+});

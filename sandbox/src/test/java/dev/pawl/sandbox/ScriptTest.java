@@ -1,0 +1,154 @@
+package dev.pawl.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScriptTest {
+  private final WasmRuntime runtime = new WasmRuntime();
+  private final GuestExecutor executor = runtime.createExecutor();
+  private final RecordingHost host = new RecordingHost();
+
+  private GuestModule load(String script) throws InvalidModuleException {
+    return runtime.load(
+        script.getBytes(UTF_8), ExecutionLevel.CURRENT, "{\"limit\": 7}".getBytes(UTF_8));
+  }
+
+  private GuestModule loadBody(String body) throws InvalidModuleException {
+    return load("export async function onMessage(message, context) {\n" + body + "\n}");
+  }
+
+  private Trap run(GuestModule module, Callback callback) {
+    return executor.run(module, callback, 5, GuestExecutor.DEFAULT_FUEL_LIMIT, host);
+  }
+
+  private List<String> getOutputs() {
+    return host.outputs.stream().map(output -> new String(output, UTF_8)).toList();
+  }
+
+  @Test
+  void onlyTheStateSurvivesACallback() throws InvalidModuleException {
+    GuestModule module =
+        load(
+            """
+            let count = pawl.config.json().limit;
+            export function onMessage(message, context) {
+              context.state.total = (context.state.total ?? 0) + ++count;
+            }
+            export function onTimer(id, context) {
+              context.emit([id, context.state]);
+              context.state = {};
+            }
+            """);
+
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(host.state).asString(UTF_8).isEqualTo("{\"total\":16}");
+    assertThat(run(module, Callback.TIMER)).isNull();
+    assertThat(getOutputs()).containsExactly("[5,{\"total\":16}]");
+    assertThat(host.state).isEmpty();
+    assertThat(module.hasCallback(Callback.UPGRADE)).isFalse();
+  }
+
+  @Test
+  void contextReachesEveryHostFunction() throws InvalidModuleException {
+    GuestModule module =
+        loadBody(
+            """
+            context.emit([message.key, await message.text(), Date.now(), Math.random(), "é😀"]);
+            context.emit(message.bytes().subarray(3));
+            context.send("depots", context.key, 1);
+            context.setTimer(-7, new Date(9));
+            context.cancelTimer(9);
+            console.warn("a", { b: 1 }, null, undefined);
+            """);
+
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(getOutputs())
+        .containsExactly(
+            "[\"bus-14\",\"payload\",1700000000000,0.9999999999999999,\"é😀\"]", "load");
+    assertThat(host.events)
+        .containsExactly(
+            "send depots bus-14 1", "set -7 9", "cancel 9", "log a {\"b\":1} null undefined");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          context.state.a.b                         | TypeError: cannot read property 'b' of undefined; at onMessage (script.js:2:
+          throw { code: 3 }                         | {"code":3}
+          message.json()                            | SyntaxError
+          context.emit()                            | a value of type undefined has no JSON form
+          context.state.seen = new Set([1])         | a Set has no JSON form
+          context.state.self = context.state        | circular reference
+          context.state = 1                         | state must be an object
+          context.stat = {}                         | not extensible
+          context.setTimer("a", 1)                  | timer id a is not a 32-bit integer
+          context.setTimer(1, undefined)            | deadline undefined is not a time
+          context.send("depots", 7, 1)              | key has type number
+          await new Promise(() => {})               | never settles
+          (async () => { throw new Error("x") })()  | Error: x
+          for (;;);                                 | out of fuel
+          (function recurse() { recurse() })()      | call stack exhausted
+          new ArrayBuffer(20 << 20)                 | out of memory
+          """)
+  void failureTrapsWithTheReason(String body, String reason) throws InvalidModuleException {
+    assertThat(run(loadBody(body), Callback.MESSAGE)).hasMessageContaining(reason);
+  }
+
+  @Test
+  void caughtRejectionDoesNotTrap() throws InvalidModuleException {
+    assertThat(run(loadBody("await Promise.reject(1).catch(context.emit)"), Callback.MESSAGE))
+        .isNull();
+    assertThat(getOutputs()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          export function onMessage( {                               | SyntaxError
+          function onMessage() {}                                    | must export a function named onMessage
+          export const onMessage = () => {}, onTimer = 1             | export onTimer is not a function
+          import "fs"; export function onMessage() {}                | could not load module
+          export function onMessage() {} throw new Error("no fence") | Error: no fence; at <anonymous> (script.js:1:
+          export function on_message() {}                            | nor a script that exports onMessage
+          """)
+  void invalidScriptIsRefusedWithTheReason(String script, String reason) {
+    assertThatThrownBy(() -> load(script))
+        .isInstanceOf(InvalidModuleException.class)
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void scriptsShareTheEngine() throws InvalidModuleException {
+    CompiledModule first = (CompiledModule) loadBody("1");
+
+    assertThat(((CompiledModule) loadBody("2")).code()).isSameAs(first.code());
+    assertThat(first.getLoadedBytes()).isLessThan(256 << 10);
+  }
+
+  /** Deployed scripts must replay, so another engine needs another execution level. */
+  @Test
+  void engineIsUnchanged() throws Exception {
+    try (InputStream input = ScriptEngine.class.getResourceAsStream(ScriptEngine.RESOURCE_NAME)) {
+      assertThat(
+              HexFormat.of()
+                  .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())))
+          .isEqualTo("413db6ea11c74ced6363be40207ac540de66da3c4fcd7c9794c3b37e2b8f3d34");
+    }
+  }
+}
