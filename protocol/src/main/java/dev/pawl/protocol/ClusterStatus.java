@@ -1,4 +1,5 @@
 package dev.pawl.protocol;
+import org.jspecify.annotations.Nullable;
 
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import java.util.List;
@@ -51,6 +52,7 @@ public record ClusterStatus(
    * assignedReplicaCount} are 0.
    *
    * @param assignedReplicaCount the replicas that the catalog requires it to keep
+   * @param diskAge null if the node is down, or no running peer has seen its disk
    */
   public record Member(
       NodeSpec spec,
@@ -61,7 +63,15 @@ public record ClusterStatus(
       int replicaCount,
       int recoveringReplicaCount,
       int assignedReplicaCount,
-      ProcessUsage usage) {}
+      ProcessUsage usage,
+      @Nullable DiskAge diskAge) {}
+
+  /**
+   * How a node's disk compares with what its peers have seen of it.
+   *
+   * @param lagMillis positive if it is an older copy, by about that much
+   */
+  public record DiskAge(long lagMillis, boolean isEmpty) {}
 
   /**
    * A node that is down or has lost data, and the groups that cannot recover without it.

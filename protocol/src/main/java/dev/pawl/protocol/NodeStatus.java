@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param givenUpNodeIds the nodes whose data an override that reached this node has given up
  * @param promotionWaits the nodes whose promotion its replicas await, in each group
  * @param reducedGroups those of its groups that have no leader, and have demoted a voter
+ * @param diskMarks that of its own disk, and those that it has seen of other nodes
+ * @param hasRecovered whether all of its replicas have been normal in this boot
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -48,7 +50,9 @@ public record NodeStatus(
     @Nullable String registeredAddress,
     List<Integer> givenUpNodeIds,
     List<Wait> promotionWaits,
-    List<ReducedGroup> reducedGroups) {
+    List<ReducedGroup> reducedGroups,
+    List<DiskMark> diskMarks,
+    boolean hasRecovered) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that waits for the node {@code awaitedNodeId}. */
@@ -56,6 +60,9 @@ public record NodeStatus(
 
   /** A group that stops if half of {@code voterIds} are down, even if its other replicas run. */
   public record ReducedGroup(int groupId, List<Integer> voterIds, List<Integer> demotedIds) {}
+
+  /** A number that rises as a node writes. An older copy of its disk has a lower one. */
+  public record DiskMark(int nodeId, long value) {}
 
   /** The resources of a node's process; the counters start with the process. */
   public record ProcessUsage(long cpuNanos, long residentBytes, long diskBytesWritten) {

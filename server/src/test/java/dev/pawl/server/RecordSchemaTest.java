@@ -35,6 +35,7 @@ class RecordSchemaTest {
     describe(Class.forName("dev.pawl.control.catalog.CatalogFormat$Entry"));
     describe(Class.forName("dev.pawl.control.node.IdentityStore$Stored"));
     describe(Class.forName("dev.pawl.control.node.OverrideStore$Stored"));
+    describe(Class.forName("dev.pawl.control.node.DiskMarks$Stored"));
     Files.write(Path.of("target", FILE_NAME), linesByName.values());
 
     assertThat(linesByName.values())

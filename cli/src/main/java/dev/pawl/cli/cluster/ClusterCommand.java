@@ -1,4 +1,5 @@
 package dev.pawl.cli.cluster;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 
 import static java.util.Objects.requireNonNull;
 
@@ -90,6 +91,9 @@ public final class ClusterCommand {
               arity = "1..*",
               description = "The nodes that 'cluster status' names.")
           List<Integer> nodeIds) {
+    ClusterStatus status = PawlClient.callOnce(cluster.getClientOptions(), new GetClusterStatus());
+    StatusReport.describeDisks(status).forEach(getOut()::println);
+    getOut().flush();
     PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(nodeIds, acceptsDataLoss));
     for (int nodeId : nodeIds) {
       getOut().printf("Replicas no longer wait for node %d.%n", nodeId);

@@ -1,4 +1,5 @@
 package dev.pawl.cli.cluster;
+import dev.pawl.protocol.ClusterStatus.DiskAge;
 
 import dev.pawl.cli.Printer;
 import dev.pawl.protocol.ClusterStatus;
@@ -49,6 +50,26 @@ final class StatusReport {
           .forEach(line -> printer.printOutcome(line, new Row()));
     }
     printer.flush();
+  }
+
+  /** Returns one sentence for each running node, on whether its disk is an older copy. */
+  static List<String> describeDisks(ClusterStatus status) {
+    return status.members().stream()
+        .filter(Member::isUp)
+        .map(it -> "The disk of node %d %s.".formatted(it.spec().id(), describeAge(it.diskAge())))
+        .toList();
+  }
+
+  private static String describeAge(@Nullable DiskAge age) {
+    if (age == null) {
+      return "cannot be checked, because no running peer has seen it";
+    } else if (age.isEmpty()) {
+      return "has lost its data";
+    }
+    return age.lagMillis() == 0
+        ? "is at or above what its peers have seen"
+        : "is about %,d s older than what its peers have seen"
+            .formatted(Math.ceilDiv(age.lagMillis(), 1_000));
   }
 
   private static List<String> describeHealth(

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  *
  * <p>Old disks may list only nodes that have all been removed. So the catalog's leader keeps
  * notifying removed nodes, and a voter listens for one election timeout before it confirms.
+ *
+ * <p>If five or more voters have answered its poll, it confirms without one node that stays silent.
  */
 public final class MembershipCheck {
   /** The log whose hard state is the newest settled membership that a peer has named. */
@@ -38,6 +40,9 @@ public final class MembershipCheck {
 
   private static final int TICKS_PER_ELECTION_TIMEOUT = 4;
   private static final int MAX_NOTICES_PER_TICK = 8;
+
+  private static final int MIN_VOTER_COUNT_WITH_SILENT_NODE = 5;
+  private static final int SILENT_NODE_TIMEOUT_TICKS = 2 * TICKS_PER_ELECTION_TIMEOUT;
 
   private final NodeSpec self;
   private final IdentityStore identities;
@@ -49,6 +54,9 @@ public final class MembershipCheck {
   private final Set<Integer> respondedIds = new HashSet<>();
   private MembershipView view = new MembershipView(SettledMembership.INITIAL, 0, List.of());
   private long tickCount;
+
+  /** The consecutive ticks for which the confirmation has lacked one node's response. */
+  private int silentTickCount;
 
   public MembershipCheck(
       NodeSpec self,
@@ -95,6 +103,16 @@ public final class MembershipCheck {
 
   /** Returns the nodes without whose responses this node's replica of the catalog cannot vote. */
   List<Integer> getAwaitedNodeIds() {
+    List<Integer> silentIds = getSilentNodeIds();
+    return isDispensable(silentIds) ? List.of() : silentIds;
+  }
+
+  private boolean isDispensable(List<Integer> silentIds) {
+    return silentIds.size() == 1
+        && Set.copyOf(getUnconfirmedVoterIds()).size() >= MIN_VOTER_COUNT_WITH_SILENT_NODE;
+  }
+
+  private List<Integer> getSilentNodeIds() {
     List<Integer> voterIds = getUnconfirmedVoterIds();
     if (voterIds.isEmpty()) {
       return List.of();
@@ -107,7 +125,9 @@ public final class MembershipCheck {
 
   private void onTick() {
     tickCount++;
-    for (int nodeId : getAwaitedNodeIds()) {
+    List<Integer> silentIds = getSilentNodeIds();
+    silentTickCount = isDispensable(silentIds) ? silentTickCount + 1 : 0;
+    for (int nodeId : silentIds) {
       peers.send(nodeId, new MembershipRequest(self.address(), identities.getBootId(), view));
     }
     confirmIfComplete();
@@ -119,7 +139,8 @@ public final class MembershipCheck {
   private void confirmIfComplete() {
     if (tickCount >= TICKS_PER_ELECTION_TIMEOUT
         && !getUnconfirmedVoterIds().isEmpty()
-        && getAwaitedNodeIds().isEmpty()) {
+        && getAwaitedNodeIds().isEmpty()
+        && (getSilentNodeIds().isEmpty() || silentTickCount >= SILENT_NODE_TIMEOUT_TICKS)) {
       host.confirmMembership(CATALOG_GROUP, view.settled());
     }
   }

@@ -130,6 +130,15 @@ public final class OverrideService {
         return;
       }
     }
+    DiskAges diskAges = new DiskAges(statuses.values());
+    if (!request.acceptsDataLoss() && !diskAges.getOldNodeIds().isEmpty()) {
+      responder.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s Acknowledged messages may be lost; to continue all the same, run '%s'"
+              .formatted(
+                  diskAges.describeOldDisks(), LossSummary.formatCommand(request.nodeIds())));
+      return;
+    }
     long knownEpoch =
         statuses.values().stream().mapToLong(NodeStatus::highestHistoryEpoch).max().orElse(0);
     long clockEpoch =

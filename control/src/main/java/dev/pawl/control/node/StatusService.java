@@ -42,6 +42,7 @@ public final class StatusService {
   private final CatalogCopy catalogCopy;
   private final ReplicaHost catalogHost;
   private final MembershipCheck membershipCheck;
+  private final DiskMarks diskMarks;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Supplier<ProcessUsage> processUsage;
@@ -55,6 +56,7 @@ public final class StatusService {
       CatalogCopy catalogCopy,
       ReplicaHost catalogHost,
       MembershipCheck membershipCheck,
+      DiskMarks diskMarks,
       PartitionLoops loops,
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
@@ -66,6 +68,7 @@ public final class StatusService {
     this.catalogCopy = catalogCopy;
     this.catalogHost = catalogHost;
     this.membershipCheck = membershipCheck;
+    this.diskMarks = diskMarks;
     this.loops = loops;
     this.peers = peers;
     this.processUsage = processUsage;
@@ -76,15 +79,7 @@ public final class StatusService {
   public void getNodeStatus(Responder responder) {
     loops.gather(
         Reconciler::getReplicaStatuses,
-        statusesByLoop -> {
-          List<ReplicaStatus> replicas = new ArrayList<>();
-          catalogHost
-              .getGroupIds()
-              .forEach(groupId -> replicas.add(catalogHost.getStatus(groupId)));
-          statusesByLoop.forEach(replicas::addAll);
-          replicas.sort(Comparator.comparingInt(ReplicaStatus::groupId));
-          responder.reply(createNodeStatus(replicas));
-        });
+        statuses -> responder.reply(createNodeStatus(NodeReplicas.collect(catalogHost, statuses))));
   }
 
   /**
@@ -185,7 +180,9 @@ public final class StatusService {
         identities.findRegisteredAddress(),
         overrides.getGivenUpNodeIds(),
         replicas.stream().flatMap(StatusService::getPromotionWaits).toList(),
-        getReducedGroups(replicas));
+        getReducedGroups(replicas),
+        diskMarks.getMarks(),
+        diskMarks.hasRecovered());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -24,12 +24,14 @@ final class StatusSummary {
   private final Catalog catalog;
   private final Map<Integer, NodeStatus> statusesByNode;
   private final Map<Integer, Integer> demotedCountsByNode;
+  private final DiskAges diskAges;
   private final List<String> problems = new ArrayList<>();
   private boolean isEveryReplicaNormal;
 
   private StatusSummary(Catalog catalog, Map<Integer, NodeStatus> statusesByNode) {
     this.catalog = catalog;
     this.statusesByNode = statusesByNode;
+    diskAges = new DiskAges(statusesByNode.values());
     demotedCountsByNode =
         statusesByNode.values().stream()
             .flatMap(status -> status.promotionWaits().stream())
@@ -95,7 +97,7 @@ final class StatusSummary {
           0,
           0,
           countPartitions(assignedIds),
-          ProcessUsage.NONE);
+          ProcessUsage.NONE, null);
     }
     if (status.isVolumeFull()) {
       problems.add(
@@ -125,7 +127,7 @@ final class StatusSummary {
         countPartitions(status.groupIds()),
         countPartitions(status.recoveringGroupIds()),
         countPartitions(assignedIds),
-        status.usage());
+        status.usage(), diskAges.findAge(status));
   }
 
   private List<Integer> findLeaders() {
@@ -195,15 +197,22 @@ final class StatusSummary {
           }
           problems.add(
               "%d groups cannot recover until node %d returns.".formatted(groupIds.size(), nodeId));
-          blockers.add(
-              new ClusterStatus.Blocker(
-                  nodeId,
-                  List.copyOf(groupIds),
-                  "pawl cluster proceed-without " + nodeId,
-                  describeOverrideRisk(nodeId),
-                  false));
+          blockers.add(createBlocker(nodeId, List.copyOf(groupIds)));
         });
     return blockers;
+  }
+
+  private ClusterStatus.Blocker createBlocker(int nodeId, List<Integer> groupIds) {
+    if (diskAges.getOldNodeIds().isEmpty()) {
+      String command = "pawl cluster proceed-without " + nodeId;
+      return new ClusterStatus.Blocker(
+          nodeId, groupIds, command, describeOverrideRisk(nodeId), false);
+    }
+    String risk =
+        "%s Acknowledged messages and catalog changes that only they and node %d held are lost."
+            .formatted(diskAges.describeOldDisks(), nodeId);
+    return new ClusterStatus.Blocker(
+        nodeId, groupIds, LossSummary.formatCommand(List.of(nodeId)), risk, true);
   }
 
   private List<Integer> getGroupIds(Predicate<Assignment> filter) {

@@ -7,12 +7,15 @@ import java.util.List;
 
 /** Chooses the catalog's voters. */
 public final class VoterPlanner {
-  private static final int MAX_VOTER_COUNT = 5;
+  /** Five and six voters both tolerate two failures, but only six can restart with one missing. */
+  private static final int MAX_VOTER_COUNT = 6;
+
+  private static final int MIN_LARGE_VOTER_COUNT = 5;
 
   private VoterPlanner() {}
 
   /**
-   * Returns five voters if five nodes can serve, and otherwise up to three, across zones. Current
+   * Returns five or six voters if that many nodes can serve, and otherwise up to three, across zones. Current
    * voters stay where they can; an evicted one stays only if there would be fewer than three.
    */
   public static List<Integer> planVoters(List<Candidate> nodes, List<Integer> currentIds) {
@@ -20,8 +23,8 @@ public final class VoterPlanner {
     remaining.removeIf(node -> !node.isAvailable() && !currentIds.contains(node.id()));
     long servingCount = remaining.stream().filter(node -> !node.isEvicted()).count();
     int voterCount =
-        servingCount >= MAX_VOTER_COUNT
-            ? MAX_VOTER_COUNT
+        servingCount >= MIN_LARGE_VOTER_COUNT
+            ? (int) Math.min(servingCount, MAX_VOTER_COUNT)
             : Math.min(remaining.size(), ReplicaPlanner.REPLICA_COUNT);
     List<Candidate> voters = new ArrayList<>();
     while (voters.size() < voterCount) {

@@ -1,4 +1,5 @@
 package dev.pawl.control.rpc;
+import dev.pawl.protocol.NodeStatus.DiskMark;
 
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.replication.SettledMembership;
@@ -60,6 +61,9 @@ public sealed interface ControlMessage {
       implements ControlMessage {}
 
   record MembershipResponse(long requestBootId, MembershipView view) implements ControlMessage {}
+
+  /** Gives a witness the sender's mark, or tells a node that its witness has a higher one. */
+  record DiskMarkNotice(DiskMark mark) implements ControlMessage {}
 
   /** Tells a removed node the catalog's voters. */
   record MembershipNotice(SettledMembership settled) implements ControlMessage {}

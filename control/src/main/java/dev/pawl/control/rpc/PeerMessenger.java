@@ -60,6 +60,8 @@ public final class PeerMessenger {
     void onMembershipResponse(int fromNodeId, ControlMessage.MembershipResponse response);
 
     void onMembershipNotice(ControlMessage.MembershipNotice notice);
+
+    void onDiskMarkNotice(int fromNodeId, ControlMessage.DiskMarkNotice notice);
   }
 
   private record PendingCall(int nodeId, Consumer<byte[]> onAnswer) {}
@@ -261,6 +263,7 @@ public final class PeerMessenger {
       case ControlMessage.MembershipResponse response ->
           handler.onMembershipResponse(fromNodeId, response);
       case ControlMessage.MembershipNotice notice -> handler.onMembershipNotice(notice);
+      case ControlMessage.DiskMarkNotice notice -> handler.onDiskMarkNotice(fromNodeId, notice);
     }
   }
 

@@ -163,14 +163,20 @@ class PlacementTest {
   @Test
   void catalogVotersFollowTheNodes() {
     List<Integer> firstFive = List.of(1, 2, 3, 4, 5);
+    List<Integer> firstSix = List.of(1, 2, 3, 4, 5, 6);
+    assertThat(VoterPlanner.planVoters(createNodes(5, 1), List.of())).isEqualTo(firstFive);
     assertThat(VoterPlanner.planVoters(createNodes(4, 1), List.of())).containsExactly(1, 2, 3);
     assertThat(
             VoterPlanner.planVoters(
-                change(createNodes(7, 1), id -> id == 2, Availability.SUSPECT), firstFive))
-        .isEqualTo(firstFive);
+                change(createNodes(7, 1), id -> id == 2, Availability.SUSPECT), firstSix))
+        .isEqualTo(firstSix);
     assertThat(
             VoterPlanner.planVoters(
-                change(createNodes(7, 1), id -> id == 2, Availability.DEAD), firstFive))
+                change(createNodes(7, 1), id -> id == 2, Availability.DEAD), firstSix))
+        .containsExactly(1, 3, 4, 5, 6, 7);
+    assertThat(
+            VoterPlanner.planVoters(
+                change(createNodes(6, 1), id -> id == 2, Availability.DEAD), firstSix))
         .containsExactly(1, 3, 4, 5, 6);
     assertThat(
             VoterPlanner.planVoters(
@@ -184,7 +190,7 @@ class PlacementTest {
         IntStream.range(0, 50)
             .mapToObj(index -> new Candidate(index + 1, "z" + index / 10, Availability.AVAILABLE))
             .toList();
-    assertThat(VoterPlanner.planVoters(tenPerZone, List.of())).containsExactly(1, 11, 21, 31, 41);
+    assertThat(VoterPlanner.planVoters(tenPerZone, List.of())).containsExactly(1, 11, 21, 31, 41, 2);
   }
 
   /** With one zone, the nodes have none. */

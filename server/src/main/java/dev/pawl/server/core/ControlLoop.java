@@ -1,4 +1,5 @@
 package dev.pawl.server.core;
+import dev.pawl.control.node.DiskMarks;
 
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -76,6 +77,7 @@ final class ControlLoop implements NodeLoop {
   private final CatalogFetcher fetcher;
   private final Formation formation;
   private final MembershipCheck membershipCheck;
+  private final DiskMarks diskMarks;
   private final NodeRequestRouter nodeRequests;
   private final ModuleValidator validator;
   private final Reporter reporter;
@@ -125,6 +127,7 @@ final class ControlLoop implements NodeLoop {
     formation = new Formation(self.id(), identities, host, peers, timers, random);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, host, peers, resources.storage());
+    diskMarks = new DiskMarks(self.id(), catalogCopy, host, partitionLoops, peers, resources.storage(), timers, environment.getClock());
     StatusService statusService =
         new StatusService(
             self,
@@ -133,6 +136,7 @@ final class ControlLoop implements NodeLoop {
             catalogCopy,
             host,
             membershipCheck,
+            diskMarks,
             partitionLoops,
             peers,
             environment::getProcessUsage,
@@ -174,10 +178,11 @@ final class ControlLoop implements NodeLoop {
     fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reporter.scheduleReport();
+    diskMarks.scheduleUpdate();
     new RecoveryWatcher(
             settings.spec().id(),
             catalogCopy,
-            this::getReplicaStatuses,
+            host,
             partitionLoops,
             peers,
             timers,
@@ -448,6 +453,13 @@ final class ControlLoop implements NodeLoop {
     @Override
     public void onMembershipNotice(ControlMessage.MembershipNotice notice) {
       membershipCheck.onNotice(notice);
+    }
+
+    @Override
+    public void onDiskMarkNotice(int fromNodeId, ControlMessage.DiskMarkNotice notice) {
+      if (identities.findIdentity() != null) {
+        diskMarks.onNotice(fromNodeId, notice.mark());
+      }
     }
   }
 }

@@ -1,4 +1,6 @@
 package dev.pawl.server.core;
+import dev.pawl.control.node.NodeReplicas;
+import dev.pawl.replication.ReplicaHost;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.CatalogCopy;
@@ -26,7 +28,7 @@ final class RecoveryWatcher {
 
   private final int nodeId;
   private final CatalogCopy catalogCopy;
-  private final Supplier<List<ReplicaStatus>> controlStatuses;
+  private final ReplicaHost catalogHost;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Timers timers;
@@ -36,7 +38,7 @@ final class RecoveryWatcher {
   RecoveryWatcher(
       int nodeId,
       CatalogCopy catalogCopy,
-      Supplier<List<ReplicaStatus>> controlStatuses,
+      ReplicaHost catalogHost,
       PartitionLoops loops,
       PeerMessenger peers,
       Timers timers,
@@ -44,7 +46,7 @@ final class RecoveryWatcher {
       Runnable onRecovered) {
     this.nodeId = nodeId;
     this.catalogCopy = catalogCopy;
-    this.controlStatuses = controlStatuses;
+    this.catalogHost = catalogHost;
     this.loops = loops;
     this.peers = peers;
     this.timers = timers;
@@ -61,17 +63,9 @@ final class RecoveryWatcher {
     if (!hasQuarantinedData.getAsBoolean()) {
       return;
     }
-    Set<Integer> normalGroupIds =
-        Stream.concat(controlStatuses.get().stream(), statusesByLoop.stream().flatMap(List::stream))
-            .filter(status -> !status.isRecovering())
-            .map(ReplicaStatus::groupId)
-            .collect(Collectors.toSet());
     Catalog catalog = catalogCopy.getCatalog();
-    if (catalogCopy.isCurrent()
-        && catalog.getNodes().size() > 1
-        && catalog.getAssignments().stream()
-            .filter(assignment -> assignment.getHostIds().contains(nodeId))
-            .allMatch(assignment -> normalGroupIds.contains(assignment.groupId()))) {
+    List<ReplicaStatus> replicas = NodeReplicas.collect(catalogHost, statusesByLoop);
+    if (catalog.getNodes().size() > 1 && NodeReplicas.areAllNormal(nodeId, catalogCopy, replicas)) {
       reportUnlessGivenUp(catalog.getAssignment(Frames.CATALOG_GROUP).target());
     } else {
       schedulePoll();

@@ -1,4 +1,14 @@
 package dev.pawl.server.core;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ClusterStatus.DiskAge;
+import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +58,102 @@ class AvailabilityTest {
     List.of(1, 2, 3).forEach(cluster::start);
 
     assertThat(cluster.waitUntilHealthy().demotedReplicaCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1", "6, 6", "9, 2", "9, 9"})
+  void groupsWithNoReplicaOnTheMissingNodeResumeAfterAPowerLoss(int nodeCount, int missingId) {
+    TestCluster cluster = TestCluster.createHealthy(nodeCount, PARTITION_COUNT);
+    List<List<Integer>> replicaIds = cluster.callNode(1, new GetRouting()).replicaIdsByGroup();
+    List<Integer> affectedIds =
+        IntStream.rangeClosed(1, PARTITION_COUNT)
+            .filter(partition -> replicaIds.get(partition).contains(missingId))
+            .boxed()
+            .toList();
+    assertThat(affectedIds).hasSizeBetween(1, PARTITION_COUNT - 1);
+
+    restartAllExcept(cluster, nodeCount, missingId);
+
+    assertThat(waitForBlockers(cluster))
+        .extracting(Blocker::nodeId, Blocker::groupIds, Blocker::needsAcceptedLoss)
+        .containsExactly(tuple(missingId, affectedIds, false));
+    List<Integer> leaderIds = cluster.waitUntil(_ -> true).leaderIdsByGroup();
+    assertThat(IntStream.rangeClosed(0, PARTITION_COUNT).filter(id -> leaderIds.get(id) == 0))
+        .containsExactlyElementsOf(affectedIds);
+    cluster.callNode(3, new ProceedWithout(missingId, false));
+    cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+  }
+
+  @Test
+  void catalogWaitsForTwoMissingLearnersAndTheStatusCountsEveryGroup() {
+    TestCluster cluster = TestCluster.createHealthy(9, PARTITION_COUNT);
+
+    restartAllExcept(cluster, 9, 8, 9);
+
+    assertThat(waitForBlockers(cluster))
+        .hasSize(2)
+        .allSatisfy(blocker -> assertThat(blocker.groupIds()).hasSize(PARTITION_COUNT + 1));
+  }
+
+  @Test
+  void overrideNeedsAnAcceptedLossIfADiskIsOlderThanItsPeersHaveSeen() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    SimulatedDisk.Copy oldDisk = copyDiskAndWriteMore(cluster, 2);
+    List.of(1, 2, 3).forEach(cluster::kill);
+    cluster.getDisk(2).restore(oldDisk);
+    List.of(1, 2).forEach(cluster::start);
+    cluster.events.runFor(30_000);
+    cluster.kill(2);
+    cluster.start(2);
+
+    assertThat(waitForBlockers(cluster))
+        .extracting(Blocker::command)
+        .containsExactly("pawl cluster proceed-without 3 --accept-data-loss");
+    List<Member> members = cluster.waitUntil(_ -> true).members();
+    assertThat(members.get(0).diskAge()).isEqualTo(new DiskAge(0, false));
+    assertThat(members.get(1).diskAge().lagMillis()).isBetween(10_000L, 20_000L);
+    TestCluster.assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "disks of nodes [2] are older",
+        () -> cluster.callNode(1, new ProceedWithout(3, false)));
+
+    cluster.callNode(1, new ProceedWithout(3, true));
+    cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+  }
+
+  @Test
+  void diskThatHasRecoveredIsNoLongerOldEvenIfTheClocksWereSetBack() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    SimulatedDisk.Copy oldDisk = copyDiskAndWriteMore(cluster, 2);
+    cluster.kill(2);
+    cluster.getDisk(2).restore(oldDisk);
+    cluster.events.setWallClockBack(3_600_000);
+    cluster.start(2);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(5_000);
+
+    restartAllExcept(cluster, 3, 3);
+
+    assertThat(waitForBlockers(cluster))
+        .extracting(Blocker::command)
+        .containsExactly("pawl cluster proceed-without 3");
+  }
+
+  private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {
+    cluster.events.runFor(3_000);
+    SimulatedDisk.Copy copy = cluster.getDisk(nodeId).copy();
+    cluster.events.runFor(10_000);
+    cluster.callCatalog(new CreateTenant("acme"));
+    cluster.events.runFor(3_000);
+    return copy;
+  }
+
+  private static void restartAllExcept(TestCluster cluster, int nodeCount, Integer... missingIds) {
+    cluster.events.runFor(2_000);
+    IntStream.rangeClosed(1, nodeCount).forEach(cluster::kill);
+    IntStream.rangeClosed(1, nodeCount)
+        .filter(nodeId -> !List.of(missingIds).contains(nodeId))
+        .forEach(cluster::start);
   }
 
   private static List<Blocker> waitForBlockers(TestCluster cluster) {

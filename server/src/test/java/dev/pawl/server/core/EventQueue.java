@@ -10,13 +10,12 @@ import java.util.function.BooleanSupplier;
 
 /** Simulated time, and the tasks that are due in it. */
 final class EventQueue implements Scheduler, Clock {
-  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
-
   private record Event(long timeNanos, long sequence, Runnable task) {}
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private long startEpochMillis = 1_800_000_000_000L;
   private long nowNanos;
   private long nextSequence;
 
@@ -32,7 +31,11 @@ final class EventQueue implements Scheduler, Clock {
 
   @Override
   public long getEpochMillis() {
-    return START_EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    return startEpochMillis + TimeUnit.NANOSECONDS.toMillis(nowNanos);
+  }
+
+  void setWallClockBack(long millis) {
+    startEpochMillis -= millis;
   }
 
   void runUntil(BooleanSupplier condition, long timeoutMillis) {

@@ -218,6 +218,10 @@ final class Operator {
     lastStatus = status;
     lastStatusNanos = startNanos;
     if (cluster.getScenario().usesOverride()) {
+      Invariant.ANSWERS_ARE_TRUE.require(
+          status.members().stream().allMatch(m -> m.diskAge() == null || m.diskAge().lagMillis() == 0),
+          "an intact disk is reported as old: %s",
+          status);
       status.blockers().forEach(blocker -> proceedWithout(blocker.nodeId()));
     }
     if (status.isEveryReplicaNormal() && status.members().stream().allMatch(Member::isUp)) {

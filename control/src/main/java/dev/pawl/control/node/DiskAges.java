@@ -1,0 +1,60 @@
+package dev.pawl.control.node;
+
+import dev.pawl.protocol.ClusterStatus.DiskAge;
+import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.NodeStatus.DiskMark;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compares each running node's {@linkplain DiskMarks mark} with those of its witnesses. */
+final class DiskAges {
+  private final Collection<NodeStatus> statuses;
+  private final Map<Integer, Long> witnessedMarksByNodeId = new HashMap<>();
+
+  DiskAges(Collection<NodeStatus> statuses) {
+    this.statuses = statuses;
+    for (NodeStatus witness : statuses) {
+      for (DiskMark mark : witness.diskMarks()) {
+        if (mark.nodeId() != witness.spec().id() && mark.value() > 0) {
+          witnessedMarksByNodeId.merge(mark.nodeId(), mark.value(), Math::max);
+        }
+      }
+    }
+  }
+
+  /** Returns null if the node has not recovered, and no witness of it is running. */
+  @Nullable DiskAge findAge(NodeStatus status) {
+    if (status.hasRecovered()) {
+      return new DiskAge(0, false);
+    }
+    Long witnessedMark = witnessedMarksByNodeId.get(status.spec().id());
+    if (witnessedMark == null) {
+      return null;
+    }
+    long mark =
+        status.diskMarks().stream()
+            .filter(it -> it.nodeId() == status.spec().id())
+            .mapToLong(DiskMark::value)
+            .findAny()
+            .orElse(0);
+    boolean isEmpty = mark == 0 && status.lostDataGroupIds().containsAll(status.recoveringGroupIds());
+    return new DiskAge(isEmpty ? 0 : Math.max(0, witnessedMark - mark), isEmpty);
+  }
+
+  /** Returns the nodes whose disks are old. An empty disk has a lost-data flag instead. */
+  List<Integer> getOldNodeIds() {
+    return statuses.stream()
+        .filter(status -> findAge(status) instanceof DiskAge age && age.lagMillis() > 0)
+        .map(status -> status.spec().id())
+        .toList();
+  }
+
+  /** Returns one sentence that names the old disks, of which there must be one. */
+  String describeOldDisks() {
+    return "The disks of nodes %s are older than what their peers have seen of them."
+        .formatted(getOldNodeIds());
+  }
+}
