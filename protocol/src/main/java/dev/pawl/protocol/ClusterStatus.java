@@ -12,6 +12,7 @@ import java.util.List;
  * @param movingPartitionCount partitions whose replicas are not yet the assigned ones
  * @param problems why the cluster is not healthy, one sentence each
  * @param demotedReplicaCount replicas that do not vote until they are promoted
+ * @param clusterVersion rises once every node supports a higher one
  */
 public record ClusterStatus(
     long clusterId,
@@ -21,7 +22,8 @@ public record ClusterStatus(
     int movingPartitionCount,
     List<String> problems,
     List<Blocker> blockers,
-    int demotedReplicaCount) {
+    int demotedReplicaCount,
+    int clusterVersion) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {
@@ -64,7 +66,7 @@ public record ClusterStatus(
       int recoveringReplicaCount,
       int assignedReplicaCount,
       ProcessUsage usage,
-      @Nullable DiskAge diskAge) {}
+      @Nullable DiskAge diskAge, int maxClusterVersion) {}
 
   /**
    * How a node's disk compares with what its peers have seen of it.

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param reducedGroups those of its groups that have no leader, and have demoted a voter
  * @param diskMarks that of its own disk, and those that it has seen of other nodes
  * @param hasRecovered whether all of its replicas have been normal in this boot
+ * @param maxClusterVersion the highest cluster version that it supports
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -52,7 +53,8 @@ public record NodeStatus(
     List<Wait> promotionWaits,
     List<ReducedGroup> reducedGroups,
     List<DiskMark> diskMarks,
-    boolean hasRecovered) {
+    boolean hasRecovered,
+    int maxClusterVersion) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that waits for the node {@code awaitedNodeId}. */

@@ -27,9 +27,10 @@ final class DemotionRules {
    * Returns how many voters may be demoted before the group tolerates fewer lost disks. Two voters
    * tolerate one, as three do; four tolerate two, as five and six do.
    */
-  static int getMaxDemotionCount(Membership membership) {
+  int getMaxDemotionCount(Membership membership) {
     int voterCount = membership.voters().size();
-    return Math.max(0, voterCount - (voterCount >= 4 ? 4 : 2));
+    int minVoterCount = voterCount >= 4 ? 4 : 2;
+    return group.host.isDemotionEnabled ? Math.max(0, voterCount - minVoterCount) : 0;
   }
 
   /**

@@ -27,6 +27,9 @@ final class HostContext {
   final FlushQueue flushQueue;
   final Overrides overrides;
 
+  /** False while the cluster may have a node that does not understand demoted replicas. */
+  boolean isDemotionEnabled = true;
+
   /** The total size of the groups' {@link EntryCache}s. */
   long cachedBytes;
 

@@ -82,7 +82,7 @@ final class MembershipChange {
             .filter(
                 id -> (isSilent(id) || hasBeenStopping(id)) && group.demotionRules.mayDemote(id))
             .sorted(Comparator.comparing(leader::isResponsive))
-            .limit(DemotionRules.getMaxDemotionCount(current))
+            .limit(group.demotionRules.getMaxDemotionCount(current))
             .toList();
     List<Integer> remainingIds = subtract(current.voters(), absentIds);
     if (absentIds.isEmpty() || host.peers.isStopping(host.nodeId) || !canCommit(remainingIds)) {
@@ -119,7 +119,7 @@ final class MembershipChange {
         current.voters().stream()
             .filter(id -> !target.isVoter(id) && !leader.isResponsive(id))
             .count();
-    boolean isPollBlocked = silentLeavingCount > DemotionRules.getMaxDemotionCount(current);
+    boolean isPollBlocked = silentLeavingCount > group.demotionRules.getMaxDemotionCount(current);
     return canCommit(target.voters())
             && (isPollBlocked || newVoters.stream().allMatch(leader::isNormal))
         ? new Membership(

@@ -171,6 +171,11 @@ public final class ReplicaHost {
     getGroup(groupId).demotionRules.setSettledVoters(voters);
   }
 
+  /** Sets whether this host's leaders may demote voters, which they do by default. */
+  public void setDemotionEnabled(boolean isEnabled) {
+    context.isDemotionEnabled = isEnabled;
+  }
+
   /**
    * Begins a planned stop, which lasts until the process exits: the replicas hand over their
    * leaderships, and their leaders demote them. Idempotent.

@@ -208,7 +208,8 @@ final class NodeServer implements AutoCloseable {
         new ControlConfig(
             TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),
             ControlConfig.DEFAULT.leaderReturnMillis(),
-            ControlConfig.DEFAULT.maxMovesPerNode());
+            ControlConfig.DEFAULT.maxMovesPerNode(),
+ config.maxClusterVersion());
     return new NodeSettings(
         config.toSpec(),
         config.operatorTokens(),

@@ -1,4 +1,5 @@
 package dev.pawl.cli.cluster;
+import java.util.Optional;
 import dev.pawl.protocol.ClusterStatus.DiskAge;
 
 import dev.pawl.cli.Printer;
@@ -35,6 +36,7 @@ final class StatusReport {
       printer.printRecord(
           new Row()
               .add("cluster_id", clusterId)
+              .add("cluster_version", status.clusterVersion())
               .add("healthy", status.isHealthy())
               .add("every_replica_normal", status.isEveryReplicaVoting())
               .add("demoted_replica_count", status.demotedReplicaCount())
@@ -83,6 +85,7 @@ final class StatusReport {
                 status.getPartitionCount(),
                 status.isHealthy() ? "healthy." : "not healthy:"));
     status.problems().forEach(problem -> lines.add("  " + problem));
+    describeUpgrade(status).ifPresent(lines::add);
     String options = dataDirectory == null ? "" : " --data-dir " + ShellWords.quote(dataDirectory);
     Set<String> commands = new HashSet<>();
     for (Blocker blocker : status.blockers()) {
@@ -99,6 +102,20 @@ final class StatusReport {
       lines.add(blocker.risk());
     }
     return lines;
+  }
+
+  private static Optional<String> describeUpgrade(ClusterStatus status) {
+    int version = status.clusterVersion();
+    List<Integer> awaitedIds =
+        status.members().stream()
+            .filter(member -> member.maxClusterVersion() <= version)
+            .map(member -> member.spec().id())
+            .toList();
+    return awaitedIds.isEmpty() || awaitedIds.size() == status.members().size()
+        ? Optional.empty()
+        : Optional.of(
+            "The cluster stays at version %d until nodes %s run with support for a higher one."
+                .formatted(version, awaitedIds));
   }
 
   private static Row toRow(Member member, ClusterStatus status) {

@@ -43,7 +43,7 @@ public final class Catalog implements Definitions {
 
   // Assigned only by apply(), before the object is shared.
   private ClusterRow cluster =
-      new ClusterRow(NodeStatus.NO_CLUSTER, new Partitioner(0, 0, 0), 0, 0);
+      new ClusterRow(NodeStatus.NO_CLUSTER, new Partitioner(0, 0, 0), 0, 0, 0);
   private CountersRow counters = new CountersRow(0, 0, 0, 0, 0);
   private TreePMap<Integer, NodeRow> nodes = TreePMap.empty();
   private TreePMap<Integer, Assignment> assignments = TreePMap.empty();
@@ -243,6 +243,10 @@ public final class Catalog implements Definitions {
   @Override
   public long getRevision() {
     return counters.revision();
+  }
+
+  public boolean isEnabled(ClusterFeature feature) {
+    return getCluster().clusterVersion() >= feature.version;
   }
 
   @Override

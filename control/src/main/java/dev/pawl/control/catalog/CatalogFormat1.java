@@ -43,7 +43,7 @@ public final class CatalogFormat1 {
   public static Row readRow(WireReader in) {
     String kind = in.readString();
     return switch (kind) {
-      case "ClusterRow" -> new ClusterRow(in.readVarint(), readPartitioner(in), in.readCount(), 0);
+      case "ClusterRow" -> new ClusterRow(in.readVarint(), readPartitioner(in), in.readCount(), 0, ClusterFeature.FIRST_VERSION);
       case "CountersRow" ->
           new CountersRow(
               in.readVarint(), in.readVarint(), in.readVarint(), in.readCount(), in.readCount());

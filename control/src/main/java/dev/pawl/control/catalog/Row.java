@@ -64,14 +64,23 @@ public sealed interface Row
    * @param loopCount that of the catalog's last leader, for which replicas are placed
    * @param addressRevision rises with every change of a node's address
    */
-  record ClusterRow(long clusterId, Partitioner partitioner, int loopCount, long addressRevision)
+  record ClusterRow(
+      long clusterId, Partitioner partitioner, int loopCount, long addressRevision, int clusterVersion)
       implements Row {
+    public ClusterRow {
+      clusterVersion = Math.max(clusterVersion, ClusterFeature.FIRST_VERSION);
+    }
+
     public ClusterRow withLoopCount(int count) {
-      return new ClusterRow(clusterId, partitioner, count, addressRevision);
+      return new ClusterRow(clusterId, partitioner, count, addressRevision, clusterVersion);
     }
 
     public ClusterRow withAddressRevision(long revision) {
-      return new ClusterRow(clusterId, partitioner, loopCount, revision);
+      return new ClusterRow(clusterId, partitioner, loopCount, revision, clusterVersion);
+    }
+
+    public ClusterRow withClusterVersion(int version) {
+      return new ClusterRow(clusterId, partitioner, loopCount, addressRevision, version);
     }
   }
 

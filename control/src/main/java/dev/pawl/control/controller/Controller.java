@@ -111,7 +111,8 @@ public final class Controller {
             identity.clusterId(),
             genesis.partitioner(),
             identity.loopCount(),
-            identity.addressRevision()));
+            identity.addressRevision(),
+            genesis.clusterVersion()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     transaction.put(
         new Assignment(
@@ -153,6 +154,7 @@ public final class Controller {
   }
 
   private void onTick(Transaction transaction) {
+    raiseClusterVersion(transaction);
     settleAssignments(transaction);
     removeDrainedNodes(transaction);
     List<List<Integer>> layout = updatePlan(transaction.getCatalog());
@@ -199,6 +201,19 @@ public final class Controller {
     int loopCount = catalog.getCluster().loopCount();
     return CompletableFuture.supplyAsync(
         () -> planner.computePlan(nodes, current, loopCount), planExecutor);
+  }
+
+  private void raiseClusterVersion(Transaction transaction) {
+    Catalog catalog = transaction.getCatalog();
+    int version =
+        catalog.getNodes().stream()
+            .mapToInt(node -> monitor.getMaxClusterVersion(node.getId()))
+            .min()
+            .orElse(0);
+    if (version > catalog.getCluster().clusterVersion()) {
+      LOG.info("Raising the cluster version to {}, which every node supports", version);
+      transaction.put(catalog.getCluster().withClusterVersion(version));
+    }
   }
 
   private void settleAssignments(Transaction transaction) {

@@ -18,7 +18,8 @@ final class NodeMonitor {
       long timeMillis,
       long catalogVersion,
       Set<ControlMessage.Arrival> arrivals,
-      List<Integer> reducedPartitions) {}
+      List<Integer> reducedPartitions,
+      int maxClusterVersion) {}
 
   private final Timers timers;
   private final long replaceAfterMillis;
@@ -28,7 +29,7 @@ final class NodeMonitor {
   NodeMonitor(Timers timers, long replaceAfterMillis) {
     this.timers = timers;
     this.replaceAfterMillis = replaceAfterMillis;
-    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of(), List.of());
+    noContact = new Contact(timers.getMonotonicMillis(), 0, Set.of(), List.of(), 0);
   }
 
   void onReport(int nodeId, ControlMessage.Report report) {
@@ -38,13 +39,18 @@ final class NodeMonitor {
             timers.getMonotonicMillis(),
             report.catalogVersion(),
             Set.copyOf(report.arrivals()),
-            report.reducedPartitions()));
+            report.reducedPartitions(), report.maxClusterVersion()));
   }
 
   /** Returns whether the node has recently reported a current catalog. */
   boolean isUp(int nodeId) {
     return getContact(nodeId).catalogVersion() > 0
         && getSilenceMillis(nodeId) < Math.min(SUSPECT_AFTER_MILLIS, replaceAfterMillis);
+  }
+
+  /** Returns 0 for a node that is not up, since it may return with any release. */
+  int getMaxClusterVersion(int nodeId) {
+    return isUp(nodeId) ? getContact(nodeId).maxClusterVersion() : 0;
   }
 
   boolean hasSeen(int nodeId, Assignment assignment) {

@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import dev.pawl.control.catalog.ClusterFeature;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
@@ -123,7 +124,7 @@ public final class DiskMarks {
     hasRecovered = hasRecovered || NodeReplicas.areAllNormal(nodeId, catalogCopy, replicas);
     long indexSum = replicas.stream().mapToLong(ReplicaStatus::lastIndex).sum();
     boolean isRaised =
-        hasRecovered && (indexSum != lastIndexSum || witnessedMark > getMark(nodeId));
+        hasRecovered && catalogCopy.getCatalog().isEnabled(ClusterFeature.DISK_MARKS) && (indexSum != lastIndexSum || witnessedMark > getMark(nodeId));
     if (isRaised) {
       lastIndexSum = indexSum;
       long previousMark = Math.max(getMark(nodeId), witnessedMark);

@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import java.util.Collection;
 
 import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.placement.VoterPlanner;
@@ -117,7 +118,7 @@ public final class Formation {
     PendingInit init = new PendingInit(request, new ArrayList<>(List.of(responder)));
     pendingInit = init;
     Consumer<Failure> onFailure = failure -> finishInit(init, waiting -> waiting.fail(failure));
-    probeNodes(request.nodes(), bootIds -> createCluster(request, bootIds), onFailure);
+    probeNodes(request.nodes(), statuses -> createCluster(request, statuses), onFailure);
     String reason = "the catalog elected no leader within " + INIT_TIMEOUT_MILLIS + " ms";
     timers.schedule(
         INIT_TIMEOUT_MILLIS, () -> onFailure.accept(Failure.of(ErrorCode.OUTCOME_UNKNOWN, reason)));
@@ -131,11 +132,10 @@ public final class Formation {
   }
 
   /**
-   * Checks that each node runs with this node's loop count, and has no cluster. Passes their boot
-   * ids.
+   * Checks that each node runs with this node's loop count, and has no cluster.
    */
   public void probeNodes(
-      List<NodeSpec> nodes, Consumer<List<Long>> onJoinable, Consumer<Failure> onFailure) {
+      List<NodeSpec> nodes, Consumer<Collection<NodeStatus>> onJoinable, Consumer<Failure> onFailure) {
     long clusterId = identities.getClusterId();
     nodes.forEach(node -> identities.suggestAddress(node.id(), node.address()));
     peers.callAll(
@@ -156,7 +156,7 @@ public final class Formation {
             onFailure.accept(e.toFailure());
             return;
           }
-          onJoinable.accept(statuses.values().stream().map(NodeStatus::bootId).toList());
+          onJoinable.accept(statuses.values());
         });
   }
 
@@ -220,7 +220,8 @@ public final class Formation {
     }
   }
 
-  private void createCluster(InitCluster request, List<Long> bootIds) {
+  private void createCluster(InitCluster request, Collection<NodeStatus> statuses) {
+    int clusterVersion = statuses.stream().mapToInt(NodeStatus::maxClusterVersion).min().orElseThrow();
     List<Integer> voterIds =
         VoterPlanner.planVoters(
             request.nodes().stream().map(Candidate::ofAvailable).toList(), List.of(nodeId));
@@ -234,8 +235,8 @@ public final class Formation {
             clusterId,
             identities.getLoopCount(),
             request.nodes().stream().sorted(Comparator.comparingInt(NodeSpec::id)).toList(),
-            bootIds,
-            new ClusterIdentity.Genesis(partitioner, voterIds),
+            statuses.stream().map(NodeStatus::bootId).toList(),
+            new ClusterIdentity.Genesis(partitioner, voterIds, clusterVersion),
             0),
         () -> {
           openCatalog();

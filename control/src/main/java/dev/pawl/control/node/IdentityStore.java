@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import dev.pawl.control.catalog.ClusterFeature;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogFormat1;
@@ -258,7 +259,7 @@ public final class IdentityStore {
             in.readList(WireReader::readVarint),
             in.readBoolean()
                 ? new ClusterIdentity.Genesis(
-                    CatalogFormat1.readPartitioner(in), in.readList(WireReader::readCount))
+                    CatalogFormat1.readPartitioner(in), in.readList(WireReader::readCount), ClusterFeature.FIRST_VERSION)
                 : null,
             0));
   }

@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import dev.pawl.control.catalog.ClusterFeature;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
@@ -76,6 +77,7 @@ public final class Reconciler {
    * @param isInitialBoot see {@link IdentityStore#isInitialBoot}
    */
   public void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
+    host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     if (!hasOpenedRecovered) {
       hasOpenedRecovered = true;
       getAssignments(catalog)
@@ -165,7 +167,7 @@ public final class Reconciler {
     Lateness reportedLateness = lateness;
     lateness = Lateness.NONE;
     return new ControlMessage.Report(
-        currentCatalog.getVersion(), arrivals, loads, reducedPartitions, reportedLateness);
+        currentCatalog.getVersion(), arrivals, loads, reducedPartitions, reportedLateness, config.maxClusterVersion());
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

@@ -55,7 +55,8 @@ public final class Reporter {
               parts.stream().flatMap(part -> part.reducedPartitions().stream()).toList(),
               parts.stream()
                   .map(ControlMessage.Report::lateness)
-                  .reduce(Lateness.NONE, Lateness::plus)));
+                  .reduce(Lateness.NONE, Lateness::plus),
+ parts.getFirst().maxClusterVersion()));
     }
     scheduleReport();
   }

@@ -48,6 +48,7 @@ public final class StatusService {
   private final Supplier<ProcessUsage> processUsage;
   private final BooleanSupplier hasFreeSpace;
   private final boolean hasQuarantinedData;
+  private final int maxClusterVersion;
 
   public StatusService(
       NodeSpec self,
@@ -61,7 +62,8 @@ public final class StatusService {
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
       BooleanSupplier hasFreeSpace,
-      boolean hasQuarantinedData) {
+      boolean hasQuarantinedData, int maxClusterVersion) {
+    this.maxClusterVersion = maxClusterVersion;
     this.self = self;
     this.identities = identities;
     this.overrides = overrides;
@@ -136,7 +138,7 @@ public final class StatusService {
             identity.clusterId(),
             Catalog.EMPTY.getPartitioner(),
             identity.loopCount(),
-            identity.addressRevision()));
+            identity.addressRevision(), 0));
     transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), 0, List.of()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     return transaction.getCatalog();
@@ -182,7 +184,8 @@ public final class StatusService {
         replicas.stream().flatMap(StatusService::getPromotionWaits).toList(),
         getReducedGroups(replicas),
         diskMarks.getMarks(),
-        diskMarks.hasRecovered());
+        diskMarks.hasRecovered(),
+ maxClusterVersion);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -75,7 +75,8 @@ final class StatusSummary {
         catalog.countMovingPartitions(),
         summary.problems,
         blockers,
-        summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum());
+        summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum(),
+ catalog.getCluster().clusterVersion());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -97,7 +98,7 @@ final class StatusSummary {
           0,
           0,
           countPartitions(assignedIds),
-          ProcessUsage.NONE, null);
+          ProcessUsage.NONE, null, 0);
     }
     if (status.isVolumeFull()) {
       problems.add(
@@ -127,7 +128,7 @@ final class StatusSummary {
         countPartitions(status.groupIds()),
         countPartitions(status.recoveringGroupIds()),
         countPartitions(assignedIds),
-        status.usage(), diskAges.findAge(status));
+        status.usage(), diskAges.findAge(status), status.maxClusterVersion());
   }
 
   private List<Integer> findLeaders() {

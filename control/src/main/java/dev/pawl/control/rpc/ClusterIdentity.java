@@ -22,7 +22,7 @@ public record ClusterIdentity(
     @Nullable Genesis genesis,
     long addressRevision) {
   /** The part of a new cluster's catalog that its nodes do not determine. */
-  public record Genesis(Partitioner partitioner, List<Integer> voterIds) {}
+  public record Genesis(Partitioner partitioner, List<Integer> voterIds, int clusterVersion) {}
 
   public ClusterIdentity withNodes(List<NodeSpec> newNodes) {
     return new ClusterIdentity(

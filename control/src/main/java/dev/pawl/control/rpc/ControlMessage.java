@@ -25,13 +25,15 @@ public sealed interface ControlMessage {
    * @param arrivals its replicas that have the membership of an assignment that is not yet settled
    * @param loads its partitions that received messages as leaders since the last report
    * @param reducedPartitions those that it leads with fewer voters than they last settled with
+   * @param maxClusterVersion the highest cluster version that it supports
    */
   record Report(
       long catalogVersion,
       List<Arrival> arrivals,
       List<Load> loads,
       List<Integer> reducedPartitions,
-      Lateness lateness)
+      Lateness lateness,
+      int maxClusterVersion)
       implements ControlMessage {}
 
   record Arrival(int partition, long assignmentVersion) {}

@@ -1,4 +1,5 @@
 package dev.pawl.server.config;
+import dev.pawl.control.catalog.ClusterFeature;
 
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
@@ -32,7 +33,8 @@ public record NodeConfig(
     List<String> operatorTokens,
     @Nullable TlsFiles tls,
     Resources resources,
-    int replaceAfterSeconds) {
+    int replaceAfterSeconds,
+    int maxClusterVersion) {
   private static final Address DEFAULT_ADDRESS = new Address("127.0.0.1", 7400);
   private static final int MAX_NODE_ID = 1_000_000;
   private static final int MIN_SECRET_LENGTH = 16;
@@ -61,7 +63,8 @@ public record NodeConfig(
             Resources.parse(settings),
             settings
                 .find("replace-after-seconds", createIntegerParser(1, Integer.MAX_VALUE))
-                .orElse(DEFAULT_REPLACE_AFTER_SECONDS));
+                .orElse(DEFAULT_REPLACE_AFTER_SECONDS),
+            settings.find("max-cluster-version", createIntegerParser(ClusterFeature.FIRST_VERSION, ClusterFeature.LATEST_VERSION)).orElse(ClusterFeature.LATEST_VERSION));
     settings.refuseUnknownKeys();
     return config;
   }

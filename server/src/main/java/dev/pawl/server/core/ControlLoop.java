@@ -1,4 +1,6 @@
 package dev.pawl.server.core;
+import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.control.node.VersionCheck;
 import dev.pawl.control.node.DiskMarks;
 
 import dev.pawl.control.catalog.Assignment;
@@ -141,7 +143,8 @@ final class ControlLoop implements NodeLoop {
             peers,
             environment::getProcessUsage,
             resources.storage()::hasFreeSpace,
-            environment.hasQuarantinedData());
+            environment.hasQuarantinedData(),
+ settings.control().maxClusterVersion());
     nodeRequests =
         new NodeRequestRouter(
             environment,
@@ -288,6 +291,8 @@ final class ControlLoop implements NodeLoop {
   }
 
   private void onCatalogChanged(List<Mutation> mutations) {
+    VersionCheck.requireSupported(
+        catalogCopy.getCatalog(), settings.spec().id(), settings.control().maxClusterVersion());
     boolean hasNodeChanged = false;
     boolean hasRevokedToken = false;
     for (Mutation mutation : mutations) {
@@ -317,6 +322,7 @@ final class ControlLoop implements NodeLoop {
     }
     publishedVersion = catalog.getVersion();
     isPublishedAsCurrent = isCurrent;
+    host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();
@@ -382,7 +388,7 @@ final class ControlLoop implements NodeLoop {
       writer.update(transaction -> Controller.adoptIdentity(transaction, identities.getIdentity()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
-              formation.probeNodes(nodes, _ -> onJoinable.run(), onFailure);
+              formation.probeNodes(nodes, statuses -> VersionCheck.findRefusal(catalogCopy.getCatalog(), statuses).ifPresentOrElse(onFailure, onJoinable), onFailure);
       leadership =
           new Leadership(
               new CatalogService(

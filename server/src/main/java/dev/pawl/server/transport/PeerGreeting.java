@@ -31,7 +31,9 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
   /** Distinct from every client frame type. */
   static final int FRAME_TYPE = 0x40;
 
-  private static final int PROTOCOL_VERSION = 1;
+  /** Release 0.1.0 has 1. Later changes are gated on the cluster version instead. */
+  private static final int PROTOCOL_VERSION = 2;
+
   private static final int NONCE_BYTES = 16;
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -115,6 +115,7 @@ class EnforcementTest {
     createCluster(7);
     int nodeId = findOtherNode(false);
     cluster.wipe(nodeId);
+    IntStream.rangeClosed(1, 7).forEach(peerId -> cluster.cutDirection(nodeId, peerId));
     cluster.start(nodeId);
     Node node = cluster.findProcess(nodeId).node;
     cluster.events.runUntil(
@@ -125,7 +126,6 @@ class EnforcementTest {
         },
         10_000);
 
-    IntStream.rangeClosed(1, 7).forEach(peerId -> cluster.cutDirection(nodeId, peerId));
     cluster.events.runFor(3_000);
     assertThat(node.isCatalogCurrent()).isFalse();
     cluster.heal();

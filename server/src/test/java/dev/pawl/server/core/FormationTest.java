@@ -39,7 +39,7 @@ class FormationTest {
         .isEqualTo(12 * Math.min(3, nodeCount));
     assertThat(status.members())
         .filteredOn(ClusterStatus.Member::isCatalogVoter)
-        .hasSize(nodeCount >= 5 ? 5 : Math.min(3, nodeCount));
+        .hasSize(nodeCount >= 6 ? 6 : Math.min(3, nodeCount));
     assertThat(status.members())
         .allMatch(member -> member.usage().cpuNanos() == member.spec().id());
   }

@@ -1,4 +1,5 @@
 package dev.pawl.server.core;
+import dev.pawl.control.ControlConfig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +50,7 @@ final class TestCluster {
   private final Set<Integer> isolatedIds = new HashSet<>();
   private final Set<List<Integer>> cutLinks = new HashSet<>();
   private final TreeMap<Integer, TestProcess> processesByNode = new TreeMap<>();
+  final Map<Integer, Integer> maxClusterVersionsByNode = new HashMap<>();
   private int lastBinaryIndex;
 
   /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */
@@ -74,6 +76,15 @@ final class TestCluster {
 
   SimulatedDisk getDisk(int nodeId) {
     return disksByNode.computeIfAbsent(nodeId, _ -> new SimulatedDisk(random.split(), events));
+  }
+
+  ControlConfig getControlConfig(int nodeId) {
+    ControlConfig config = ControlConfig.DEFAULT;
+    return new ControlConfig(
+        config.replaceAfterMillis(),
+        config.leaderReturnMillis(),
+        config.maxMovesPerNode(),
+        maxClusterVersionsByNode.getOrDefault(nodeId, config.maxClusterVersion()));
   }
 
   TestProcess findProcess(int nodeId) {

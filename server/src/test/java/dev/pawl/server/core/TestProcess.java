@@ -53,7 +53,7 @@ final class TestProcess implements NodeEnvironment {
             List.of(TestCluster.OPERATOR_TOKEN),
             64 << 20,
             ReplicationConfig.DEFAULT,
-            ControlConfig.DEFAULT,
+            cluster.getControlConfig(nodeId),
             TickConfig.DEFAULT);
     node = new Node(settings, cluster.random.nextLong(), this, loops);
   }

@@ -1,4 +1,5 @@
 package dev.pawl.verify.simulation;
+import dev.pawl.control.catalog.ClusterFeature;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.Limits;
@@ -89,7 +90,7 @@ record Scenario(
         new ControlConfig(
             environment.drawLogUniform(700, isLong ? 2_000 : 10_000),
             environment.drawLogUniform(300, 5_000),
-            random.nextInt(1, 4)),
+            random.nextInt(1, 4), ClusterFeature.LATEST_VERSION),
         new StorageConfig(
             Duration.ofMillis(environment.drawLogUniform(1_000, 1L << 40)),
             environment.drawLogUniform(1 << 16, 1 << 24),

@@ -1,0 +1,29 @@
+package dev.pawl.control.catalog;
+
+import java.util.Arrays;
+
+/**
+ * What a node may use only once every node understands it. The catalog holds a <em>cluster
+ * version</em>, which the controller raises to the highest that all nodes support, and never lowers.
+ *
+ * <p>A release that adds a kind of message, entry or row, or a field that an older node must not
+ * ignore, adds a constant here with the next version, and checks {@link Catalog#isEnabled}.
+ */
+public enum ClusterFeature {
+  /** Memberships list demoted replicas. */
+  DEMOTION(2),
+  /** Nodes send their disks' marks to witnesses. */
+  DISK_MARKS(2);
+
+  /** That of a cluster that release 0.1.0 has created. */
+  public static final int FIRST_VERSION = 1;
+
+  public static final int LATEST_VERSION =
+      Arrays.stream(values()).mapToInt(feature -> feature.version).max().orElseThrow();
+
+  final int version;
+
+  ClusterFeature(int version) {
+    this.version = version;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When the cluster version rises, and what it gates. */
+class ClusterVersionTest {
+  @Test
+  void olderNodeHoldsTheVersionAndItsFeaturesBackUntilItIsRemoved() {
+    TestCluster cluster = new TestCluster(3);
+    cluster.maxClusterVersionsByNode.put(4, 1);
+    cluster.start(4);
+    cluster.callNode(1, TestCluster.createInit(4, 1, 2, 3, 4));
+    cluster.waitUntilHealthy();
+
+    cluster.kill(4);
+    cluster.events.runFor(10_000);
+    assertThat(cluster.waitUntil(_ -> true))
+        .extracting(ClusterStatus::clusterVersion, ClusterStatus::demotedReplicaCount)
+        .containsExactly(1, 0);
+    assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).isEmpty();
+
+    cluster.callCatalog(new RemoveNodes(List.of(4)));
+    cluster.waitUntil(status -> status.clusterVersion() == 2);
+    cluster.events.runFor(3_000);
+    assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).hasSize(3);
+  }
+
+  @Test
+  void olderNodeCannotBeAdded() {
+    TestCluster cluster = TestCluster.createHealthy(3, 4);
+    cluster.maxClusterVersionsByNode.put(4, 1);
+    cluster.start(4);
+
+    TestCluster.assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "the cluster has version 2, but node 4 supports at most 1",
+        () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4)))));
+  }
+}
