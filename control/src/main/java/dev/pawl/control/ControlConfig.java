@@ -1,5 +1,5 @@
 package dev.pawl.control;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 
 /**
  * Timeouts and bounds of the control plane.

@@ -63,8 +63,12 @@ public record NodeStatus(
   /** A group that stops if half of {@code voterIds} are down, even if its other replicas run. */
   public record ReducedGroup(int groupId, List<Integer> voterIds, List<Integer> demotedIds) {}
 
-  /** A number that rises as a node writes. An older copy of its disk has a lower one. */
-  public record DiskMark(int nodeId, long value) {}
+  /**
+   * A number that rises as a node writes. An older copy of its disk has a lower one.
+   *
+   * @param bootId that of the process that raised it
+   */
+  public record DiskMark(int nodeId, long value, long bootId) {}
 
   /** The resources of a node's process; the counters start with the process. */
   public record ProcessUsage(long cpuNanos, long residentBytes, long diskBytesWritten) {

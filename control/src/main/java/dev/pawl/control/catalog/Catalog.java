@@ -1,4 +1,5 @@
 package dev.pawl.control.catalog;
+import dev.pawl.protocol.ClusterFeature;
 
 import static java.util.Objects.requireNonNull;
 
@@ -246,7 +247,7 @@ public final class Catalog implements Definitions {
   }
 
   public boolean isEnabled(ClusterFeature feature) {
-    return getCluster().clusterVersion() >= feature.version;
+    return getCluster().clusterVersion() >= feature.getVersion();
   }
 
   @Override

@@ -1,4 +1,5 @@
 package dev.pawl.control.catalog;
+import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ClusterRow;

@@ -1,4 +1,5 @@
 package dev.pawl.control.catalog;
+import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;

@@ -1,4 +1,6 @@
 package dev.pawl.control.node;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 
 import dev.pawl.protocol.ClusterStatus.DiskAge;
 import dev.pawl.protocol.NodeStatus;
@@ -12,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Compares each running node's {@linkplain DiskMarks mark} with those of its witnesses. */
 final class DiskAges {
   private final Collection<NodeStatus> statuses;
-  private final Map<Integer, Long> witnessedMarksByNodeId = new HashMap<>();
+  private final Map<Integer, DiskMark> witnessedMarksByNodeId = new HashMap<>();
 
   DiskAges(Collection<NodeStatus> statuses) {
     this.statuses = statuses;
     for (NodeStatus witness : statuses) {
       for (DiskMark mark : witness.diskMarks()) {
-        if (mark.nodeId() != witness.spec().id() && mark.value() > 0) {
-          witnessedMarksByNodeId.merge(mark.nodeId(), mark.value(), Math::max);
+        if (mark.nodeId() != witness.spec().id()) {
+          witnessedMarksByNodeId.merge(mark.nodeId(), mark, BinaryOperator.maxBy(Comparator.comparingLong(DiskMark::value)));
         }
       }
     }
@@ -27,10 +29,11 @@ final class DiskAges {
 
   /** Returns null if the node has not recovered, and no witness of it is running. */
   @Nullable DiskAge findAge(NodeStatus status) {
-    if (status.hasRecovered()) {
+    DiskMark witnessedMark = witnessedMarksByNodeId.get(status.spec().id());
+    // The node may have recovered, and raised its mark, between its own answer and a witness's.
+    if (status.hasRecovered() || (witnessedMark != null && witnessedMark.bootId() == status.bootId())) {
       return new DiskAge(0, false);
     }
-    Long witnessedMark = witnessedMarksByNodeId.get(status.spec().id());
     if (witnessedMark == null) {
       return null;
     }
@@ -41,7 +44,7 @@ final class DiskAges {
             .findAny()
             .orElse(0);
     boolean isEmpty = mark == 0 && status.lostDataGroupIds().containsAll(status.recoveringGroupIds());
-    return new DiskAge(isEmpty ? 0 : Math.max(0, witnessedMark - mark), isEmpty);
+    return new DiskAge(isEmpty ? 0 : Math.max(0, witnessedMark.value() - mark), isEmpty);
   }
 
   /** Returns the nodes whose disks are old. An empty disk has a lost-data flag instead. */

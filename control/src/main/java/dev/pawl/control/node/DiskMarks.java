@@ -1,5 +1,5 @@
 package dev.pawl.control.node;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
@@ -41,6 +41,7 @@ public final class DiskMarks {
   private record Stored(List<DiskMark> marks) {}
 
   private final int nodeId;
+  private final long bootId;
   private final CatalogCopy catalogCopy;
   private final ReplicaHost catalogHost;
   private final PartitionLoops loops;
@@ -51,7 +52,7 @@ public final class DiskMarks {
   private final GroupLog log;
 
   /** This node's own mark, and those of the nodes that it witnesses. */
-  private final Map<Integer, Long> marksByNodeId = new TreeMap<>();
+  private final Map<Integer, DiskMark> marksByNodeId = new TreeMap<>();
 
   /** The highest mark of this node that a witness has answered with. */
   private long witnessedMark;
@@ -62,6 +63,7 @@ public final class DiskMarks {
 
   public DiskMarks(
       int nodeId,
+      long bootId,
       CatalogCopy catalogCopy,
       ReplicaHost catalogHost,
       PartitionLoops loops,
@@ -70,6 +72,7 @@ public final class DiskMarks {
       Timers timers,
       Clock clock) {
     this.nodeId = nodeId;
+    this.bootId = bootId;
     this.catalogCopy = catalogCopy;
     this.catalogHost = catalogHost;
     this.loops = loops;
@@ -83,7 +86,7 @@ public final class DiskMarks {
       FormatVersions.requireSupported("the disk marks", reader.readByte(), FORMAT_VERSION);
       RecordCodec.read(reader, Stored.class)
           .marks()
-          .forEach(mark -> marksByNodeId.put(mark.nodeId(), mark.value()));
+          .forEach(mark -> marksByNodeId.put(mark.nodeId(), mark));
     }
   }
 
@@ -101,7 +104,7 @@ public final class DiskMarks {
     if (mark.nodeId() == nodeId) {
       witnessedMark = Math.max(witnessedMark, mark.value());
     } else if (mark.value() > getMark(mark.nodeId())) {
-      marksByNodeId.put(mark.nodeId(), mark.value());
+      marksByNodeId.put(mark.nodeId(), mark);
       hasUnsavedMarks = true;
     } else if (mark.value() < getMark(mark.nodeId())) {
       sendMark(fromNodeId, mark.nodeId());
@@ -110,9 +113,7 @@ public final class DiskMarks {
 
   /** Returns this node's own mark, and those of the nodes that it witnesses. */
   List<DiskMark> getMarks() {
-    return marksByNodeId.entrySet().stream()
-        .map(entry -> new DiskMark(entry.getKey(), entry.getValue()))
-        .toList();
+    return List.copyOf(marksByNodeId.values());
   }
 
   /** Returns whether all replicas have been normal in this boot, so that the disk is not old. */
@@ -128,7 +129,8 @@ public final class DiskMarks {
     if (isRaised) {
       lastIndexSum = indexSum;
       long previousMark = Math.max(getMark(nodeId), witnessedMark);
-      marksByNodeId.put(nodeId, Math.max(previousMark + 1, clock.getEpochMillis()));
+      long value = Math.max(previousMark + 1, clock.getEpochMillis());
+      marksByNodeId.put(nodeId, new DiskMark(nodeId, value, bootId));
     }
     if (!isRaised && !hasUnsavedMarks) {
       scheduleUpdate();
@@ -165,10 +167,14 @@ public final class DiskMarks {
   }
 
   private void sendMark(int receiverId, int markedNodeId) {
-    peers.send(receiverId, new DiskMarkNotice(new DiskMark(markedNodeId, getMark(markedNodeId))));
+    DiskMark mark = marksByNodeId.get(markedNodeId);
+    if (mark != null) {
+      peers.send(receiverId, new DiskMarkNotice(mark));
+    }
   }
 
   private long getMark(int markedNodeId) {
-    return marksByNodeId.getOrDefault(markedNodeId, 0L);
+    DiskMark mark = marksByNodeId.get(markedNodeId);
+    return mark == null ? 0 : mark.value();
   }
 }

@@ -1,5 +1,5 @@
 package dev.pawl.control.node;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogFormat1;

@@ -1,5 +1,5 @@
 package dev.pawl.server.config;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 
 import static dev.pawl.server.config.Settings.createIntegerParser;
 

@@ -1,5 +1,5 @@
 package dev.pawl.server.core;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.control.node.VersionCheck;
 import dev.pawl.control.node.DiskMarks;
 
@@ -129,7 +129,7 @@ final class ControlLoop implements NodeLoop {
     formation = new Formation(self.id(), identities, host, peers, timers, random);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, host, peers, resources.storage());
-    diskMarks = new DiskMarks(self.id(), catalogCopy, host, partitionLoops, peers, resources.storage(), timers, environment.getClock());
+    diskMarks = new DiskMarks(self.id(), bootId, catalogCopy, host, partitionLoops, peers, resources.storage(), timers, environment.getClock());
     StatusService statusService =
         new StatusService(
             self,

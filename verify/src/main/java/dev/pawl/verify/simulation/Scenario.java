@@ -1,5 +1,5 @@
 package dev.pawl.verify.simulation;
-import dev.pawl.control.catalog.ClusterFeature;
+import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.Limits;

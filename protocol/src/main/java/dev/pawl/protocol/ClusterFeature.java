@@ -1,4 +1,4 @@
-package dev.pawl.control.catalog;
+package dev.pawl.protocol;
 
 import java.util.Arrays;
 
@@ -7,7 +7,7 @@ import java.util.Arrays;
  * version</em>, which the controller raises to the highest that all nodes support, and never lowers.
  *
  * <p>A release that adds a kind of message, entry or row, or a field that an older node must not
- * ignore, adds a constant here with the next version, and checks {@link Catalog#isEnabled}.
+ * ignore, adds a constant here with the next version, and checks {@code Catalog.isEnabled}.
  */
 public enum ClusterFeature {
   /** Memberships list demoted replicas. */
@@ -21,9 +21,13 @@ public enum ClusterFeature {
   public static final int LATEST_VERSION =
       Arrays.stream(values()).mapToInt(feature -> feature.version).max().orElseThrow();
 
-  final int version;
+  private final int version;
 
   ClusterFeature(int version) {
     this.version = version;
+  }
+
+  public int getVersion() {
+    return version;
   }
 }
