@@ -84,11 +84,11 @@ final class Connection {
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Failure closeCause;
 
-  private Connection(String address, String token, IoLoop loop, Consumer<Welcome> nodeCheck) {
+  private Connection(String address, Hello hello, IoLoop loop, Consumer<Welcome> nodeCheck) {
     this.address = address;
     this.loop = loop;
     this.nodeCheck = nodeCheck;
-    hello = new Hello(Frames.PROTOCOL_VERSION, token);
+    this.hello = hello;
     queueUntracked(hello);
   }
 
@@ -96,8 +96,8 @@ final class Connection {
    * Starts to connect. {@code nodeCheck} runs on the I/O thread, and throws to fail the handshake.
    */
   static Connection open(
-      String address, String token, Dialer dialer, IoLoop loop, Consumer<Welcome> nodeCheck) {
-    Connection connection = new Connection(address, token, loop, nodeCheck);
+      String address, Hello hello, Dialer dialer, IoLoop loop, Consumer<Welcome> nodeCheck) {
+    Connection connection = new Connection(address, hello, loop, nodeCheck);
     loop.add(connection, () -> connection.runOrClose(() -> connection.resolveHost(dialer)));
     return connection;
   }

@@ -1,4 +1,8 @@
 package dev.pawl.client;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import java.util.concurrent.atomic.AtomicReference;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +38,7 @@ final class Router {
   private final IoLoop loop;
   private final RoutingRefresher refresher;
   private final Consumer<Welcome> nodeCheck;
+  private final AtomicReference<@Nullable SignedEpoch> newestEpoch = new AtomicReference<>();
   private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
   private final AtomicInteger rotation = new AtomicInteger();
@@ -175,6 +180,20 @@ final class Router {
   private Endpoint getEndpoint(String address) {
     return endpointsByAddress.computeIfAbsent(
         address,
-        key -> new Endpoint(() -> Connection.open(key, options.token(), dialer, loop, nodeCheck)));
+        key -> new Endpoint(() -> Connection.open(key, createHello(), dialer, loop, this::onWelcome)));
+  }
+
+  private Hello createHello() {
+    return new Hello(Frames.PROTOCOL_VERSION, options.token(), newestEpoch.get());
+  }
+
+  private void onWelcome(Welcome welcome) {
+    nodeCheck.accept(welcome);
+    SignedEpoch received = welcome.epoch();
+    if (received != null) {
+      newestEpoch.updateAndGet(
+          known ->
+              known == null || known.epoch().version() <= received.epoch().version() ? received : known);
+    }
   }
 }

@@ -345,7 +345,7 @@ final class FakeCluster implements AutoCloseable {
       if (!hello.token().equals(TOKEN)) {
         throw new PawlException(ErrorCode.UNAUTHENTICATED, "invalid token");
       }
-      return new Welcome(nodeId, clusterId, Principal.OPERATOR);
+      return new Welcome(nodeId, clusterId, Principal.OPERATOR, null);
     } else if (request instanceof BeginCatalogChange || request instanceof BeginPartitionChange) {
       return new ChangeId(ISSUED_NONCE, 0, 0, 0);
     } else if (request instanceof Ping) {

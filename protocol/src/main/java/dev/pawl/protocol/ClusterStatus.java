@@ -73,7 +73,10 @@ public record ClusterStatus(
    *
    * @param lagMillis positive if it is an older copy, by about that much
    */
-  public record DiskAge(long lagMillis, boolean isEmpty) {}
+  public record DiskAge(long lagMillis, boolean isEmpty) {
+    /** The lag of a copy that precedes the first mark of its disk. */
+    public static final long UNKNOWN_LAG = Long.MAX_VALUE;
+  }
 
   /**
    * A node that is down or has lost data, and the groups that cannot recover without it.

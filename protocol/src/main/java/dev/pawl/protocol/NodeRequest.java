@@ -15,10 +15,19 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   @Operation(
       roles = {SEND, READ},
       effect = NONE)
-  record Hello(int protocolVersion, String token) implements NodeRequest<Welcome> {}
+  record Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch) implements NodeRequest<Welcome> {}
 
   /** The reply to {@link Hello}. {@code clusterId} may be {@link NodeStatus#NO_CLUSTER}. */
-  record Welcome(int nodeId, long clusterId, Principal principal) {}
+  record Welcome(int nodeId, long clusterId, Principal principal, @Nullable SignedEpoch epoch) {}
+
+  /**
+   * The catalog's voters, and the version at which they took over. A client presents the newest
+   * that it has received, which tells former voters on old disks that they are obsolete.
+   */
+  record ClusterEpoch(long version, List<Integer> voterIds) {}
+
+  /** Only a node can make the signature, so no client can stop a current cluster. */
+  record SignedEpoch(ClusterEpoch epoch, byte[] signature) {}
 
   /** Shows that the node is alive. */
   @Operation(

@@ -28,7 +28,7 @@ class FramesFuzzTest {
     List<byte[]> seeds = new ArrayList<>();
     for (Request<?> request :
         List.<Request<?>>of(
-            new NodeRequest.Hello(1, "token"),
+            new NodeRequest.Hello(1, "token", null),
             new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT.toLimits()),
             new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true),
             new PartitionRequest.ChangeInstance(1, "m", "key", Change.EVICT, 7L))) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class RecordCodecTest {
   private static final List<Request<?>> REQUESTS =
       List.of(
-          new NodeRequest.Hello(1, "tökén"),
+          new NodeRequest.Hello(1, "tökén", null),
           new CatalogRequest.CreateToken(null, Role.READ, "secret"),
           new CatalogRequest.SetQuotas("tenant", Quotas.DEFAULT.toLimits()),
           new CatalogRequest.DeployModule("t", "s", "m", new byte[] {0, -1}, true),

@@ -1,4 +1,5 @@
 package dev.pawl.server;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Secrets;
@@ -297,6 +298,16 @@ final class NodeServer implements AutoCloseable {
     @Override
     public long getClusterId() {
       return node.getClusterId();
+    }
+
+    @Override
+    public @Nullable ClusterEpoch findClusterEpoch() {
+      return node.findClusterEpoch();
+    }
+
+    @Override
+    public void onClusterEpoch(ClusterEpoch epoch) {
+      node.onClusterEpoch(epoch);
     }
 
     @Override

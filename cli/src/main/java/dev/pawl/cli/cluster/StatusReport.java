@@ -67,6 +67,8 @@ final class StatusReport {
       return "cannot be checked, because no running peer has seen it";
     } else if (age.isEmpty()) {
       return "has lost its data";
+    } else if (age.lagMillis() == DiskAge.UNKNOWN_LAG) {
+      return "is older than what its peers have seen";
     }
     return age.lagMillis() == 0
         ? "is at or above what its peers have seen"

@@ -43,8 +43,11 @@ final class DiskAges {
             .mapToLong(DiskMark::value)
             .findAny()
             .orElse(0);
-    boolean isEmpty = mark == 0 && status.lostDataGroupIds().containsAll(status.recoveringGroupIds());
-    return new DiskAge(isEmpty ? 0 : Math.max(0, witnessedMark.value() - mark), isEmpty);
+    if (mark > 0) {
+      return new DiskAge(Math.max(0, witnessedMark.value() - mark), false);
+    }
+    boolean isEmpty = status.lostDataGroupIds().containsAll(status.recoveringGroupIds());
+    return new DiskAge(isEmpty ? 0 : DiskAge.UNKNOWN_LAG, isEmpty);
   }
 
   /** Returns the nodes whose disks are old. An empty disk has a lost-data flag instead. */

@@ -148,7 +148,7 @@ public final class DiskMarks {
   private void save(Runnable onDurable) {
     hasUnsavedMarks = false;
     if (catalogCopy.isCurrent()) {
-      catalogCopy.getCatalog().getRemovedNodes().forEach(it -> marksByNodeId.remove(it.getId()));
+      catalogCopy.getCatalog().getRemovedNodes().stream().map(NodeRow::getId).filter(id -> id != nodeId).forEach(marksByNodeId::remove);
     }
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, new Stored(getMarks()));

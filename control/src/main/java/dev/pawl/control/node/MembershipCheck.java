@@ -1,4 +1,5 @@
 package dev.pawl.control.node;
+import java.util.stream.LongStream;
 
 import static dev.pawl.protocol.Frames.CATALOG_GROUP;
 
@@ -47,6 +48,7 @@ public final class MembershipCheck {
   private final NodeSpec self;
   private final IdentityStore identities;
   private final CatalogCopy catalogCopy;
+  private final EpochFence fence;
   private final ReplicaHost host;
   private final PeerMessenger peers;
   private final Storage storage;
@@ -62,18 +64,21 @@ public final class MembershipCheck {
       NodeSpec self,
       IdentityStore identities,
       CatalogCopy catalogCopy,
+      EpochFence fence,
       ReplicaHost host,
       PeerMessenger peers,
       Storage storage) {
     this.self = self;
     this.identities = identities;
     this.catalogCopy = catalogCopy;
+    this.fence = fence;
     this.host = host;
     this.peers = peers;
     this.storage = storage;
     log = storage.openLog(LOG_ID);
     if (log.getHardState().length > 0) {
       view = view.withSettled(decode(log.getHardState()));
+      fence.recordVersion(view.settled().version());
     }
   }
 
@@ -134,6 +139,11 @@ public final class MembershipCheck {
     if (catalogCopy.getLeaderId() == self.id()) {
       notifyRemovedNodes(catalogCopy.getCatalog());
     }
+    if (fence.isClosed()) {
+      // If this node is obsolete, so are its peers.
+      getNodesInTurn(catalogCopy.getCatalog().getNodes())
+          .forEach(node -> peers.send(node.id(), new MembershipNotice(view.settled())));
+    }
   }
 
   private void confirmIfComplete() {
@@ -149,12 +159,17 @@ public final class MembershipCheck {
     return catalogCopy.isLoaded() ? host.getUnconfirmedVoterIds(CATALOG_GROUP) : List.of();
   }
 
-  /** Takes the removed nodes in turns, and skips those whose address a member has now. */
+  /** Returns the few of {@code nodes} whose turn is this tick. */
+  private List<NodeSpec> getNodesInTurn(List<NodeRow> nodes) {
+    return LongStream.range(0, Math.min(MAX_NOTICES_PER_TICK, nodes.size()))
+        .map(offset -> (tickCount * MAX_NOTICES_PER_TICK + offset) % nodes.size())
+        .mapToObj(index -> nodes.get((int) index).spec())
+        .toList();
+  }
+
+  /** Skips the removed nodes whose address a member has now. */
   private void notifyRemovedNodes(Catalog catalog) {
-    List<NodeRow> removedNodes = catalog.getRemovedNodes();
-    for (int offset = 0; offset < Math.min(MAX_NOTICES_PER_TICK, removedNodes.size()); offset++) {
-      int index = (int) ((tickCount * MAX_NOTICES_PER_TICK + offset) % removedNodes.size());
-      NodeSpec removed = removedNodes.get(index).spec();
+    for (NodeSpec removed : getNodesInTurn(catalog.getRemovedNodes())) {
       if (catalog.getNodes().stream()
           .noneMatch(member -> member.spec().address().equals(removed.address()))) {
         identities.suggestAddress(removed.id(), removed.address());
@@ -190,6 +205,7 @@ public final class MembershipCheck {
     if (identities.findIdentity() != null
         && settled.version() > refreshView().settled().version()) {
       view = view.withSettled(settled);
+      fence.recordVersion(settled.version());
       log.saveHardState(encode(settled));
       storage.sync(() -> {});
     }

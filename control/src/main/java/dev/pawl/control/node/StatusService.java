@@ -42,6 +42,7 @@ public final class StatusService {
   private final CatalogCopy catalogCopy;
   private final ReplicaHost catalogHost;
   private final MembershipCheck membershipCheck;
+  private final EpochFence fence;
   private final DiskMarks diskMarks;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
@@ -57,6 +58,7 @@ public final class StatusService {
       CatalogCopy catalogCopy,
       ReplicaHost catalogHost,
       MembershipCheck membershipCheck,
+      EpochFence fence,
       DiskMarks diskMarks,
       PartitionLoops loops,
       PeerMessenger peers,
@@ -70,6 +72,7 @@ public final class StatusService {
     this.catalogCopy = catalogCopy;
     this.catalogHost = catalogHost;
     this.membershipCheck = membershipCheck;
+    this.fence = fence;
     this.diskMarks = diskMarks;
     this.loops = loops;
     this.peers = peers;
@@ -166,7 +169,7 @@ public final class StatusService {
         identities.getStoredClusterId(),
         identities.getLoopCount(),
         catalogCopy.getLeaderId(),
-        catalogCopy.isCurrent(),
+        catalogCopy.isCurrent() && !fence.isClosed(),
         getGroupIds(replicas, _ -> true),
         getGroupIds(replicas, replica -> replica.role() == Role.LEADER),
         getGroupIds(replicas, ReplicaStatus::isRecovering),

@@ -1,4 +1,7 @@
 package dev.pawl.server.core;
+import dev.pawl.replication.SettledMembership;
+import dev.pawl.control.node.EpochFence;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.control.node.VersionCheck;
 import dev.pawl.control.node.DiskMarks;
@@ -78,6 +81,7 @@ final class ControlLoop implements NodeLoop {
   private final CatalogCopy catalogCopy;
   private final CatalogFetcher fetcher;
   private final Formation formation;
+  private final EpochFence fence;
   private final MembershipCheck membershipCheck;
   private final DiskMarks diskMarks;
   private final NodeRequestRouter nodeRequests;
@@ -127,8 +131,9 @@ final class ControlLoop implements NodeLoop {
     catalogCopy = new CatalogCopy(self.id(), peers, timers, this::onCatalogChanged);
     fetcher = new CatalogFetcher(self.id(), identities, catalogCopy, peers, timers);
     formation = new Formation(self.id(), identities, host, peers, timers, random);
+    fence = new EpochFence(catalogCopy);
     membershipCheck =
-        new MembershipCheck(self, identities, catalogCopy, host, peers, resources.storage());
+        new MembershipCheck(self, identities, catalogCopy, fence, host, peers, resources.storage());
     diskMarks = new DiskMarks(self.id(), bootId, catalogCopy, host, partitionLoops, peers, resources.storage(), timers, environment.getClock());
     StatusService statusService =
         new StatusService(
@@ -138,6 +143,7 @@ final class ControlLoop implements NodeLoop {
             catalogCopy,
             host,
             membershipCheck,
+            fence,
             diskMarks,
             partitionLoops,
             peers,
@@ -205,6 +211,15 @@ final class ControlLoop implements NodeLoop {
 
   CatalogCopy getCatalogCopy() {
     return catalogCopy;
+  }
+
+  EpochFence getFence() {
+    return fence;
+  }
+
+  void onClusterEpoch(ClusterEpoch epoch) {
+    membershipCheck.onNotice(
+        new ControlMessage.MembershipNotice(new SettledMembership(epoch.voterIds(), epoch.version())));
   }
 
   ReplicaHost getHost() {

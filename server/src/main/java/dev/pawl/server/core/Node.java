@@ -1,4 +1,7 @@
 package dev.pawl.server.core;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.ReplicaEventLog;
@@ -141,7 +144,19 @@ public final class Node {
 
   /** Returns whether this node has every change to the catalog from before its start. */
   public boolean isCatalogCurrent() {
-    return controlLoop.getCatalogCopy().isCurrent();
+    return controlLoop.getCatalogCopy().isCurrent() && !controlLoop.getFence().isClosed();
+  }
+
+  /** Returns null until the node has a catalog. */
+  public @Nullable ClusterEpoch findClusterEpoch() {
+    return controlLoop.getFence().findEpoch();
+  }
+
+  /** Takes an epoch that a node of this cluster has signed, before that client's first frame. */
+  public void onClusterEpoch(ClusterEpoch epoch) {
+    if (controlLoop.getFence().recordVersion(epoch.version())) {
+      controlExecutor.execute(() -> controlLoop.onClusterEpoch(epoch));
+    }
   }
 
   /**
@@ -198,7 +213,14 @@ public final class Node {
    * @param frame at least {@link Frames#HEADER_BYTES} long
    */
   public void onClientFrame(ClientSession session, byte[] frame) {
-    if (getLoopIndex(Frames.getGroupId(frame)) == Loops.CONTROL_LOOP_INDEX) {
+    if (Frames.getGroupId(frame) != Frames.NO_GROUP && controlLoop.getFence().isClosed()) {
+      session.releaseFrame(frame);
+      Responder.of(session, frame)
+          .fail(
+              ErrorCode.UNAVAILABLE,
+              "the node lacks a change of the catalog's voters; if this persists, its cluster has"
+                  + " restarted from obsolete disks");
+    } else if (getLoopIndex(Frames.getGroupId(frame)) == Loops.CONTROL_LOOP_INDEX) {
       controlExecutor.execute(() -> controlLoop.onClientFrame(session, frame));
     } else {
       partitionLoops.postClientFrame(session, frame);

@@ -1,4 +1,5 @@
 package dev.pawl.server.transport;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.server.core.Authentication;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface FrameHandler {
   long getClusterId();
+
+  @Nullable ClusterEpoch findClusterEpoch();
+
+  void onClusterEpoch(ClusterEpoch epoch);
 
   CompletableFuture<Authentication> authenticate(String token);
 

@@ -1,4 +1,6 @@
 package dev.pawl.server.transport;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -80,6 +82,7 @@ final class InboundHandshake implements Connection.Listener {
                   .formatted(hello.protocolVersion(), Frames.PROTOCOL_VERSION)));
       return;
     }
+    passOnEpoch(hello.epoch());
     nextStep = _ -> connection.abort("a frame arrived before the reply to Hello");
     var _ =
         transport
@@ -111,10 +114,27 @@ final class InboundHandshake implements Connection.Listener {
           new Welcome(
               transport.getConfig().nodeId(),
               transport.getHandler().getClusterId(),
-              authentication.principal());
+              authentication.principal(),
+              findSignedEpoch());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
       transport.acceptClient(authentication, connection);
     }
+  }
+
+  /** It needs no valid token: an obsolete cluster does not know the current ones. */
+  private void passOnEpoch(@Nullable SignedEpoch signed) {
+    FrameHandler handler = transport.getHandler();
+    if (signed != null
+        && Signatures.isAuthentic(transport.getConfig().clusterSecrets(), handler.getClusterId(), signed)) {
+      handler.onClusterEpoch(signed.epoch());
+    }
+  }
+
+  private @Nullable SignedEpoch findSignedEpoch() {
+    FrameHandler handler = transport.getHandler();
+    ClusterEpoch epoch = handler.findClusterEpoch();
+    String secret = transport.getConfig().clusterSecrets().getFirst();
+    return epoch == null ? null : Signatures.signEpoch(secret, handler.getClusterId(), epoch);
   }
 
   private void refuseClient(long requestId, Throwable error) {

@@ -35,7 +35,6 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
   private static final int PROTOCOL_VERSION = 2;
 
   private static final int NONCE_BYTES = 16;
-  private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** The end of the connection that sends a proof. */
@@ -105,18 +104,9 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
 
   static byte[] computeProof(
       String secret, Side side, PeerGreeting connector, PeerGreeting acceptor) {
-    try {
-      Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
-      return mac.doFinal(
-          new WireWriter()
-              .writeString(side.name())
-              .writeSized(connector.frame)
-              .writeSized(acceptor.frame)
-              .toByteArray());
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(MAC_ALGORITHM + " is not available", e);
-    }
+    return Signatures.computeMac(
+        secret,
+        new WireWriter().writeString(side.name()).writeSized(connector.frame).writeSized(acceptor.frame));
   }
 
   /** Returns the one of {@code secrets} that made the proof, or throws. */

@@ -1,4 +1,5 @@
 package dev.pawl.server.core;
+import dev.pawl.protocol.ErrorCode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +55,25 @@ class ObsoleteMembershipTest {
     FIRST_THREE.forEach(cluster::kill);
     FIRST_THREE.forEach(cluster::start);
     assertNoLeaderAmong(cluster, FIRST_THREE);
+  }
+
+  @Test
+  void oneNodeThatHearsOfANewerEpochFencesAllOfAnObsoleteCluster() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    Map<Integer, SimulatedDisk.Copy> oldDisks = copyDisks(cluster, FIRST_THREE);
+    replaceNodes(cluster, FIRST_THREE, List.of(4, 5, 6));
+    cluster.isolate(FIRST_THREE);
+    restartWithDisks(cluster, oldDisks);
+    cluster.events.runFor(5_000);
+    int leaderId = cluster.callNode(1, new GetClusterStatus()).getCatalogLeaderId();
+    cluster.callNode(leaderId, new ListTenants());
+
+    cluster.findProcess(leaderId % 3 + 1).node.onClusterEpoch(cluster.findProcess(4).node.findClusterEpoch());
+    cluster.events.runFor(1_000);
+
+    TestCluster.assertFails(
+        ErrorCode.UNAVAILABLE, "obsolete disks", () -> cluster.callNode(leaderId, new ListTenants()));
+    assertThat(FIRST_THREE).noneMatch(id -> cluster.findProcess(id).node.isCatalogCurrent());
   }
 
   @Test

@@ -1,4 +1,9 @@
 package dev.pawl.server.local;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.client.ClientOptions;
+import java.time.Duration;
+import java.io.IOException;
+import java.nio.file.Path;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +43,56 @@ class ReplacedClusterTest {
       assertThatThrownBy(() -> client.getAdmin().listTenants())
           .isInstanceOf(PawlException.class)
           .hasMessageContaining("connect a new client");
+    }
+  }
+
+  @Test
+  void runningClientFencesAnEarlierClusterThatRestartsFromItsOldDisk() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startTemporary(SPEC)) {
+      Path oldDisk = cluster.getDirectory().resolve("old-disk");
+      cluster.stop(1);
+      cluster.copyData(1, oldDisk);
+      LocalCluster grown =
+          LocalCluster.up(cluster.getDirectory(), LocalClusterSpec.ofNodes(3).withSmallFootprint());
+      ClientOptions options = grown.getClientOptions().withTimeout(Duration.ofSeconds(3));
+      try (PawlClient client = connectOnceMovesHaveEnded(grown, options)) {
+        grown.killAll();
+        grown.restoreData(1, oldDisk);
+        cluster.start(1);
+        Polling.waitUntil(Duration.ofSeconds(30), () -> hasCatalogLeader(cluster));
+
+        assertThatThrownBy(() -> client.getAdmin().createTenant("lost"))
+            .isInstanceOf(PawlException.class);
+        try (PawlClient newClient = PawlClient.connect(options)) {
+          assertThatThrownBy(() -> newClient.getAdmin().listTenants())
+              .hasMessageContaining("obsolete disks");
+        }
+        assertThat(cluster.getStatus().isHealthy()).isFalse();
+      } finally {
+        grown.killAll();
+      }
+    }
+  }
+
+  private static PawlClient connectOnceMovesHaveEnded(LocalCluster cluster, ClientOptions options)
+      throws IOException {
+    Polling.Condition isSettled =
+        () -> {
+          ClusterStatus status = cluster.getStatus();
+          return status.movingPartitionCount() == 0
+              && status.members().stream().allMatch(it -> it.isCatalogVoter() && it.replicaCount() == 1);
+        };
+    assertThat(Polling.waitUntil(Duration.ofMinutes(1), isSettled)).isTrue();
+    PawlClient client = PawlClient.connect(options);
+    client.getAdmin().createTenant("acme");
+    return client;
+  }
+
+  private static boolean hasCatalogLeader(LocalCluster cluster) {
+    try {
+      return cluster.getStatus().getCatalogLeaderId() != 0;
+    } catch (PawlException _) {
+      return false;
     }
   }
 

@@ -1,4 +1,7 @@
 package dev.pawl.server.transport;
+import dev.pawl.protocol.NodeRequest.Welcome;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static dev.pawl.server.transport.TestNode.TOKEN;
 import static dev.pawl.server.transport.TestNode.findFreeAddress;
@@ -69,6 +72,17 @@ class ClientConnectionTest {
   }
 
   @Test
+  void passesOnOnlyAnEpochThatANodeHasSigned() throws Exception {
+    SignedEpoch signed = reconnectWithEpoch(null).epoch();
+
+    reconnectWithEpoch(new SignedEpoch(new ClusterEpoch(8, List.of(1, 2, 3)), signed.signature()));
+    assertThat(node.presentedEpochs).isEmpty();
+
+    reconnectWithEpoch(signed);
+    assertThat(node.presentedEpochs).containsExactly(node.findClusterEpoch());
+  }
+
+  @Test
   void refusesWrongToken() throws Exception {
     writeHello(Frames.PROTOCOL_VERSION, "wrong");
 
@@ -136,7 +150,7 @@ class ClientConnectionTest {
     Address address = findFreeAddress();
     node =
         new TestNode(
-            new TransportConfig(1, address, address, List.of(""), null, 1, 1 << 20, 1_000), 2);
+            new TransportConfig(1, address, address, List.of(TestNode.SECRET), null, 1, 1 << 20, 1_000), 2);
     socket = openSocket(node.address);
     ClientSession session = openSession();
     writeLength(1 << 20);
@@ -235,8 +249,16 @@ class ClientConnectionTest {
     return received.session();
   }
 
+  private Welcome reconnectWithEpoch(SignedEpoch epoch) throws IOException {
+    socket.close();
+    socket = openSocket(node.address);
+    Hello hello = new Hello(Frames.PROTOCOL_VERSION, TOKEN, epoch);
+    writeFrame(Frames.encodeCall(1, Frames.NO_GROUP, hello));
+    return Frames.decodeReply(readFrame(), hello);
+  }
+
   private void writeHello(int protocolVersion, String token) throws IOException {
-    writeFrame(Frames.encodeCall(1, Frames.NO_GROUP, new Hello(protocolVersion, token)));
+    writeFrame(Frames.encodeCall(1, Frames.NO_GROUP, new Hello(protocolVersion, token, null)));
   }
 
   private void writeLength(int length) throws IOException {

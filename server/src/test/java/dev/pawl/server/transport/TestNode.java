@@ -1,4 +1,5 @@
 package dev.pawl.server.transport;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +33,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
 
   final BlockingQueue<PeerFrame> peerFrames = new LinkedBlockingQueue<>();
   final BlockingQueue<ClientFrame> clientFrames = new LinkedBlockingQueue<>();
+  final BlockingQueue<ClusterEpoch> presentedEpochs = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
   final Pools pools = Pools.divideHeap(1 << 30);
   final Address address;
@@ -72,6 +74,16 @@ final class TestNode implements FrameHandler, AutoCloseable {
   @Override
   public long getClusterId() {
     return clusterId;
+  }
+
+  @Override
+  public ClusterEpoch findClusterEpoch() {
+    return new ClusterEpoch(7, List.of(1, 2, 3));
+  }
+
+  @Override
+  public void onClusterEpoch(ClusterEpoch epoch) {
+    presentedEpochs.add(epoch);
   }
 
   @Override
