@@ -32,6 +32,8 @@ With two voters, W is 2, so R is 2: the restarted replica and the other one.
   not at all if its leader is stopping by then. Its handovers do not wait.
 - **An emptied demoted node was never invited back** while the catalog had no leader, since only voters were. Two restarted voters then waited for its vote for ever (seed 536, the one real failure in 850 whole-cluster seeds).
 
+The leader demotes as soon as a majority of the remaining voters is ready, which for a partition is both. Waiting for all four of a catalog's would leave a voter that restarted just after another's death recovering for ever.
+
 ## What it costs
 
 From the demotion until the promotion, the loss of either remaining voter stops the group. Before, a replica that had only been cut off counted again as soon as it had caught up. So the added exposure

@@ -45,7 +45,7 @@ final class Simulation {
 
   Simulation(long seed, boolean losesMajorities) {
     random = new SplittableRandom(seed);
-    voterCount = random.nextInt(3) == 0 ? 5 : 3;
+    voterCount = random.nextInt(3) == 0 ? random.nextInt(5, 7) : 3;
     hasMoves = random.nextBoolean();
     int nodeCount = voterCount + (hasMoves ? random.nextInt(1, 4) : 0);
     ReplicationConfig config =
@@ -264,7 +264,7 @@ final class Simulation {
       return;
     }
     // A move may pass through fewer voters, of which only one node is a minority.
-    int maxDamagedCount = hasMoves ? 1 : voterCount / 2;
+    int maxDamagedCount = hasMoves ? 1 : (voterCount - 1) / 2;
     if (!node.isUp() || (damagedNodes.size() == maxDamagedCount && !damagedNodes.contains(node))) {
       return;
     }
