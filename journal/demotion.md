@@ -31,8 +31,8 @@ With two voters, W is 2, so R is 2: the restarted replica and the other one.
 - **Stopping the whole cluster** demoted whichever node got SIGTERM first, which made a later start without one machine need that option too. A stopping voter is now demoted after half a second, and
   not at all if its leader is stopping by then. Its handovers do not wait.
 - **An emptied demoted node was never invited back** while the catalog had no leader, since only voters were. Two restarted voters then waited for its vote for ever (seed 536, the one real failure in 850 whole-cluster seeds).
-
-The leader demotes as soon as a majority of the remaining voters is ready, which for a partition is both. Waiting for all four of a catalog's would leave a voter that restarted just after another's death recovering for ever.
+- **A majority of the remaining voters is not enough.** The first version demoted once they could commit. In 4 of 10,000 seeds, six voters became five while one was still flagged, two more lost their disks, and the group waited, as six would not have.
+  Now all remaining voters must be normal, unless the demoted one is leaving anyway.
 
 ## What it costs
 

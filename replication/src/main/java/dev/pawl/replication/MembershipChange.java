@@ -85,7 +85,7 @@ final class MembershipChange {
             .limit(group.demotionRules.getMaxDemotionCount(current))
             .toList();
     List<Integer> remainingIds = subtract(current.voters(), absentIds);
-    if (absentIds.isEmpty() || host.peers.isStopping(host.nodeId) || !canCommit(remainingIds)) {
+    if (absentIds.isEmpty() || host.peers.isStopping(host.nodeId) || !canReplace(remainingIds, absentIds)) {
       return false;
     }
     String reason = isSilent(absentIds.getFirst()) ? "silent" : "stopping";
@@ -158,6 +158,17 @@ final class MembershipChange {
 
   private boolean isReady(int nodeId) {
     return leader.isNormal(nodeId) && leader.isCaughtUp(nodeId);
+  }
+
+  /**
+   * A recovering voter may be flagged, which weighs more among fewer voters. But one that waits for
+   * a dead voter must not keep a move from replacing that.
+   */
+  private boolean canReplace(List<Integer> remainingIds, List<Integer> absentIds) {
+    Membership target = group.findTargetMembership();
+    return target != null && absentIds.stream().noneMatch(target::isVoter)
+        ? canCommit(remainingIds)
+        : remainingIds.stream().allMatch(this::isReady);
   }
 
   private boolean canCommit(List<Integer> voters) {

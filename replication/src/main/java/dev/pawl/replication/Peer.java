@@ -17,6 +17,9 @@ final class Peer {
   /** The node's stalls as of its last frame. */
   StallStatus stallStatus = StallStatus.NONE;
 
+  /** Whether a frame has arrived since the last disconnect. */
+  boolean isConnected;
+
   /** Whether the node had begun a planned stop as of its last frame. */
   boolean isStopping;
 

@@ -12,6 +12,8 @@ final class Peers {
   /** Leaves room in a frame for one more message of the largest chunk size. */
   private static final int FULL_FRAME_BYTES = PeerTransport.MAX_FRAME_BYTES / 2;
 
+  private static final long MAX_SILENCE_BEFORE_STOP_MILLIS = 3_000;
+
   private final int localNodeId;
   private final Clock clock;
   private final PeerTransport transport;
@@ -21,6 +23,7 @@ final class Peers {
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private final List<Peer> peersWithMessages = new ArrayList<>();
   private boolean isLocalNodeStopping;
+  private long stopStartMillis;
 
   Peers(
       int localNodeId,
@@ -43,12 +46,26 @@ final class Peers {
 
   /** Makes every later frame say that this node has begun a planned stop. */
   void markStopping() {
+    if (!isLocalNodeStopping) {
+      stopStartMillis = getMonotonicMillis();
+    }
     isLocalNodeStopping = true;
   }
 
   /** Returns whether {@code nodeId}, which may be the local node, has begun a planned stop. */
   boolean isStopping(int nodeId) {
     return nodeId == localNodeId ? isLocalNodeStopping : get(nodeId).isStopping;
+  }
+
+  /**
+   * Returns whether the peer {@code nodeId} was sending frames when this node's planned stop began,
+   * and has neither disconnected nor begun a stop since. Followers send one another nothing.
+   */
+  boolean isRunningDuringStop(int nodeId) {
+    Peer peer = get(nodeId);
+    return peer.isConnected
+        && !peer.isStopping
+        && peer.clockReadAtMillis >= stopStartMillis - MAX_SILENCE_BEFORE_STOP_MILLIS;
   }
 
   void send(int nodeId, Envelope envelope) {
@@ -68,6 +85,7 @@ final class Peers {
 
   void onFrame(int senderId, FrameReader.Frame frame, long ageNanos) {
     Peer peer = get(senderId);
+    peer.isConnected = true;
     peer.frameAgeNanos = ageNanos;
     peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();

@@ -20,6 +20,9 @@ final class PlannedStop {
         || host.peers.isStopping(leaderId)) {
       return true;
     }
-    return !membership.isJoint() && !group.demotionRules.mayDemote(host.nodeId);
+    // The promotion of a running replica will allow the demotion of this one.
+    return !membership.isJoint()
+        && !group.demotionRules.mayDemote(host.nodeId)
+        && membership.demoted().stream().noneMatch(host.peers::isRunningDuringStop);
   }
 }

@@ -259,6 +259,7 @@ public final class ReplicaHost {
   /** Reports that the connection with a peer has closed, which starts elections in its groups. */
   public void onPeerDisconnected(int peerNodeId) {
     beginEvent();
+    context.peers.get(peerNodeId).isConnected = false;
     groupsById.values().forEach(group -> group.onPeerDisconnected(peerNodeId));
   }
 

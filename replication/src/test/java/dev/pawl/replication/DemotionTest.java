@@ -177,6 +177,7 @@ class DemotionTest {
     cluster.runFor(3_000);
 
     assertThat(getMembership().voters()).containsExactly(1, 2);
+    assertThat(cluster.getNode(2).getHost().prepareStop()).isTrue();
   }
 
   @Test
@@ -273,6 +274,27 @@ class DemotionTest {
     leader.restart();
     waitForVoters(1, 2, 3);
     assertThat(cluster.getChecker(GROUP).getUnknownOutcomeCount()).isZero();
+  }
+
+  @Test
+  void stoppingVoterWaitsForThePromotionOfARunningReplica() {
+    startGroup(3, 3);
+    killAndWaitForVoters(3, 1, 2);
+    cluster.startLoad(20);
+    TestNode returning = cluster.getNode(3);
+    TestNode stopping = cluster.getNode(1);
+    returning.start();
+    returning.disk.setHung(true);
+    cluster.runFor(1_000);
+
+    stopping.getHost().prepareStop();
+    cluster.runFor(8_000);
+    assertThat(stopping.getHost().prepareStop()).isFalse();
+    returning.disk.setHung(false);
+    cluster.runFor(3_000);
+
+    assertThat(stopping.getHost().prepareStop()).isTrue();
+    assertThat(getMembership().voters()).containsExactly(2, 3);
   }
 
   @Test
