@@ -141,9 +141,10 @@ class EnforcementTest {
     cluster.cutLink(leaderId, nodeId);
     cluster.events.runFor(2_000);
 
+    // FindStream may be stale, but a copy of the catalog that has the token has the stream too.
+    cluster.callNode(leaderId, cluster.createDeploy("new", false));
     CreateToken request = cluster.createTokenRequest("acme", Principal.Role.READ);
     String tokenId = cluster.callNode(leaderId, request).id();
-    cluster.callNode(leaderId, cluster.createDeploy("new", false));
 
     assertThat(authenticate(nodeId, request.secret()).tokenId()).isEqualTo(tokenId);
     int newId = cluster.callNode(nodeId, new FindStream("acme", "new")).id();
