@@ -1,13 +1,12 @@
 package dev.pawl.client;
-import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.NodeRequest.Hello;
-import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import java.util.concurrent.atomic.AtomicReference;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Routing;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +180,8 @@ final class Router {
   private Endpoint getEndpoint(String address) {
     return endpointsByAddress.computeIfAbsent(
         address,
-        key -> new Endpoint(() -> Connection.open(key, createHello(), dialer, loop, this::onWelcome)));
+        key ->
+            new Endpoint(() -> Connection.open(key, createHello(), dialer, loop, this::onWelcome)));
   }
 
   private Hello createHello() {
@@ -193,7 +194,9 @@ final class Router {
     if (received != null) {
       newestEpoch.updateAndGet(
           known ->
-              known == null || known.epoch().version() <= received.epoch().version() ? received : known);
+              known == null || known.epoch().version() <= received.epoch().version()
+                  ? received
+                  : known);
     }
   }
 }

@@ -1,4 +1,5 @@
 package dev.pawl.control;
+
 import dev.pawl.protocol.ClusterFeature;
 
 /**
@@ -11,6 +12,8 @@ import dev.pawl.protocol.ClusterFeature;
  * @param maxClusterVersion the highest {@linkplain ClusterFeature cluster version} that this node
  *     supports
  */
-public record ControlConfig(long replaceAfterMillis, long leaderReturnMillis, int maxMovesPerNode, int maxClusterVersion) {
-  public static final ControlConfig DEFAULT = new ControlConfig(25_000, 5_000, 16, ClusterFeature.LATEST_VERSION);
+public record ControlConfig(
+    long replaceAfterMillis, long leaderReturnMillis, int maxMovesPerNode, int maxClusterVersion) {
+  public static final ControlConfig DEFAULT =
+      new ControlConfig(25_000, 5_000, 16, ClusterFeature.LATEST_VERSION);
 }

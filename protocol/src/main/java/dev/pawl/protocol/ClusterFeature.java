@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * What a node may use only once every node understands it. The catalog holds a <em>cluster
- * version</em>, which the controller raises to the highest that all nodes support, and never lowers.
+ * version</em>, which the controller raises to the highest that all nodes support, and never
+ * lowers.
  *
  * <p>A release that adds a kind of message, entry or row, or a field that an older node must not
  * ignore, adds a constant here with the next version, and checks {@code Catalog.isEnabled}.

@@ -1,8 +1,8 @@
 package dev.pawl.protocol;
-import org.jspecify.annotations.Nullable;
 
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster, from a poll of its nodes.
@@ -66,7 +66,8 @@ public record ClusterStatus(
       int recoveringReplicaCount,
       int assignedReplicaCount,
       ProcessUsage usage,
-      @Nullable DiskAge diskAge, int maxClusterVersion) {}
+      @Nullable DiskAge diskAge,
+      int maxClusterVersion) {}
 
   /**
    * How a node's disk compares with what its peers have seen of it.

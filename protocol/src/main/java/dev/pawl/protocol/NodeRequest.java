@@ -15,7 +15,8 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
   @Operation(
       roles = {SEND, READ},
       effect = NONE)
-  record Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch) implements NodeRequest<Welcome> {}
+  record Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch)
+      implements NodeRequest<Welcome> {}
 
   /** The reply to {@link Hello}. {@code clusterId} may be {@link NodeStatus#NO_CLUSTER}. */
   record Welcome(int nodeId, long clusterId, Principal principal, @Nullable SignedEpoch epoch) {}

@@ -85,7 +85,9 @@ final class MembershipChange {
             .limit(group.demotionRules.getMaxDemotionCount(current))
             .toList();
     List<Integer> remainingIds = subtract(current.voters(), absentIds);
-    if (absentIds.isEmpty() || host.peers.isStopping(host.nodeId) || !canReplace(remainingIds, absentIds)) {
+    if (absentIds.isEmpty()
+        || host.peers.isStopping(host.nodeId)
+        || !canReplace(remainingIds, absentIds)) {
       return false;
     }
     String reason = isSilent(absentIds.getFirst()) ? "silent" : "stopping";
@@ -166,7 +168,7 @@ final class MembershipChange {
    */
   private boolean canReplace(List<Integer> remainingIds, List<Integer> absentIds) {
     Membership target = group.findTargetMembership();
-    return target != null && absentIds.stream().noneMatch(target::isVoter)
+    return (target != null && absentIds.stream().noneMatch(target::isVoter))
         ? canCommit(remainingIds)
         : remainingIds.stream().allMatch(this::isReady);
   }

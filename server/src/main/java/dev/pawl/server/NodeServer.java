@@ -1,11 +1,11 @@
 package dev.pawl.server;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
 import dev.pawl.protocol.Pool;
@@ -210,7 +210,7 @@ final class NodeServer implements AutoCloseable {
             TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),
             ControlConfig.DEFAULT.leaderReturnMillis(),
             ControlConfig.DEFAULT.maxMovesPerNode(),
- config.maxClusterVersion());
+            config.maxClusterVersion());
     return new NodeSettings(
         config.toSpec(),
         config.operatorTokens(),

@@ -1,10 +1,10 @@
 package dev.pawl.cli.cluster;
-import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOperator;

@@ -1,10 +1,9 @@
 package dev.pawl.cli.cluster;
-import java.util.Optional;
-import dev.pawl.protocol.ClusterStatus.DiskAge;
 
 import dev.pawl.cli.Printer;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.ClusterStatus.DiskAge;
 import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.server.rendering.Row;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

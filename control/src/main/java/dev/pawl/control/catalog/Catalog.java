@@ -1,5 +1,4 @@
 package dev.pawl.control.catalog;
-import dev.pawl.protocol.ClusterFeature;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.NodeStatus;

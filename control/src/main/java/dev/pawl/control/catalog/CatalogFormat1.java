@@ -1,5 +1,4 @@
 package dev.pawl.control.catalog;
-import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.ClusterRow;
@@ -11,6 +10,7 @@ import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeSpec;
@@ -44,7 +44,13 @@ public final class CatalogFormat1 {
   public static Row readRow(WireReader in) {
     String kind = in.readString();
     return switch (kind) {
-      case "ClusterRow" -> new ClusterRow(in.readVarint(), readPartitioner(in), in.readCount(), 0, ClusterFeature.FIRST_VERSION);
+      case "ClusterRow" ->
+          new ClusterRow(
+              in.readVarint(),
+              readPartitioner(in),
+              in.readCount(),
+              0,
+              ClusterFeature.FIRST_VERSION);
       case "CountersRow" ->
           new CountersRow(
               in.readVarint(), in.readVarint(), in.readVarint(), in.readCount(), in.readCount());

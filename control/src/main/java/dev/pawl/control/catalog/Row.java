@@ -1,8 +1,8 @@
 package dev.pawl.control.catalog;
-import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.ModuleDefinition;
@@ -66,7 +66,11 @@ public sealed interface Row
    * @param addressRevision rises with every change of a node's address
    */
   record ClusterRow(
-      long clusterId, Partitioner partitioner, int loopCount, long addressRevision, int clusterVersion)
+      long clusterId,
+      Partitioner partitioner,
+      int loopCount,
+      long addressRevision,
+      int clusterVersion)
       implements Row {
     public ClusterRow {
       clusterVersion = Math.max(clusterVersion, ClusterFeature.FIRST_VERSION);

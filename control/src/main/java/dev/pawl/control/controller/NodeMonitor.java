@@ -39,7 +39,8 @@ final class NodeMonitor {
             timers.getMonotonicMillis(),
             report.catalogVersion(),
             Set.copyOf(report.arrivals()),
-            report.reducedPartitions(), report.maxClusterVersion()));
+            report.reducedPartitions(),
+            report.maxClusterVersion()));
   }
 
   /** Returns whether the node has recently reported a current catalog. */

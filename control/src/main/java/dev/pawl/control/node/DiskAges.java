@@ -1,14 +1,14 @@
 package dev.pawl.control.node;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 
 import dev.pawl.protocol.ClusterStatus.DiskAge;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.NodeStatus.DiskMark;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Compares each running node's {@linkplain DiskMarks mark} with those of its witnesses. */
@@ -21,7 +21,8 @@ final class DiskAges {
     for (NodeStatus witness : statuses) {
       for (DiskMark mark : witness.diskMarks()) {
         if (mark.nodeId() != witness.spec().id()) {
-          witnessedMarksByNodeId.merge(mark.nodeId(), mark, BinaryOperator.maxBy(Comparator.comparingLong(DiskMark::value)));
+          witnessedMarksByNodeId.merge(
+              mark.nodeId(), mark, BinaryOperator.maxBy(Comparator.comparingLong(DiskMark::value)));
         }
       }
     }
@@ -31,7 +32,8 @@ final class DiskAges {
   @Nullable DiskAge findAge(NodeStatus status) {
     DiskMark witnessedMark = witnessedMarksByNodeId.get(status.spec().id());
     // The node may have recovered, and raised its mark, between its own answer and a witness's.
-    if (status.hasRecovered() || (witnessedMark != null && witnessedMark.bootId() == status.bootId())) {
+    if (status.hasRecovered()
+        || (witnessedMark != null && witnessedMark.bootId() == status.bootId())) {
       return new DiskAge(0, false);
     }
     if (witnessedMark == null) {
@@ -52,10 +54,12 @@ final class DiskAges {
 
   /** Returns the nodes whose disks are old. An empty disk has a lost-data flag instead. */
   List<Integer> getOldNodeIds() {
-    return statuses.stream()
-        .filter(status -> findAge(status) instanceof DiskAge age && age.lagMillis() > 0)
-        .map(status -> status.spec().id())
-        .toList();
+    return statuses.stream().filter(this::isOld).map(status -> status.spec().id()).toList();
+  }
+
+  private boolean isOld(NodeStatus status) {
+    DiskAge age = findAge(status);
+    return age != null && age.lagMillis() > 0;
   }
 
   /** Returns one sentence that names the old disks, of which there must be one. */

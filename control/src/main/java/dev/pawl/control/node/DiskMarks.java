@@ -1,12 +1,11 @@
 package dev.pawl.control.node;
-import dev.pawl.protocol.ClusterFeature;
 
-import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.ControlMessage.DiskMarkNotice;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.FormatVersions;
 import dev.pawl.protocol.NodeStatus.DiskMark;
 import dev.pawl.protocol.RecordCodec;
@@ -16,7 +15,6 @@ import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.Storage;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -125,7 +123,9 @@ public final class DiskMarks {
     hasRecovered = hasRecovered || NodeReplicas.areAllNormal(nodeId, catalogCopy, replicas);
     long indexSum = replicas.stream().mapToLong(ReplicaStatus::lastIndex).sum();
     boolean isRaised =
-        hasRecovered && catalogCopy.getCatalog().isEnabled(ClusterFeature.DISK_MARKS) && (indexSum != lastIndexSum || witnessedMark > getMark(nodeId));
+        hasRecovered
+            && catalogCopy.getCatalog().isEnabled(ClusterFeature.DISK_MARKS)
+            && (indexSum != lastIndexSum || witnessedMark > getMark(nodeId));
     if (isRaised) {
       lastIndexSum = indexSum;
       long previousMark = Math.max(getMark(nodeId), witnessedMark);
@@ -148,7 +148,10 @@ public final class DiskMarks {
   private void save(Runnable onDurable) {
     hasUnsavedMarks = false;
     if (catalogCopy.isCurrent()) {
-      catalogCopy.getCatalog().getRemovedNodes().stream().map(NodeRow::getId).filter(id -> id != nodeId).forEach(marksByNodeId::remove);
+      catalogCopy.getCatalog().getRemovedNodes().stream()
+          .map(NodeRow::getId)
+          .filter(id -> id != nodeId)
+          .forEach(marksByNodeId::remove);
     }
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     RecordCodec.write(writer, Stored.class, new Stored(getMarks()));

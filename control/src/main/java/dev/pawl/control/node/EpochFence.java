@@ -42,6 +42,7 @@ public final class EpochFence {
     long version = heardVersion.get();
     return !catalog.isEmpty()
         && catalog.getAssignment(Frames.CATALOG_GROUP).settledVersion() < version
-        && EpochStart.getEpochOfVersion(catalog.getVersion()) <= EpochStart.getEpochOfVersion(version);
+        && EpochStart.getEpochOfVersion(catalog.getVersion())
+            <= EpochStart.getEpochOfVersion(version);
   }
 }

@@ -1,5 +1,4 @@
 package dev.pawl.control.node;
-import java.util.Collection;
 
 import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.placement.VoterPlanner;
@@ -23,6 +22,7 @@ import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -131,11 +131,11 @@ public final class Formation {
     }
   }
 
-  /**
-   * Checks that each node runs with this node's loop count, and has no cluster.
-   */
+  /** Checks that each node runs with this node's loop count, and has no cluster. */
   public void probeNodes(
-      List<NodeSpec> nodes, Consumer<Collection<NodeStatus>> onJoinable, Consumer<Failure> onFailure) {
+      List<NodeSpec> nodes,
+      Consumer<Collection<NodeStatus>> onJoinable,
+      Consumer<Failure> onFailure) {
     long clusterId = identities.getClusterId();
     nodes.forEach(node -> identities.suggestAddress(node.id(), node.address()));
     peers.callAll(
@@ -221,7 +221,8 @@ public final class Formation {
   }
 
   private void createCluster(InitCluster request, Collection<NodeStatus> statuses) {
-    int clusterVersion = statuses.stream().mapToInt(NodeStatus::maxClusterVersion).min().orElseThrow();
+    int clusterVersion =
+        statuses.stream().mapToInt(NodeStatus::maxClusterVersion).min().orElseThrow();
     List<Integer> voterIds =
         VoterPlanner.planVoters(
             request.nodes().stream().map(Candidate::ofAvailable).toList(), List.of(nodeId));

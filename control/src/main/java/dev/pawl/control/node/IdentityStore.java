@@ -1,11 +1,11 @@
 package dev.pawl.control.node;
-import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogFormat1;
 import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.rpc.ClusterIdentity;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.FormatVersions;
 import dev.pawl.protocol.Frames;
@@ -259,7 +259,9 @@ public final class IdentityStore {
             in.readList(WireReader::readVarint),
             in.readBoolean()
                 ? new ClusterIdentity.Genesis(
-                    CatalogFormat1.readPartitioner(in), in.readList(WireReader::readCount), ClusterFeature.FIRST_VERSION)
+                    CatalogFormat1.readPartitioner(in),
+                    in.readList(WireReader::readCount),
+                    ClusterFeature.FIRST_VERSION)
                 : null,
             0));
   }

@@ -1,5 +1,4 @@
 package dev.pawl.control.node;
-import java.util.stream.LongStream;
 
 import static dev.pawl.protocol.Frames.CATALOG_GROUP;
 
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**

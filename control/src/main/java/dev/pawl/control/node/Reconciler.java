@@ -1,5 +1,4 @@
 package dev.pawl.control.node;
-import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
@@ -7,6 +6,7 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
@@ -167,7 +167,12 @@ public final class Reconciler {
     Lateness reportedLateness = lateness;
     lateness = Lateness.NONE;
     return new ControlMessage.Report(
-        currentCatalog.getVersion(), arrivals, loads, reducedPartitions, reportedLateness, config.maxClusterVersion());
+        currentCatalog.getVersion(),
+        arrivals,
+        loads,
+        reducedPartitions,
+        reportedLateness,
+        config.maxClusterVersion());
   }
 
   /** The delay doubles with each recent return, so that a slow node cannot make leadership flap. */

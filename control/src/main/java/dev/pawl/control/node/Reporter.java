@@ -56,7 +56,7 @@ public final class Reporter {
               parts.stream()
                   .map(ControlMessage.Report::lateness)
                   .reduce(Lateness.NONE, Lateness::plus),
- parts.getFirst().maxClusterVersion()));
+              parts.getFirst().maxClusterVersion()));
     }
     scheduleReport();
   }

@@ -21,7 +21,6 @@ import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +63,8 @@ public final class StatusService {
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
       BooleanSupplier hasFreeSpace,
-      boolean hasQuarantinedData, int maxClusterVersion) {
+      boolean hasQuarantinedData,
+      int maxClusterVersion) {
     this.maxClusterVersion = maxClusterVersion;
     this.self = self;
     this.identities = identities;
@@ -141,7 +141,8 @@ public final class StatusService {
             identity.clusterId(),
             Catalog.EMPTY.getPartitioner(),
             identity.loopCount(),
-            identity.addressRevision(), 0));
+            identity.addressRevision(),
+            0));
     transaction.put(new Assignment(Frames.CATALOG_GROUP, 0, List.of(), List.of(), 0, List.of()));
     identity.nodes().forEach(node -> transaction.put(new NodeRow(node, NodeState.ACTIVE)));
     return transaction.getCatalog();
@@ -188,7 +189,7 @@ public final class StatusService {
         getReducedGroups(replicas),
         diskMarks.getMarks(),
         diskMarks.hasRecovered(),
- maxClusterVersion);
+        maxClusterVersion);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

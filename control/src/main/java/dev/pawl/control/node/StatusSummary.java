@@ -76,7 +76,7 @@ final class StatusSummary {
         summary.problems,
         blockers,
         summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum(),
- catalog.getCluster().clusterVersion());
+        catalog.getCluster().clusterVersion());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -98,7 +98,9 @@ final class StatusSummary {
           0,
           0,
           countPartitions(assignedIds),
-          ProcessUsage.NONE, null, 0);
+          ProcessUsage.NONE,
+          null,
+          0);
     }
     if (status.isVolumeFull()) {
       problems.add(
@@ -128,7 +130,9 @@ final class StatusSummary {
         countPartitions(status.groupIds()),
         countPartitions(status.recoveringGroupIds()),
         countPartitions(assignedIds),
-        status.usage(), diskAges.findAge(status), status.maxClusterVersion());
+        status.usage(),
+        diskAges.findAge(status),
+        status.maxClusterVersion());
   }
 
   private List<Integer> findLeaders() {

@@ -15,8 +15,9 @@ public final class VoterPlanner {
   private VoterPlanner() {}
 
   /**
-   * Returns five or six voters if that many nodes can serve, and otherwise up to three, across zones. Current
-   * voters stay where they can; an evicted one stays only if there would be fewer than three.
+   * Returns five or six voters if that many nodes can serve, and otherwise up to three, across
+   * zones. Current voters stay where they can; an evicted one stays only if there would be fewer
+   * than three.
    */
   public static List<Integer> planVoters(List<Candidate> nodes, List<Integer> currentIds) {
     List<Candidate> remaining = new ArrayList<>(nodes);

@@ -1,7 +1,7 @@
 package dev.pawl.control.rpc;
-import dev.pawl.protocol.NodeStatus.DiskMark;
 
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.NodeStatus.DiskMark;
 import dev.pawl.replication.SettledMembership;
 import java.util.List;
 

@@ -190,7 +190,8 @@ class PlacementTest {
         IntStream.range(0, 50)
             .mapToObj(index -> new Candidate(index + 1, "z" + index / 10, Availability.AVAILABLE))
             .toList();
-    assertThat(VoterPlanner.planVoters(tenPerZone, List.of())).containsExactly(1, 11, 21, 31, 41, 2);
+    assertThat(VoterPlanner.planVoters(tenPerZone, List.of()))
+        .containsExactly(1, 11, 21, 31, 41, 2);
   }
 
   /** With one zone, the nodes have none. */

@@ -1,8 +1,8 @@
 package dev.pawl.server.config;
-import dev.pawl.protocol.ClusterFeature;
 
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,7 +64,12 @@ public record NodeConfig(
             settings
                 .find("replace-after-seconds", createIntegerParser(1, Integer.MAX_VALUE))
                 .orElse(DEFAULT_REPLACE_AFTER_SECONDS),
-            settings.find("max-cluster-version", createIntegerParser(ClusterFeature.FIRST_VERSION, ClusterFeature.LATEST_VERSION)).orElse(ClusterFeature.LATEST_VERSION));
+            settings
+                .find(
+                    "max-cluster-version",
+                    createIntegerParser(
+                        ClusterFeature.FIRST_VERSION, ClusterFeature.LATEST_VERSION))
+                .orElse(ClusterFeature.LATEST_VERSION));
     settings.refuseUnknownKeys();
     return config;
   }

@@ -1,10 +1,4 @@
 package dev.pawl.server.core;
-import dev.pawl.replication.SettledMembership;
-import dev.pawl.control.node.EpochFence;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
-import dev.pawl.protocol.ClusterFeature;
-import dev.pawl.control.node.VersionCheck;
-import dev.pawl.control.node.DiskMarks;
 
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -20,6 +14,8 @@ import dev.pawl.control.node.AddressProposals;
 import dev.pawl.control.node.CatalogCopy;
 import dev.pawl.control.node.CatalogFetcher;
 import dev.pawl.control.node.CatalogSource;
+import dev.pawl.control.node.DiskMarks;
+import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;
@@ -29,6 +25,7 @@ import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.node.Reporter;
 import dev.pawl.control.node.StatusService;
 import dev.pawl.control.node.StopCoordinator;
+import dev.pawl.control.node.VersionCheck;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.PeerMessenger;
@@ -40,11 +37,13 @@ import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
@@ -53,6 +52,7 @@ import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaListener;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.replication.SettledMembership;
 import dev.pawl.replication.StateMachine;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -134,7 +134,17 @@ final class ControlLoop implements NodeLoop {
     fence = new EpochFence(catalogCopy);
     membershipCheck =
         new MembershipCheck(self, identities, catalogCopy, fence, host, peers, resources.storage());
-    diskMarks = new DiskMarks(self.id(), bootId, catalogCopy, host, partitionLoops, peers, resources.storage(), timers, environment.getClock());
+    diskMarks =
+        new DiskMarks(
+            self.id(),
+            bootId,
+            catalogCopy,
+            host,
+            partitionLoops,
+            peers,
+            resources.storage(),
+            timers,
+            environment.getClock());
     StatusService statusService =
         new StatusService(
             self,
@@ -150,7 +160,7 @@ final class ControlLoop implements NodeLoop {
             environment::getProcessUsage,
             resources.storage()::hasFreeSpace,
             environment.hasQuarantinedData(),
- settings.control().maxClusterVersion());
+            settings.control().maxClusterVersion());
     nodeRequests =
         new NodeRequestRouter(
             environment,
@@ -219,7 +229,8 @@ final class ControlLoop implements NodeLoop {
 
   void onClusterEpoch(ClusterEpoch epoch) {
     membershipCheck.onNotice(
-        new ControlMessage.MembershipNotice(new SettledMembership(epoch.voterIds(), epoch.version())));
+        new ControlMessage.MembershipNotice(
+            new SettledMembership(epoch.voterIds(), epoch.version())));
   }
 
   ReplicaHost getHost() {
@@ -403,7 +414,12 @@ final class ControlLoop implements NodeLoop {
       writer.update(transaction -> Controller.adoptIdentity(transaction, identities.getIdentity()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->
-              formation.probeNodes(nodes, statuses -> VersionCheck.findRefusal(catalogCopy.getCatalog(), statuses).ifPresentOrElse(onFailure, onJoinable), onFailure);
+              formation.probeNodes(
+                  nodes,
+                  statuses ->
+                      VersionCheck.findRefusal(catalogCopy.getCatalog(), statuses)
+                          .ifPresentOrElse(onFailure, onJoinable),
+                  onFailure);
       leadership =
           new Leadership(
               new CatalogService(

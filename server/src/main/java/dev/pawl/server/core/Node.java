@@ -1,11 +1,9 @@
 package dev.pawl.server.core;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.control.rpc.Responder;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
+import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.Checks;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.EngineConfig;
@@ -13,8 +11,10 @@ import dev.pawl.engine.ForwardFrames;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Definitions;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;

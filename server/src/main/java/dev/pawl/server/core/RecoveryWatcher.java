@@ -1,21 +1,18 @@
 package dev.pawl.server.core;
-import dev.pawl.control.node.NodeReplicas;
-import dev.pawl.replication.ReplicaHost;
 
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.CatalogCopy;
+import dev.pawl.control.node.NodeReplicas;
 import dev.pawl.control.node.PartitionLoops;
 import dev.pawl.control.node.Reconciler;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
+import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,7 @@
 package dev.pawl.server.transport;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.core.Authentication;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,4 @@
 package dev.pawl.server.transport;
-import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,7 +6,9 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.Hello;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.core.Authentication;
@@ -125,7 +125,8 @@ final class InboundHandshake implements Connection.Listener {
   private void passOnEpoch(@Nullable SignedEpoch signed) {
     FrameHandler handler = transport.getHandler();
     if (signed != null
-        && Signatures.isAuthentic(transport.getConfig().clusterSecrets(), handler.getClusterId(), signed)) {
+        && Signatures.isAuthentic(
+            transport.getConfig().clusterSecrets(), handler.getClusterId(), signed)) {
       handler.onClusterEpoch(signed.epoch());
     }
   }

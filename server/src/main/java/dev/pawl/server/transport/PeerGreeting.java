@@ -5,13 +5,9 @@ import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The handshake of a peer connection, in which both nodes prove that they hold the cluster secret.
@@ -106,7 +102,10 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
       String secret, Side side, PeerGreeting connector, PeerGreeting acceptor) {
     return Signatures.computeMac(
         secret,
-        new WireWriter().writeString(side.name()).writeSized(connector.frame).writeSized(acceptor.frame));
+        new WireWriter()
+            .writeString(side.name())
+            .writeSized(connector.frame)
+            .writeSized(acceptor.frame));
   }
 
   /** Returns the one of {@code secrets} that made the proof, or throws. */

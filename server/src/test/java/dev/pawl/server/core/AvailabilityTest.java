@@ -1,22 +1,22 @@
 package dev.pawl.server.core;
-import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.ClusterStatus.DiskAge;
-import dev.pawl.protocol.ClusterStatus.Member;
-import dev.pawl.protocol.CatalogRequest.CreateTenant;
-import dev.pawl.protocol.NodeRequest.GetRouting;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
+import dev.pawl.protocol.ClusterStatus.DiskAge;
+import dev.pawl.protocol.ClusterStatus.Member;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which groups continue beside a dead node, and what the status says of the others. */
 class AvailabilityTest {

@@ -1,5 +1,4 @@
 package dev.pawl.server.core;
-import dev.pawl.protocol.ErrorCode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
@@ -68,11 +68,16 @@ class ObsoleteMembershipTest {
     int leaderId = cluster.callNode(1, new GetClusterStatus()).getCatalogLeaderId();
     cluster.callNode(leaderId, new ListTenants());
 
-    cluster.findProcess(leaderId % 3 + 1).node.onClusterEpoch(cluster.findProcess(4).node.findClusterEpoch());
+    cluster
+        .findProcess(leaderId % 3 + 1)
+        .node
+        .onClusterEpoch(cluster.findProcess(4).node.findClusterEpoch());
     cluster.events.runFor(1_000);
 
     TestCluster.assertFails(
-        ErrorCode.UNAVAILABLE, "obsolete disks", () -> cluster.callNode(leaderId, new ListTenants()));
+        ErrorCode.UNAVAILABLE,
+        "obsolete disks",
+        () -> cluster.callNode(leaderId, new ListTenants()));
     assertThat(FIRST_THREE).noneMatch(id -> cluster.findProcess(id).node.isCatalogCurrent());
   }
 

@@ -1,6 +1,5 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.ControlConfig;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;

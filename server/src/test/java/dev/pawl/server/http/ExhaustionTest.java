@@ -74,7 +74,8 @@ class ExhaustionTest extends HttpTestBase {
 
   @Test
   void stalledFramesHoldOneShare() throws Exception {
-    byte[] hello = Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, token, null));
+    byte[] hello =
+        Frames.encodeCall(1, Frames.NO_GROUP, new Hello(Frames.PROTOCOL_VERSION, token, null));
     for (int count = 0; count < 85; count++) {
       Socket socket = openSocket(cluster.getConfig(1).address().port());
       socket

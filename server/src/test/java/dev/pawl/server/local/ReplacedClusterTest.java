@@ -1,21 +1,21 @@
 package dev.pawl.server.local;
-import dev.pawl.protocol.ClusterStatus;
-import dev.pawl.client.ClientOptions;
-import java.time.Duration;
-import java.io.IOException;
-import java.nio.file.Path;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.client.SendStatus;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.WatCompiler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -80,7 +80,8 @@ class ReplacedClusterTest {
         () -> {
           ClusterStatus status = cluster.getStatus();
           return status.movingPartitionCount() == 0
-              && status.members().stream().allMatch(it -> it.isCatalogVoter() && it.replicaCount() == 1);
+              && status.members().stream()
+                  .allMatch(it -> it.isCatalogVoter() && it.replicaCount() == 1);
         };
     assertThat(Polling.waitUntil(Duration.ofMinutes(1), isSettled)).isTrue();
     PawlClient client = PawlClient.connect(options);

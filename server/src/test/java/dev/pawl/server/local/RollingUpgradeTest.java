@@ -21,7 +21,10 @@ class RollingUpgradeTest {
   @Test
   void versionRisesWithTheLastNodeAndThenKeepsOlderNodesOut() throws Exception {
     LocalClusterSpec spec =
-        LocalClusterSpec.ofNodes(3).withPartitionCount(6).withSmallFootprint().withSetting(SETTING, "1");
+        LocalClusterSpec.ofNodes(3)
+            .withPartitionCount(6)
+            .withSmallFootprint()
+            .withSetting(SETTING, "1");
     try (LocalCluster cluster = LocalCluster.startTemporary(spec);
         PawlClient client = cluster.connect()) {
       CounterLoad load = new CounterLoad(client, "upgrade");

@@ -1,7 +1,4 @@
 package dev.pawl.server.transport;
-import dev.pawl.protocol.NodeRequest.Welcome;
-import dev.pawl.protocol.NodeRequest.SignedEpoch;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static dev.pawl.server.transport.TestNode.TOKEN;
 import static dev.pawl.server.transport.TestNode.findFreeAddress;
@@ -15,9 +12,12 @@ import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
+import dev.pawl.protocol.NodeRequest.Welcome;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
@@ -150,7 +150,9 @@ class ClientConnectionTest {
     Address address = findFreeAddress();
     node =
         new TestNode(
-            new TransportConfig(1, address, address, List.of(TestNode.SECRET), null, 1, 1 << 20, 1_000), 2);
+            new TransportConfig(
+                1, address, address, List.of(TestNode.SECRET), null, 1, 1 << 20, 1_000),
+            2);
     socket = openSocket(node.address);
     ClientSession session = openSession();
     writeLength(1 << 20);

@@ -1,11 +1,11 @@
 package dev.pawl.server.transport;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.config.Address;

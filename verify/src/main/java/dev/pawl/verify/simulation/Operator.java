@@ -219,7 +219,8 @@ final class Operator {
     lastStatusNanos = startNanos;
     if (cluster.getScenario().usesOverride()) {
       Invariant.ANSWERS_ARE_TRUE.require(
-          status.members().stream().allMatch(m -> m.diskAge() == null || m.diskAge().lagMillis() == 0),
+          status.members().stream()
+              .allMatch(m -> m.diskAge() == null || m.diskAge().lagMillis() == 0),
           "an intact disk is reported as old: %s",
           status);
       status.blockers().forEach(blocker -> proceedWithout(blocker.nodeId()));

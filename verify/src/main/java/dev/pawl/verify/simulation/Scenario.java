@@ -1,7 +1,7 @@
 package dev.pawl.verify.simulation;
-import dev.pawl.protocol.ClusterFeature;
 
 import dev.pawl.control.ControlConfig;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Limits;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.storage.StorageConfig;
@@ -90,7 +90,8 @@ record Scenario(
         new ControlConfig(
             environment.drawLogUniform(700, isLong ? 2_000 : 10_000),
             environment.drawLogUniform(300, 5_000),
-            random.nextInt(1, 4), ClusterFeature.LATEST_VERSION),
+            random.nextInt(1, 4),
+            ClusterFeature.LATEST_VERSION),
         new StorageConfig(
             Duration.ofMillis(environment.drawLogUniform(1_000, 1L << 40)),
             environment.drawLogUniform(1 << 16, 1 << 24),
