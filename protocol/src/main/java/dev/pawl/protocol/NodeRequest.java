@@ -16,7 +16,11 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       roles = {SEND, READ},
       effect = NONE)
   record Hello(int protocolVersion, String token, @Nullable SignedEpoch epoch)
-      implements NodeRequest<Welcome> {}
+      implements NodeRequest<Welcome> {
+    public Hello(int protocolVersion, String token) {
+      this(protocolVersion, token, null);
+    }
+  }
 
   /** The reply to {@link Hello}. {@code clusterId} may be {@link NodeStatus#NO_CLUSTER}. */
   record Welcome(int nodeId, long clusterId, Principal principal, @Nullable SignedEpoch epoch) {}
