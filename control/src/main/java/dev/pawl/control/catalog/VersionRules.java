@@ -134,9 +134,11 @@ public final class VersionRules {
         && !next.isForced();
   }
 
-  /** Finds the first version that has a binary. */
+  /** Finds the first version that has a binary. The layout of an expired one may be dropped. */
   static Optional<Version> findVersion(List<Version> versions, String sha256) {
-    return versions.stream().filter(version -> version.sha256().equals(sha256)).findFirst();
+    return versions.stream()
+        .filter(version -> !version.isExpired() && version.sha256().equals(sha256))
+        .findFirst();
   }
 
   /** A rollback that is run again has the same target, so that a script can safely repeat it. */

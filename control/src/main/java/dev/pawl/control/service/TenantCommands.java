@@ -19,7 +19,10 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.TokenSecrets;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +129,7 @@ final class TenantCommands {
   Token createToken(CreateToken request, long nowMillis) {
     int tenantId = getTenantId(request.tenant());
     principal.require(Principal.Role.ADMIN, tenantId);
-    Checks.requireRoom(getTokens(tenantId).size(), MAX_TOKENS_PER_TENANT, "tokens per tenant");
+    makeRoomForToken(tenantId, nowMillis);
     Long lifetimeMillis = request.lifetimeMillis();
     if (lifetimeMillis != null
         && (lifetimeMillis < 1 || lifetimeMillis > MAX_TOKEN_LIFETIME.toMillis())) {
@@ -149,6 +152,22 @@ final class TenantCommands {
     }
     transaction.put(new TokenRow(token, tenantId, secretSha256));
     return token;
+  }
+
+  /** At the limit, deletes the token that has been expired for the longest time. */
+  private void makeRoomForToken(int tenantId, long nowMillis) {
+    Collection<TokenRow> tokens = getTokens(tenantId);
+    if (tokens.size() < MAX_TOKENS_PER_TENANT) {
+      return;
+    }
+    ToLongFunction<TokenRow> getExpiryMillis =
+        row -> Objects.requireNonNullElse(row.token().expiresAtMillis(), Long.MAX_VALUE);
+    tokens.stream()
+        .filter(row -> getExpiryMillis.applyAsLong(row) <= nowMillis)
+        .min(Comparator.comparingLong(getExpiryMillis))
+        .ifPresentOrElse(
+            transaction::delete,
+            () -> Checks.requireRoom(tokens.size(), MAX_TOKENS_PER_TENANT, "tokens per tenant"));
   }
 
   Done revokeToken(String tokenId) {

@@ -23,6 +23,8 @@ import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.sandbox.ExecutionLevel;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,31 @@ class CommandsTest {
 
     assertFails(ErrorCode.QUOTA_EXCEEDED, () -> deploy("acme", "s", 41, false));
     assertThat(deploy("acme", "s", 40, false).versions()).hasSize(2);
+  }
+
+  @Test
+  void expiredTokenGivesWayAtTheLimit() {
+    SplittableRandom random = new SplittableRandom(2);
+    LongConsumer createToken =
+        nowMillis ->
+            commit(
+                transaction ->
+                    new TenantCommands(transaction, OPERATOR)
+                        .createToken(
+                            new CreateToken(
+                                "acme",
+                                Principal.Role.SEND,
+                                TokenSecrets.generateSecret(random),
+                                5_000L),
+                            nowMillis));
+    LongStream.range(0, 1_000).forEach(createToken);
+
+    assertFails(ErrorCode.QUOTA_EXCEEDED, () -> createToken.accept(4_999));
+    createToken.accept(9_000);
+
+    assertThat(catalog.getTokens())
+        .hasSize(1_000)
+        .noneMatch(row -> row.token().expiresAtMillis() == 5_000);
   }
 
   @Test

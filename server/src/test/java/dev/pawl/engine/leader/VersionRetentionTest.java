@@ -38,6 +38,30 @@ class VersionRetentionTest {
     assertThat(droppedCount).isGreaterThan(3_000);
   }
 
+  @Test
+  void laterDeploysAndRollbacksLeadNoInstanceToDroppedCode() {
+    for (int seed = 0; seed < 20_000; seed++) {
+      Random random = new Random(seed);
+      ModuleDefinition module = createHistory(random);
+      int lastNumber = module.getCurrentVersion().number();
+      int firstKept = VersionRetention.getFirstKept(module, 0, true);
+      List<Integer> used =
+          new ArrayList<>(random.ints(random.nextInt(3), 1, lastNumber + 1).boxed().toList());
+      module = new ModuleDefinition(1, "m", VersionRetention.dropUnused(module, firstKept, used));
+      for (int number = lastNumber + 1; number <= lastNumber + 3; number++) {
+        used.add(number - 1);
+        VersionRules.Code code =
+            new VersionRules.Code("binary-" + random.nextInt(1, number + 3), 1, 0, 0, true);
+        module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+        for (int origin : used) {
+          assertThat(tracePath(module, origin).toString())
+              .as("seed %d", seed)
+              .doesNotContain("without code");
+        }
+      }
+    }
+  }
+
   /** Lists an instance's steps, each with whether the code that it would run there exists. */
   private static List<String> tracePath(ModuleDefinition module, int number) {
     UpgradePlan plan = new UpgradePlan(module);
