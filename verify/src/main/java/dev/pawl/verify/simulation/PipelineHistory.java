@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import java.util.TreeSet;
+
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Output;
@@ -34,6 +36,8 @@ final class PipelineHistory {
   /** The messages that must have a result, and have none yet. */
   private final Set<PipelineMessage> awaitedMessages = new LinkedHashSet<>();
 
+  private final Map<String, TreeSet<Integer>> putCountsByInstance = new HashMap<>();
+  private final Map<String, Integer> countsByInstance = new HashMap<>();
   private int resultCount;
 
   /**
@@ -81,12 +85,28 @@ final class PipelineHistory {
   }
 
   private PipelineMessage addMessage(String stream, @Nullable PipelineMessage parent) {
-    String key = keys.get((int) environment.drawLogUniform(1, keys.size()) - 1);
-    PipelineMessage message = new PipelineMessage(messages.size(), stream, key, parent);
+    PipelineMessage message = new PipelineMessage(messages.size(), stream, drawKey(), parent);
     message.paddingBytes =
         message.hopCount < 2 ? 0 : environment.getRandom().nextInt(maxPaddingBytes);
     messages.add(message);
     return message;
+  }
+
+  String drawKey() {
+    return keys.get((int) environment.drawLogUniform(1, keys.size()) - 1);
+  }
+
+  void addPut(String instanceName, int count) {
+    getPutCounts(instanceName).add(count);
+  }
+
+  private TreeSet<Integer> getPutCounts(String instanceName) {
+    return putCountsByInstance.computeIfAbsent(instanceName, _ -> new TreeSet<>(List.of(0)));
+  }
+
+  /** Returns the count that an instance must end with, after {@link #checkResults}. */
+  int getFinalCount(String instanceName) {
+    return Math.max(countsByInstance.getOrDefault(instanceName, 0), getPutCounts(instanceName).last());
   }
 
   void awaitResult(PipelineMessage message) {
@@ -148,7 +168,6 @@ final class PipelineHistory {
 
   /** Checks causes, order and states, once every result has been read. */
   void checkResults() {
-    Map<String, Integer> countsByInstance = new HashMap<>();
     Map<String, PipelineMessage> lastMessagesByPair = new HashMap<>();
     List<PipelineMessage> ordered =
         messages.stream()
@@ -163,14 +182,7 @@ final class PipelineHistory {
       if (!message.hasOutput) {
         continue;
       }
-      int appliedCount = countsByInstance.getOrDefault(message.getInstanceName(), 0) + 1;
-      countsByInstance.put(message.getInstanceName(), appliedCount);
-      Invariant.P2_STATE_EQUALS_REPLAY.require(
-          message.appliedCount == appliedCount,
-          "%s is output %d of its instance, whose state counts %d",
-          message,
-          appliedCount,
-          message.appliedCount);
+      checkCount(message);
       for (PipelineMessage child : message.children) {
         PipelineMessage earlier =
             lastMessagesByPair.put(
@@ -182,6 +194,20 @@ final class PipelineHistory {
             String.valueOf(earlier));
       }
     }
+  }
+
+  /** A callback starts from the count of the one before it, or from that of a later put. */
+  private void checkCount(PipelineMessage message) {
+    int previousCount = countsByInstance.getOrDefault(message.getInstanceName(), 0);
+    int startCount = message.appliedCount - 1;
+    Invariant.P2_STATE_EQUALS_REPLAY.require(
+        startCount == previousCount
+            || (startCount > previousCount && getPutCounts(message.getInstanceName()).contains(startCount)),
+        "%s started from the count %d, after a callback that left %d",
+        message,
+        startCount,
+        previousCount);
+    countsByInstance.put(message.getInstanceName(), message.appliedCount);
   }
 
   /** Returns one message of each instance that has state. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PipelineRun {
   private static final String TENANT = "tenant";
-  private static final String MODULE = "relay";
+  static final String MODULE = "relay";
   private static final byte[] GUEST =
       GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
   private static final long QUIET_PERIOD_MILLIS = 2_000;
@@ -85,6 +85,8 @@ final class PipelineRun {
     Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
     Gateways senders = new Gateways(environment, cluster, history, partitioner, streamIdsByName);
     gateways = senders;
+    PipelinePuts puts = new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
+    puts.scheduleNext();
     readers.forEach(PipelineReader::startRound);
     long durationMillis = cluster.getScenario().durationMillis();
     sendBursts(senders, environment.drawLogUniform(durationMillis / 200, durationMillis / 20));
@@ -94,6 +96,7 @@ final class PipelineRun {
     long healedAtNanos = environment.getNowNanos();
     waiter.waitUntil(
         () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
+    puts.stop(waiter);
     waitForResults(senders);
     environment.runFor(QUIET_PERIOD_MILLIS);
     long quietAtNanos = environment.getNowNanos();
@@ -103,6 +106,7 @@ final class PipelineRun {
     waitForResults(senders);
     history.checkResults();
     senders.checkResults();
+    history.listInstances().forEach(message -> puts.checkState(message, waiter));
     history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
     IntStream.rangeClosed(1, partitioner.partitionCount())
