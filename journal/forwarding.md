@@ -22,6 +22,18 @@ It serves the hop limit and a missing stream too. The cost is that these outcome
 
 **An outbox is full at two shares, and clients stop at one.** With one share for both, overload alone would fill a stream that forwards to itself, and that is a cycle: ordinary backpressure would have produced dead letters.
 
+## Measurements
+
+`pawl bench pipeline --duration 30s` on one idle 32-core machine with three nodes: 400,000 inputs/s, each forwarded once, 3,000 tenants and 2 million vehicles. Every depot's count was right in each run.
+
+| Run | Second stage p50, ms | p99, ms | Servers' CPU per input, µs |
+|---|---|---|---|
+| 1 | 48 | 86 | 25.5 |
+| 2 | 49 | 86 | 28.1 |
+| 3 | 48 | 80 | 25.4 |
+
+The target was a p99 of 250 ms with `fleet` as the first stage. These guests only count, and their states have 64 bytes, so that run is still to be made.
+
 ## Planted bugs
 
 Each row is one changed line, and `pawl verify simulate --pipeline --seed 1 --seeds 30`. A lost message shows as `PROGRESS`, since the run waits for its result.
@@ -49,5 +61,6 @@ Each row is one changed line, and `pawl verify simulate --pipeline --seed 1 --se
 - The first pipeline workload passed with no detection of cycles at all. Its messages shrank at each hop, so no outbox ever passed the point at which clients stop. They are now padded from the second hop on.
 - A review found three missing bounds. Marks outlived their sending stream and had no limit, so one tenant could fill every heap. Outboxes had a limit per stream and none per tenant. Bytes in flight were bounded per pair of
   partitions, whose sum could overflow a peer's connection after a failover. The design's rule that these marks count toward no quota is therefore given up.
-- A node whose catalog lacks a stream that was just created traps a `send` to it. Nothing is lost, but the dead letter needs a resubmission.
+- A new stream is not in force on every node when its deploy returns, so a `send` to it could trap. Such a message is now discarded and run again, for up to 0.5 s after its arrival. A node that lags longer,
+  or a timer, still produces a dead letter, which can be resubmitted.
 - No simulated run combines forwarding with an accepted loss of data; one unit test checks that rule.

@@ -26,6 +26,18 @@ That needs no state besides the ranges, and one key's failure holds up no other.
 an instance whose module id is the negated stream id. Its key is a 128-bit hash: with 64 bits, a billion keys of one stream would have a chance of about 0.1% to share a row in one of 21 partitions, and a shared row
 calls unapplied messages duplicates. The log has the hash too, because a follower may not have the catalog's hash key yet.
 
+## Measurements
+
+`pawl bench http --workload fleet --sequences --rate 400000 --duration 30s` on one idle 32-core machine with three nodes, 3,000 tenants and 2 million keys. All three runs were verified.
+
+| Run | Acknowledged per second | Request p99, ms | Servers' CPU per message, µs |
+|---|---|---|---|
+| 1 | 400,300 | 64 | 32.7 |
+| 2 | 400,333 | 54 | 25.0 |
+| 3 | 402,200 | 2,855 | 35.0 |
+
+In the third run the machine's CPUs waited 19 s for their host, against 1 and 3 s; whether that caused its latency is not known. No run is within the limit of 50 ms.
+
 ## What went wrong
 
 - The first id for a stream's rows was its id with bit 30 set. A review showed that module ids can reach that range after an override under a wrong clock.

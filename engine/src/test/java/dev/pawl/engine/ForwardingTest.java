@@ -87,7 +87,8 @@ class ForwardingTest {
   void missingStreamIsADeadLetterThatReplaysAndResubmits() {
     fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
     fixture.send(1, "k", "append a");
-    fixture.send(1, "k", "send s other append b; send next d append 1");
+    fixture.submit(1, "k", "send s other append b; send next d append 1");
+    runFor(600);
     DeadLetter letter = fixture.listDeadLetters().getFirst();
     assertThat(letter.reason()).isEqualTo("send: the tenant has no stream named 'next'");
 
@@ -98,9 +99,26 @@ class ForwardingTest {
     assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"burn 100", "burn 400000"})
+  void messageWaitsForAStreamThatTheCatalogIsAboutToHave(String firstCommand) {
+    fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
+    long waiting = fixture.submit(1, "k", firstCommand + "; append a; send next d append 1");
+    fixture.submit(1, "k", "append b");
+    runFor(200);
+    assertThat(fixture.getOutcome(waiting)).isEqualTo("PENDING");
+    assertThat(fixture.send(2, "k", "append c")).isEqualTo("APPLIED");
+
+    createNextStream();
+    runFor(100);
+    assertThat(fixture.getState("k") + getNextState("d")).isEqualTo("ab1");
+    assertThat(fixture.listDeadLetters()).isEmpty();
+  }
+
   @Test
   void anotherTenantsStreamDoesNotExist() {
-    fixture.send(2, "k", "send next d append 1");
+    fixture.submit(2, "k", "send next d append 1");
+    runFor(600);
     assertThat(fixture.call(new PartitionRequest.ListDeadLetters(2, 0)).deadLetters())
         .extracting(DeadLetter::reason)
         .containsExactly("send: the tenant has no stream named 'next'");

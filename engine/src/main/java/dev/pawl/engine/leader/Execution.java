@@ -60,6 +60,10 @@ final class Execution {
     return context;
   }
 
+  boolean hasMissedStream() {
+    return router.hasMissedStream();
+  }
+
   Invocation getInvocation() {
     return invocation;
   }

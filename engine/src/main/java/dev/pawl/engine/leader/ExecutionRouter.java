@@ -19,6 +19,7 @@ final class ExecutionRouter implements Router {
   private final StreamDirectory directory;
   private int streamId;
   private int hopCount;
+  private boolean hasMissedStream;
 
   ExecutionRouter(StreamDirectory directory) {
     this.directory = directory;
@@ -27,6 +28,12 @@ final class ExecutionRouter implements Router {
   void setCause(int streamId, int hopCount) {
     this.streamId = streamId;
     this.hopCount = hopCount;
+    hasMissedStream = false;
+  }
+
+  /** Returns whether a send has named a stream that this node's catalog lacks. */
+  boolean hasMissedStream() {
+    return hasMissedStream;
   }
 
   @Override
@@ -38,6 +45,7 @@ final class ExecutionRouter implements Router {
     }
     StreamDefinition destination = directory.findByName(directory.get(streamId), streamName);
     if (destination == null) {
+      hasMissedStream = true;
       throw new Trap(SendTraps.describeMissingStream(streamName));
     }
     int partition =

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  * A message that cannot run at once is copied to its stream's queue, and the next one goes on.
  */
 final class Intake {
+  /**
+   * A new stream reaches this node's catalog a moment after its deploy has succeeded. For this long
+   * after its arrival, a message that sends to an unknown stream waits instead of trapping.
+   */
+  private static final long CATALOG_DELAY_NANOS = 500_000_000;
+
   private static final Failure VOLUME_FULL =
       Failure.of(
           ErrorCode.UNAVAILABLE,
@@ -265,15 +271,27 @@ final class Intake {
       @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
     Execution execution = callbacks.startMessage(stream, key, payload, getHopCount(stream, batch));
-    if (execution.isFinished()) {
+    if (execution.isFinished() && !mustAwaitCatalog(batch, execution)) {
       logMessage(stream, batch, ordinal, sequenceRow, execution);
       return Task.Progress.DONE;
     }
     // The message stays first in its queue, from which it runs again if the execution is abandoned.
     WaitingMessage first = task == null ? enqueueMessage(stream, batch, ordinal) : task;
+    if (execution.isFinished()) {
+      first.incompleteRevision = directory.getRevision();
+      return task == null ? Task.Progress.DONE : Task.Progress.BLOCKED;
+    }
     callbacks.suspend(
         stream, execution, () -> first.onExecutionFinished(stream, sequenceRow, execution));
     return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
+  }
+
+  private boolean mustAwaitCatalog(SendBatch batch, Execution execution) {
+    return execution.hasMissedStream() && isRecent(batch);
+  }
+
+  private boolean isRecent(SendBatch batch) {
+    return scheduler.getNowNanos() - batch.getArrivalNanos() < CATALOG_DELAY_NANOS;
   }
 
   private void logMessage(
@@ -335,6 +353,9 @@ final class Intake {
     private final long encodedKeyHash;
     private boolean hasOutcome;
 
+    /** The catalog revision that lacked a stream to which the message's callback sends. */
+    private long incompleteRevision = -1;
+
     WaitingMessage(
         Tenant tenant, SendBatch batch, int ordinal, byte[] encoded, long encodedKeyHash) {
       this.encodedKeyHash = encodedKeyHash;
@@ -357,7 +378,8 @@ final class Intake {
      */
     void onExecutionFinished(
         ActiveStream stream, byte @Nullable [] sequenceRow, Execution execution) {
-      if (hasOutcome) {
+      if (hasOutcome || mustAwaitCatalog(batch, execution)) {
+        incompleteRevision = directory.getRevision();
         return;
       }
       makeCurrent();
@@ -381,6 +403,8 @@ final class Intake {
     public Progress run() {
       if (hasOutcome) {
         return Progress.DONE;
+      } else if (incompleteRevision == directory.getRevision() && isRecent(batch)) {
+        return Progress.BLOCKED;
       }
       makeCurrent();
       ActiveStream stream = directory.find(message.getStreamId());

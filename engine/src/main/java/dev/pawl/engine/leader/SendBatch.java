@@ -39,6 +39,10 @@ sealed class SendBatch permits ForwardBatch {
     return this instanceof ForwardBatch;
   }
 
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
   Principal getPrincipal() {
     return principal;
   }

@@ -1,7 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import java.util.TreeSet;
-
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Output;
@@ -12,8 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class PipelineHistory {
   /** The messages that must have a result, and have none yet. */
   private final Set<PipelineMessage> awaitedMessages = new LinkedHashSet<>();
 
-  private final Map<String, TreeSet<Integer>> putCountsByInstance = new HashMap<>();
+  private final Map<String, NavigableSet<Integer>> putCountsByInstance = new HashMap<>();
   private final Map<String, Integer> countsByInstance = new HashMap<>();
   private int resultCount;
 
@@ -100,13 +100,14 @@ final class PipelineHistory {
     getPutCounts(instanceName).add(count);
   }
 
-  private TreeSet<Integer> getPutCounts(String instanceName) {
+  private NavigableSet<Integer> getPutCounts(String instanceName) {
     return putCountsByInstance.computeIfAbsent(instanceName, _ -> new TreeSet<>(List.of(0)));
   }
 
   /** Returns the count that an instance must end with, after {@link #checkResults}. */
   int getFinalCount(String instanceName) {
-    return Math.max(countsByInstance.getOrDefault(instanceName, 0), getPutCounts(instanceName).last());
+    return Math.max(
+        countsByInstance.getOrDefault(instanceName, 0), getPutCounts(instanceName).last());
   }
 
   void awaitResult(PipelineMessage message) {
@@ -202,7 +203,8 @@ final class PipelineHistory {
     int startCount = message.appliedCount - 1;
     Invariant.P2_STATE_EQUALS_REPLAY.require(
         startCount == previousCount
-            || (startCount > previousCount && getPutCounts(message.getInstanceName()).contains(startCount)),
+            || (startCount > previousCount
+                && getPutCounts(message.getInstanceName()).contains(startCount)),
         "%s started from the count %d, after a callback that left %d",
         message,
         startCount,

@@ -1,16 +1,16 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.protocol.Bytes;
-import java.util.List;
-import java.util.Map;
-import dev.pawl.protocol.Partitioner;
-import dev.pawl.protocol.WireWriter;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.WireWriter;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Replaces the counts of a {@link PipelineRun}'s instances, one put at a time, each with the next
@@ -60,7 +60,8 @@ final class PipelinePuts {
     String key = history.drawKey();
     lastCount += COUNT_STEP;
     history.addPut(stream + "/" + key, lastCount);
-    InstanceState state = new InstanceState(key, new WireWriter().writeInt(lastCount).toByteArray());
+    InstanceState state =
+        new InstanceState(key, new WireWriter().writeInt(lastCount).toByteArray());
     int streamId = requireNonNull(streamIdsByName.get(stream));
     isPending = true;
     client.callUntilSuccess(
@@ -72,7 +73,9 @@ final class PipelinePuts {
         });
   }
 
-  /** Reads the instance of {@code message}, which must have its last put and the messages after it. */
+  /**
+   * Reads the instance of {@code message}, which must have its last put and the messages after it.
+   */
   void checkState(PipelineMessage message, DataLossRun.Waiter waiter) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
     int partition = partitioner.getPartition(streamId, message.key.getBytes(UTF_8));

@@ -85,7 +85,8 @@ final class PipelineRun {
     Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
     Gateways senders = new Gateways(environment, cluster, history, partitioner, streamIdsByName);
     gateways = senders;
-    PipelinePuts puts = new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
+    PipelinePuts puts =
+        new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
     puts.scheduleNext();
     readers.forEach(PipelineReader::startRound);
     long durationMillis = cluster.getScenario().durationMillis();
