@@ -33,3 +33,16 @@ Since [changes are enforced](administrative-changes.md), a deploy that reuses th
 A batch had a whole source to itself, so that its failure reached no other. A batch over 700 streams would take 700 sources, and marks would grow as streams times
 concurrent requests times partitions. One shared source per stream would let one request's refusal fail another's messages. So a batch leases single chains, one for each
 stream and partition that it reaches, and only pairs that are really in use at once get a second.
+
+## Results
+
+[The manual](../docs/http.md#throughput) has the runs. With sequences, the servers' CPU time per message was 1.40, 1.16 and 1.29 times that of the Java client without them.
+The changes were not measured one by one, and no run lasted 10 minutes or killed a gateway.
+
+In a profile on a loaded machine, the HTTP threads' time for batches went to parsing (37%), the producer (28%) and the catalog's sorted maps (13%). A cache for the last
+was not built, since the goal was met. A single message costs over 400 µs on the servers. It was not analysed further; a request crosses the HTTP port, its virtual thread, the producer, the client's socket and the event loop.
+
+## Default quotas
+
+A default that only new tenants copy would leave 3,000 existing ones to be changed one by one. Resolving defaults at each read would change every reader, and the stored rows of 0.1.0.
+So a change of a default rewrites, in one transaction, each tenant that has not set that quota. A tenant cannot yet return a quota to the default.

@@ -58,3 +58,9 @@ groups:
           severity: warning
         annotations:
           description: "{{ $labels.instance }} keeps refusing messages. pawl_tenant_messages_refused_total identifies the tenants, and pawl_refusals_total the reasons."
+      - alert: PawlCertificateExpiring
+        expr: pawl_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          description: "The certificate of {{ $labels.instance }} expires within 30 days. Replace it, and restart the node."

@@ -10,6 +10,7 @@ import dev.pawl.cli.demo.DemoCommand;
 import dev.pawl.connectors.ConnectorCommand;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.server.config.DnsCache;
 import dev.pawl.verify.VerifyCommand;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -73,6 +74,7 @@ public final class Pawl {
   private Pawl() {}
 
   public static void main(String[] arguments) {
+    DnsCache.shortenRetention();
     // Unlike System.out, a plain stream lets the writer notice a closed pipe.
     PrintWriter out = createWriter(FileDescriptor.out);
     PrintWriter err = createWriter(FileDescriptor.err);

@@ -24,12 +24,17 @@ public final class Call<R extends Record> {
   /** The frame's header, and a change id. */
   private static final int MAX_OVERHEAD_BYTES = 64;
 
+  private static final int EXTENSION_MILLIS = 1_000;
+  private static final int MAX_EXTENSION_COUNT = 600;
+
   private final CallEnvironment environment;
   private final Request<R> request;
   private final WireWriter body = new WireWriter();
   private final CompletableFuture<R> result = new CompletableFuture<>();
 
   private int failureCount;
+  private int extensionCount;
+  private boolean isAttemptInFlight;
   private @Nullable Failure lastFailure;
   private @Nullable ChangeId changeId;
   private boolean isEffectInFlight;
@@ -71,7 +76,15 @@ public final class Call<R extends Record> {
             : cause.toException());
   }
 
+  /** A call whose reply may be waiting for a slow link times out once that stops progressing. */
   private synchronized void expire(Duration timeout) {
+    if (isAttemptInFlight
+        && !result.isDone()
+        && environment.isTransferSlow()
+        && extensionCount++ < MAX_EXTENSION_COUNT) {
+      environment.schedule(() -> expire(timeout), EXTENSION_MILLIS);
+      return;
+    }
     abort(
         Retries.createTimeoutFailure(
             timeout, indefiniteFailure == null ? lastFailure : indefiniteFailure));
@@ -92,6 +105,7 @@ public final class Call<R extends Record> {
     int frameType = changeId == null ? Frames.CALL : Frames.CHANGE;
     Failure failure = link.send(frameType, encodeBody(isBegin), new Attempt(isBegin));
     if (failure == null) {
+      isAttemptInFlight = true;
       isEffectInFlight = !isBegin && request.getOperation().effect() != Effect.NONE;
     } else {
       retryOrFail(failure);
@@ -123,6 +137,7 @@ public final class Call<R extends Record> {
       indefiniteFailure = failure;
     }
     isEffectInFlight = false;
+    isAttemptInFlight = false;
     retryOrFail(failure);
   }
 

@@ -31,4 +31,9 @@ public interface CallEnvironment {
   void executeCallback(Runnable task);
 
   RandomGenerator getRandom();
+
+  /** Returns whether replies are arriving, but may wait behind others for a slow link. */
+  default boolean isTransferSlow() {
+    return false;
+  }
 }

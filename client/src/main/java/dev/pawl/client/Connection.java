@@ -19,6 +19,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,13 +53,22 @@ final class Connection {
   private static final int CHECKS_BEFORE_CONNECT_TIMEOUT = 11;
   private static final int CHECKS_BEFORE_HANDSHAKE_TIMEOUT = 50;
 
+  /** Before the client knows its round trip. */
+  private static final int CHECKS_BEFORE_FIRST_CONNECT_TIMEOUT = 40;
+
+  /** Each timeout also allows this many round trips, which cover a retransmission. */
+  private static final int ALLOWED_ROUND_TRIPS = 4;
+
+  /** A frame that takes this long to arrive shows that the link is the limit. */
+  private static final int SLOW_FRAME_MILLIS = 500;
+
   /** Without a pending request, only one in this many checks counts. */
   private static final int IDLE_CHECK_DIVISOR = 50;
 
   private static final int CONGESTED_BYTES = 2 << 20;
   private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 20;
 
-  /** The id of the handshake and of pings, which have no handler. */
+  /** The id of the handshake, of pings and of heartbeats, which have no handler. */
   private static final long UNTRACKED_REQUEST_ID = 0;
 
   private final String address;
@@ -80,6 +91,11 @@ final class Connection {
   private @Nullable Transport transport;
   private int silentCheckCount;
   private int idleCheckCount;
+  private long dialedAtMillis;
+  private long frameStartMillis;
+
+  /** When a request was queued on an idle connection, until the next answer; otherwise -1. */
+  private volatile long firstRequestAtMillis = -1;
 
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Failure closeCause;
@@ -96,9 +112,16 @@ final class Connection {
    * Starts to connect. {@code nodeCheck} runs on the I/O thread, and throws to fail the handshake.
    */
   static Connection open(
-      String address, Hello hello, Dialer dialer, IoLoop loop, Consumer<Welcome> nodeCheck) {
+      String address,
+      int failureCount,
+      Hello hello,
+      Dialer dialer,
+      IoLoop loop,
+      Consumer<Welcome> nodeCheck) {
     Connection connection = new Connection(address, hello, loop, nodeCheck);
-    loop.add(connection, () -> connection.runOrClose(() -> connection.resolveHost(dialer)));
+    loop.add(
+        connection,
+        () -> connection.runOrClose(() -> connection.resolveHost(dialer, failureCount)));
     return connection;
   }
 
@@ -128,6 +151,9 @@ final class Connection {
     }
     if (!tokenIds.isEmpty()) {
       queueFrame(Frames.encodeDelegation(tokenIds));
+    }
+    if (handlersByRequestId.isEmpty()) {
+      firstRequestAtMillis = Threads.getMonotonicMillis();
     }
     handlersByRequestId.put(++lastRequestId, handler);
     queued.writeInt(Frames.HEADER_BYTES + body.getSize());
@@ -175,15 +201,22 @@ final class Connection {
   /**
    * Pings a silent node, and closes the connection if it stays silent. Silence is measured in
    * checks, not in elapsed time, so a pause of this process counts as one check. Any received byte
-   * ends it, and a node that has stopped reading sends heartbeats. For the I/O thread only.
+   * ends it, and a node sends heartbeats while it has stopped reading or a frame arrives slowly.
+   * For the I/O thread only.
    */
   void checkLiveness() {
+    LinkQuality link = loop.getLinkQuality();
+    long networkCheckCount =
+        ALLOWED_ROUND_TRIPS * link.getRoundTripMillis() / LIVENESS_CHECK_INTERVAL_MILLIS;
     if (socket == null) {
       return;
     } else if (welcome == null) {
+      int connectCheckCount =
+          link.hasRoundTrip() ? CHECKS_BEFORE_CONNECT_TIMEOUT : CHECKS_BEFORE_FIRST_CONNECT_TIMEOUT;
       boolean isConnected = socket.isConnected();
       if (++silentCheckCount
-          >= (isConnected ? CHECKS_BEFORE_HANDSHAKE_TIMEOUT : CHECKS_BEFORE_CONNECT_TIMEOUT)) {
+          >= (isConnected ? CHECKS_BEFORE_HANDSHAKE_TIMEOUT : connectCheckCount)
+              + networkCheckCount) {
         close(ErrorCode.UNAVAILABLE, isConnected ? "handshake timed out" : "connect timed out");
       }
     } else if (!handlersByRequestId.isEmpty() || ++idleCheckCount % IDLE_CHECK_DIVISOR == 0) {
@@ -192,7 +225,7 @@ final class Connection {
       if (intervalCount == SILENT_CHECKS_BEFORE_PING) {
         queueUntracked(new Ping());
         flush();
-      } else if (intervalCount == SILENT_CHECKS_BEFORE_CLOSE) {
+      } else if (intervalCount >= SILENT_CHECKS_BEFORE_CLOSE + networkCheckCount) {
         close(ErrorCode.UNAVAILABLE, "no answer to a ping");
       }
     }
@@ -230,19 +263,28 @@ final class Connection {
     } catch (PawlException e) {
       close(e.getCode(), String.valueOf(e.getMessage()));
     } catch (SSLHandshakeException e) {
-      boolean isUntrusted = e.getCause() instanceof CertificateException;
+      // Another node may serve the request, and this one will once its certificate is renewed.
+      boolean isUntrusted = e.getCause() instanceof CertificateException && !isOutsideValidity(e);
       close(isUntrusted ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE, e.toString());
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       close(ErrorCode.UNAVAILABLE, e.getMessage() == null ? e.toString() : e.getMessage());
     }
   }
 
-  private void resolveHost(Dialer dialer) throws IOException {
-    InetSocketAddress target = Dialer.resolveAddress(address);
+  private static boolean isOutsideValidity(@Nullable Throwable error) {
+    return error != null
+        && (error instanceof CertificateExpiredException
+            || error instanceof CertificateNotYetValidException
+            || isOutsideValidity(error.getCause()));
+  }
+
+  private void resolveHost(Dialer dialer, int failureCount) throws IOException {
+    InetSocketAddress target = Dialer.resolveAddress(address, failureCount);
     loop.execute(() -> runOrClose(() -> connect(dialer, target)));
   }
 
   private void connect(Dialer dialer, InetSocketAddress target) throws IOException {
+    dialedAtMillis = Threads.getMonotonicMillis();
     socket = SocketChannel.open();
     socket.configureBlocking(false);
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -257,7 +299,14 @@ final class Connection {
     boolean isOpen = requireNonNull(transport).read(buffer);
     silentCheckCount = 0;
     buffer.flip();
+    long nowMillis = Threads.getMonotonicMillis();
+    if (!assembler.hasPartialFrame()) {
+      frameStartMillis = nowMillis;
+    } else if (nowMillis - frameStartMillis >= SLOW_FRAME_MILLIS) {
+      loop.getLinkQuality().recordSlowTransfer(nowMillis);
+    }
     for (byte[] frame; (frame = assembler.readFrame(buffer)) != null; ) {
+      frameStartMillis = nowMillis;
       if (welcome == null) {
         finishHandshake(frame);
       } else {
@@ -275,12 +324,17 @@ final class Connection {
     }
     Welcome reply = Frames.decodeReply(frame, hello);
     nodeCheck.accept(reply);
+    loop.getLinkQuality().recordRoundTrip(Threads.getMonotonicMillis() - dialedAtMillis);
     welcome = reply;
   }
 
   private void dispatchFrame(byte[] frame) {
     Long requestId = Frames.getRequestId(frame);
     Handler handler = handlersByRequestId.get(requestId);
+    if (handler != null && firstRequestAtMillis >= 0) {
+      loop.getLinkQuality().recordRoundTrip(Threads.getMonotonicMillis() - firstRequestAtMillis);
+      firstRequestAtMillis = -1;
+    }
     if (handler != null && handler.onFrame(frame)) {
       handlersByRequestId.remove(requestId);
     }

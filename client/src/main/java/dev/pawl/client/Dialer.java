@@ -1,23 +1,18 @@
 package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeTrustManager;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves addresses, and secures sockets with TLS if there is a CA certificate. Thread-safe. */
@@ -42,10 +37,14 @@ final class Dialer {
     return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
   }
 
-  /** Parses {@code host:port}, and blocks to resolve the host. */
-  static InetSocketAddress resolveAddress(String address) throws IOException {
+  /**
+   * Parses {@code host:port}, and blocks to resolve the host. A name may have several addresses,
+   * such as that of a headless service, and each failure moves on to the next.
+   */
+  static InetSocketAddress resolveAddress(String address, int failureCount) throws IOException {
     InetSocketAddress target = parseAddress(address);
-    return new InetSocketAddress(InetAddress.getByName(target.getHostString()), target.getPort());
+    InetAddress[] candidates = InetAddress.getAllByName(target.getHostString());
+    return new InetSocketAddress(candidates[failureCount % candidates.length], target.getPort());
   }
 
   /** Returns the transport of a socket to {@code address}, whose host a certificate must name. */
@@ -63,21 +62,9 @@ final class Dialer {
   }
 
   private static SSLContext createTlsContext(Path caCertificate) {
-    try (InputStream input = Files.newInputStream(caCertificate)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
-      }
-      if (trusted.size() == 0) {
-        throw new CertificateException("the file contains no certificate");
-      }
-      TrustManagerFactory trustManagers =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trustManagers.init(trusted);
+    try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
+      context.init(null, new TrustManager[] {NodeTrustManager.read(caCertificate)}, null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
       throw new PawlException(

@@ -2,7 +2,7 @@ package dev.pawl.client;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's address and its current connection, which is opened on demand. Thread-safe. */
@@ -13,13 +13,16 @@ final class Endpoint {
   /** A node may refuse a new token until its copy of the catalog has caught up. */
   private static final int REFUSAL_GRACE_MILLIS = 1000;
 
-  private final Supplier<Connection> connector;
+  private final IntFunction<Connection> connector;
   private @Nullable Connection connection;
   private @Nullable Failure lastFailure;
   private long openedAtMillis;
   private long firstRefusedAtMillis = Long.MAX_VALUE;
 
-  Endpoint(Supplier<Connection> connector) {
+  private int failureCount;
+
+  /** {@code connector} takes the number of attempts that have failed in a row. */
+  Endpoint(IntFunction<Connection> connector) {
     this.connector = connector;
   }
 
@@ -28,6 +31,7 @@ final class Endpoint {
     if (connection != null) {
       if (connection.isReady()) {
         lastFailure = null;
+        failureCount = 0;
         firstRefusedAtMillis = Long.MAX_VALUE;
         return connection;
       }
@@ -45,7 +49,7 @@ final class Endpoint {
       }
     }
     openedAtMillis = Threads.getMonotonicMillis();
-    connection = connector.get();
+    connection = connector.apply(connection == null ? 0 : ++failureCount);
     return null;
   }
 

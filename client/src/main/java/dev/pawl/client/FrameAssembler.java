@@ -36,6 +36,11 @@ final class FrameAssembler {
     return null;
   }
 
+  /** Returns whether a frame's length has arrived, but not all of its bytes. */
+  boolean hasPartialFrame() {
+    return target.length > Integer.BYTES;
+  }
+
   private int parseLength() throws IOException {
     int length = Bytes.getInt(lengthPrefix, 0);
     if (length < Frames.HEADER_BYTES || length > MAX_FRAME_BYTES) {

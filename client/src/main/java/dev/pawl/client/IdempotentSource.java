@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
@@ -60,6 +61,10 @@ final class IdempotentSource extends Source {
         collectEpochs(
             sender.getEpochs()::fetch,
             Sources.EPHEMERAL_RETENTION_MILLIS + Sources.EXPIRY_MARGIN_MILLIS);
+      }
+      if (Threads.getMonotonicMillis() > claimDeadlineMillis) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE, "the idempotency key was not claimed in time");
       }
       for (; submittedCount < messages.size(); submittedCount++) {
         Message message = messages.get(submittedCount);

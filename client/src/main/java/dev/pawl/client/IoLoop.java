@@ -40,6 +40,7 @@ final class IoLoop {
           new LinkedBlockingQueue<>(),
           task -> Threads.createDaemon("pawl-resolver", task),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final LinkQuality linkQuality = new LinkQuality();
   private volatile boolean isStopped;
 
   private IoLoop(Selector selector) {
@@ -55,6 +56,10 @@ final class IoLoop {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open a selector", e);
     }
+  }
+
+  LinkQuality getLinkQuality() {
+    return linkQuality;
   }
 
   /** Runs a task on the I/O thread. */

@@ -161,8 +161,11 @@ final class PartitionQueue {
       epochs
           .fetch(
               partition,
-              Duration.ofMillis(
-                  EPOCH_TIMEOUT_MILLIS << Math.min(failureCount, MAX_EPOCH_TIMEOUT_SHIFT)))
+              router
+                  .getLinkQuality()
+                  .extendTimeout(
+                      Duration.ofMillis(
+                          EPOCH_TIMEOUT_MILLIS << Math.min(failureCount, MAX_EPOCH_TIMEOUT_SHIFT))))
           .whenComplete((value, error) -> senderExecutor.accept(() -> onEpochFetched(error)));
     }
     if (epoch != null) {

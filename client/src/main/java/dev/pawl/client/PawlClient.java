@@ -84,7 +84,7 @@ public final class PawlClient implements AutoCloseable {
   public static PawlClient connect(ClientOptions options, Duration connectTimeout) {
     PawlClient client = new PawlClient(options, /* requiresCluster= */ true);
     try {
-      client.router.updateRouting(await(client.callAnyNode(new GetRouting(), connectTimeout)));
+      client.router.updateRouting(client.fetchFirstRouting(connectTimeout));
       return client;
     } catch (RuntimeException e) {
       client.close();
@@ -234,6 +234,11 @@ public final class PawlClient implements AutoCloseable {
     router.close();
   }
 
+  /** See {@link LinkQuality#extendTimeout}. */
+  Duration extendTimeout(Duration localTimeout) {
+    return router.getLinkQuality().extendTimeout(localTimeout);
+  }
+
   boolean isClosed() {
     return isClosed.get();
   }
@@ -263,7 +268,22 @@ public final class PawlClient implements AutoCloseable {
     return result;
   }
 
+  /** A node that has completed its handshake is worth the time that a distant one needs. */
+  private Routing fetchFirstRouting(Duration connectTimeout) {
+    try {
+      return await(callAnyNode(new GetRouting(), connectTimeout));
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE
+          || connectTimeout.compareTo(timeout) >= 0
+          || router.getReadyConnections().isEmpty()) {
+        throw e;
+      }
+      return await(callAnyNode(new GetRouting(), extendTimeout(REFRESH_TIMEOUT)));
+    }
+  }
+
   private CompletableFuture<?> fetchRouting() {
-    return callAnyNode(new GetRouting(), REFRESH_TIMEOUT).thenAccept(router::updateRouting);
+    return callAnyNode(new GetRouting(), extendTimeout(REFRESH_TIMEOUT))
+        .thenAccept(router::updateRouting);
   }
 }

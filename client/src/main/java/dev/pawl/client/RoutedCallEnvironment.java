@@ -43,6 +43,11 @@ record RoutedCallEnvironment(
     return ThreadLocalRandom.current();
   }
 
+  @Override
+  public boolean isTransferSlow() {
+    return router.getLinkQuality().isTransferSlow();
+  }
+
   private @Nullable Failure send(
       Router.Route route, int frameType, WireWriter body, AnswerHandler handler) {
     Connection connection = route.connection();

@@ -55,6 +55,10 @@ final class Router {
     loop = IoLoop.start();
   }
 
+  LinkQuality getLinkQuality() {
+    return loop.getLinkQuality();
+  }
+
   Routing getRouting() {
     return requireNonNull(table).routing();
   }
@@ -181,7 +185,10 @@ final class Router {
     return endpointsByAddress.computeIfAbsent(
         address,
         key ->
-            new Endpoint(() -> Connection.open(key, createHello(), dialer, loop, this::onWelcome)));
+            new Endpoint(
+                failureCount ->
+                    Connection.open(
+                        key, failureCount, createHello(), dialer, loop, this::onWelcome)));
   }
 
   private Hello createHello() {

@@ -34,7 +34,8 @@ final class StreamFinder {
   StreamDefinition findStream(String tenant, String stream) {
     DescribeStream describe = new DescribeStream(tenant, stream);
     try {
-      return await(client.call(Frames.CATALOG_GROUP, describe, LEADER_TIMEOUT));
+      return await(
+          client.call(Frames.CATALOG_GROUP, describe, client.extendTimeout(LEADER_TIMEOUT)));
     } catch (PawlException e) {
       if (!Retries.isRetriable(e.getCode())) {
         throw e;
@@ -59,7 +60,9 @@ final class StreamFinder {
     int partition = nextPartition;
     while (true) {
       try {
-        await(client.call(partition, new CheckStream(streamId), LEADER_TIMEOUT));
+        await(
+            client.call(
+                partition, new CheckStream(streamId), client.extendTimeout(LEADER_TIMEOUT)));
         return;
       } catch (PawlException e) {
         if (!Retries.isRetriable(e.getCode())

@@ -1,5 +1,6 @@
 package dev.pawl.server;
 
+import dev.pawl.server.config.DnsCache;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.heap.HeapManager;
@@ -18,6 +19,7 @@ public final class NodeMain {
 
   /** Takes the path of the configuration file. */
   public static void main(String[] arguments) {
+    DnsCache.shortenRetention();
     try {
       runNode(NodeConfig.read(Path.of(arguments[0])));
     } catch (IOException | IllegalArgumentException e) {

@@ -13,7 +13,9 @@ import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
+import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.Resources;
 import dev.pawl.server.core.Authentication;
@@ -64,10 +66,12 @@ final class NodeServer implements AutoCloseable {
 
   private final NodeConfig config;
   private final Clock clock;
-  private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory());
+  private final OpenFiles openFiles = OpenFiles.readLimit();
+  private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory(), openFiles);
   private final List<LoopGroup> loopGroups;
   private final List<EventLoop> loops;
   private final Transport transport;
+  private final @Nullable CertificateValidity certificate;
   private final NodeStorage storage;
   private final Node node;
 
@@ -75,6 +79,7 @@ final class NodeServer implements AutoCloseable {
   NodeServer(NodeConfig config, Clock clock, Consumer<Throwable> onFatalError) throws IOException {
     this.config = config;
     this.clock = clock;
+    certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
         List.of(
@@ -132,9 +137,20 @@ final class NodeServer implements AutoCloseable {
               });
     }
     loopGroups.forEach(LoopGroup::start);
+    if (certificate != null) {
+      certificate.startLogging();
+    }
+    if (openFiles.limit() < OpenFiles.RECOMMENDED_LIMIT) {
+      LOG.warn(
+          "The limit of {} open files allows {} clients and {} HTTP requests; raise 'ulimit -n' to {}",
+          openFiles.limit(),
+          pools.connections().getCapacity(),
+          pools.httpRequests().getCapacity(),
+          OpenFiles.RECOMMENDED_LIMIT);
+    }
     Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
-      new HttpServer(config, node, loops, storage, pools)
+      new HttpServer(config, node, loops, storage, pools, certificate)
           .listen(transport.getSockets(), httpAddress);
     }
     LOG.info(

@@ -74,7 +74,9 @@ final class Certificates {
             .getPrivateKey(readPem(authority.privateKey(), PrivateKeyInfo.class));
     boolean isIpAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     GeneralName name =
-        new GeneralName(isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+        new GeneralName(
+            isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName,
+            host.replaceFirst("\\.$", ""));
     try {
       KeyPair keys = generateKeyPair();
       X509v3CertificateBuilder builder =

@@ -3,7 +3,6 @@ package dev.pawl.server.config;
 import dev.pawl.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,9 @@ public record Credentials(List<Address> addresses, String token, @Nullable Path 
     return credentials;
   }
 
-  /** Parses addresses that are separated by commas. */
+  /** Parses addresses that are separated by commas or whitespace. */
   public static List<Address> parseAddresses(String text) {
-    return Arrays.stream(text.split(",", -1)).map(String::strip).map(Address::parse).toList();
+    return Address.splitList(text).stream().map(Address::parse).toList();
   }
 
   public Credentials withAddresses(List<Address> otherAddresses) {

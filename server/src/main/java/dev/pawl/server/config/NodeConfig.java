@@ -106,7 +106,7 @@ public record NodeConfig(
 
   private static Map<Integer, Address> parsePeers(String text) {
     Map<Integer, Address> peers = new TreeMap<>();
-    for (String peer : text.split("\\s*,\\s*", -1)) {
+    for (String peer : Address.splitList(text)) {
       String[] parts = peer.split("@", 2);
       if (parts.length != 2) {
         throw new IllegalArgumentException("'" + peer + "' is not id@host:port");

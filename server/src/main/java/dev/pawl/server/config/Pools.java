@@ -41,17 +41,26 @@ public record Pools(
   /** Two of the largest request fit, so that one tenant cannot hold a whole pool. */
   private static final long MIN_BYTES = 3L * Limits.MAX_CLIENT_FRAME_BYTES;
 
-  public static Pools divideHeap(long heapBytes) {
-    long streamCount = Math.clamp(heapBytes / 8 / HTTP_STREAM_BYTES, 1, MAX_HTTP_STREAMS);
+  public static Pools divideHeap(long heapBytes, OpenFiles files) {
+    long maxRequestCount = files.getMaxHttpRequestCount();
+    long streamCount =
+        Math.clamp(
+            heapBytes / 8 / HTTP_STREAM_BYTES,
+            1,
+            Math.min(MAX_HTTP_STREAMS, maxRequestCount * 2 / 3));
     return new Pools(
-        new Pool("connections", Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024)),
+        new Pool(
+            "connections",
+            Math.min(Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024), files.getMaxClientCount())),
         new Pool("frame_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("call_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("catalog_calls", MAX_CATALOG_CALLS),
         new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
         new Pool("module_bytes", Math.max(heapBytes / 4 - 128 * Resources.MIB, heapBytes / 8)),
         // A tenant with its share of streams has requests left for sends and commits.
-        new Pool("http_requests", Math.max(streamCount * 3 / 2, MIN_HTTP_REQUESTS)),
+        new Pool(
+            "http_requests",
+            Math.min(Math.max(streamCount * 3 / 2, MIN_HTTP_REQUESTS), maxRequestCount)),
         new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
         new Pool("http_streams", streamCount),
         new Pool("http_output_bytes", Math.max(heapBytes / 8, MIN_BYTES)));

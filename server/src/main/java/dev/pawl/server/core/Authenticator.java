@@ -48,8 +48,12 @@ final class Authenticator {
     return result;
   }
 
+  /**
+   * Leaves expiry to the gateway's clock. Were this node's ahead, it would refuse frames that also
+   * carry other tenants' messages, for as long as the clocks differ.
+   */
   @Nullable Authentication findToken(String tokenId) {
-    TokenRow row = catalogCopy.isTrusted() ? findUnexpired(tokenId) : null;
+    TokenRow row = catalogCopy.isTrusted() ? catalogCopy.getCatalog().findToken(tokenId) : null;
     return row == null ? null : toAuthentication(row);
   }
 

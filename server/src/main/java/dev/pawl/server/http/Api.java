@@ -230,6 +230,14 @@ final class Api {
                 .allowRepeat(),
             Route.of("DELETE", DEAD_LETTER, bindAdmin(DiagnosticEndpoints::discardDeadLetter))
                 .allowRepeat(),
+            Route.of(
+                "POST",
+                STREAM + "/dead-letters/resubmit-all",
+                bindAdmin(DiagnosticEndpoints::resubmitAllDeadLetters)),
+            Route.of(
+                "POST",
+                STREAM + "/dead-letters/discard-all",
+                bindAdmin(DiagnosticEndpoints::discardAllDeadLetters)),
             Route.of("GET", "/v1/nodes", bindClient(NodeEndpoints::listNodes)),
             Route.of("PUT", NODE, bindClient(NodeEndpoints::addNode))
                 .withInputs(BODY)
@@ -379,6 +387,10 @@ final class Api {
     }
     if (node.findDefinitions() == null) {
       throw new PawlException(ErrorCode.NOT_INITIALIZED, "the node has no catalog yet");
+    }
+    String certificateProblem = metrics.findCertificateProblem();
+    if (certificateProblem != null) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, certificateProblem);
     }
     if (metrics.isVolumeFull()) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "the node's volume is full");

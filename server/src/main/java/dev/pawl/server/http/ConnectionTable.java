@@ -33,7 +33,8 @@ final class ConnectionTable {
   }
 
   synchronized void add(HttpConnection connection) {
-    if (ownerIds.size() == requests.getCapacity() + SPARE_CONNECTIONS) {
+    if (ownerIds.size()
+        == requests.getCapacity() + Math.min(SPARE_CONNECTIONS, requests.getCapacity() / 3)) {
       HttpConnection evicted =
           Collections.max(idleByOwnerId.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();

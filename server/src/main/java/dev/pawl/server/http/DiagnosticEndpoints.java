@@ -2,15 +2,20 @@ package dev.pawl.server.http;
 
 import dev.pawl.client.Admin;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.Principal;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Reads a stream's guest logs, and reads and removes its dead letters. */
 final class DiagnosticEndpoints {
   private static final int MAX_LOG_LINES = 1_000;
+  private static final long LISTED_ID_BYTES = 64;
 
   private DiagnosticEndpoints() {}
 
@@ -40,6 +45,48 @@ final class DiagnosticEndpoints {
         exchange.getPathParameter("stream"),
         exchange.getPathParameter("id"));
     return Responses.createEmpty();
+  }
+
+  static FullHttpResponse resubmitAllDeadLetters(Exchange exchange, Admin admin)
+      throws IOException {
+    return removeAllDeadLetters(exchange, admin, /* isDiscarded= */ false);
+  }
+
+  static FullHttpResponse discardAllDeadLetters(Exchange exchange, Admin admin) throws IOException {
+    return removeAllDeadLetters(exchange, admin, /* isDiscarded= */ true);
+  }
+
+  /** Lists all ids before any is used, because a resubmission may add a dead letter. */
+  private static FullHttpResponse removeAllDeadLetters(
+      Exchange exchange, Admin admin, boolean isDiscarded) throws IOException {
+    Principal principal = exchange.getPrincipal();
+    principal.require(Principal.Role.ADMIN, principal.tenantId());
+    String tenant = exchange.getPathParameter("tenant");
+    String stream = exchange.getPathParameter("stream");
+    List<String> ids = new ArrayList<>();
+    admin.forEachDeadLetter(
+        tenant,
+        stream,
+        letter -> {
+          ids.add(letter.getId());
+          exchange.reserveMemory(ids.size() * LISTED_ID_BYTES);
+        });
+    Map<String, Integer> countsByCode = new TreeMap<>();
+    admin.removeDeadLetters(
+        tenant,
+        stream,
+        ids,
+        isDiscarded,
+        (_, failure) -> {
+          if (failure != null) {
+            countsByCode.merge(failure.code().name(), 1, Integer::sum);
+          }
+        });
+    Row failures = new Row();
+    countsByCode.forEach(failures::add);
+    int failedCount = countsByCode.values().stream().mapToInt(Integer::intValue).sum();
+    return Responses.createJson(
+        new Row().add("removed_count", ids.size() - failedCount).add("failed_counts", failures));
   }
 
   static FullHttpResponse readLogs(Exchange exchange, Admin admin) throws IOException {

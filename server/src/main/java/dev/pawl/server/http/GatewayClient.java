@@ -59,7 +59,17 @@ final class GatewayClient {
   }
 
   private Connected connect() {
-    PawlClient client = PawlClient.connect(options);
+    PawlClient client;
+    try {
+      client = PawlClient.connect(options);
+    } catch (PawlException e) {
+      // The caller's token is not what was refused.
+      throw e.getCode() == ErrorCode.UNAUTHENTICATED
+          ? new PawlException(
+              ErrorCode.UNAVAILABLE,
+              "this node cannot connect to its own address: " + e.getMessage())
+          : e;
+    }
     if (client.getClusterId() != clusterId.getAsLong()) {
       client.close();
       throw new PawlException(

@@ -3,6 +3,7 @@ package dev.pawl.server.http;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP port. Each connection is served by a virtual thread, so handlers may block and the
@@ -36,7 +38,8 @@ public final class HttpServer {
       Node node,
       List<? extends Executor> loops,
       NodeStorage storage,
-      Pools pools) {
+      Pools pools,
+      @Nullable CertificateValidity certificate) {
     connections = new ConnectionTable(pools.httpRequests());
     bodyBytes = pools.httpBodies();
     ReplicaSampler sampler = new ReplicaSampler(node, loops);
@@ -45,7 +48,7 @@ public final class HttpServer {
             node,
             new GatewayClient(config, node::getClusterId, bodyBytes),
             sampler,
-            new Metrics(node, loops.size(), sampler, storage, pools),
+            new Metrics(node, loops.size(), sampler, storage, pools, certificate),
             pools);
   }
 

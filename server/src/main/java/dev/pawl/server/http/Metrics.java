@@ -10,10 +10,12 @@ import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Pool;
 import dev.pawl.replication.ReplicaEvent;
 import dev.pawl.replication.ReplicaStatus;
+import dev.pawl.server.config.CertificateValidity;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Node;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.StorageMetrics;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a node's metrics in Prometheus's text format. Thread-safe. */
 final class Metrics {
@@ -40,9 +43,17 @@ final class Metrics {
   private final ReplicaSampler sampler;
   private final NodeStorage storage;
   private final Pools pools;
+  private final @Nullable CertificateValidity certificate;
   private final ReplicaEventLog eventLog;
 
-  Metrics(Node node, int loopCount, ReplicaSampler sampler, NodeStorage storage, Pools pools) {
+  Metrics(
+      Node node,
+      int loopCount,
+      ReplicaSampler sampler,
+      NodeStorage storage,
+      Pools pools,
+      @Nullable CertificateValidity certificate) {
+    this.certificate = certificate;
     engines =
         IntStream.range(0, loopCount)
             .boxed()
@@ -53,6 +64,10 @@ final class Metrics {
     this.storage = storage;
     this.pools = pools;
     eventLog = node.getEventLog();
+  }
+
+  @Nullable String findCertificateProblem() {
+    return certificate == null ? null : certificate.findProblem(Instant.now());
   }
 
   String formatSample() {
@@ -85,6 +100,13 @@ final class Metrics {
     writeReplicas(text, sampler.getStatuses());
     writeReplicaEvents(text);
     writeStorage(text, storage.getMetrics());
+    if (certificate != null) {
+      writeMetric(
+          text,
+          "tls_certificate_expiry_timestamp_seconds",
+          "When tls-certificate expires",
+          certificate.end().getEpochSecond());
+    }
     writePools(text, "pool_capacity", "Size of a pool that tenants share", Pool::getCapacity);
     writePools(text, "pool_used", "What tenants hold of that pool", Pool::getUsedAmount);
     return text.toString();

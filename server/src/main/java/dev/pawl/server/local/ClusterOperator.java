@@ -27,7 +27,7 @@ import java.util.stream.Gatherers;
 /** Forms, extends and observes a cluster of running nodes, wherever they run. */
 public final class ClusterOperator {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(6);
   private static final int PROBE_CONCURRENCY = 32;
 
   private final Credentials credentials;

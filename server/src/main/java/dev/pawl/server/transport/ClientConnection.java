@@ -73,6 +73,8 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private boolean isPaused;
   private boolean isRetryScheduled;
   private int retryCount;
+  private long arrivingFrameNumber;
+  private long nextHeartbeatNanos;
   private long partialFrameBytes;
   private long admittedFrameCount;
   private boolean isFrameCheckScheduled;
@@ -255,6 +257,23 @@ final class ClientConnection implements ClientSession, Connection.Listener {
   private void releasePartialFrame() {
     pools.frames().release(tenantId, partialFrameBytes);
     partialFrameBytes = 0;
+  }
+
+  /** On a slow link, the client's ping waits behind the frame that is arriving. */
+  @Override
+  public void onBytesRead() {
+    if (partialFrameBytes == 0 || !isOpen) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    boolean isSameFrame = arrivingFrameNumber == admittedFrameCount;
+    if (!isSameFrame || nowNanos - nextHeartbeatNanos >= 0) {
+      arrivingFrameNumber = admittedFrameCount;
+      nextHeartbeatNanos = nowNanos + MILLISECONDS.toNanos(HEARTBEAT_INTERVAL_MILLIS);
+      if (isSameFrame) {
+        sendPingReply(PING_REQUEST_ID);
+      }
+    }
   }
 
   @Override

@@ -26,6 +26,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   interface Listener {
     void onFrame(byte[] frame);
 
+    /** Runs after each read from the socket, whether or not it has completed a frame. */
+    default void onBytesRead() {}
+
     default void onWritabilityChanged() {}
 
     /** Runs last; {@code failure} is null if the other side has closed the connection. */
@@ -91,6 +94,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
     unreadInput.add(input.retain());
     readFrames();
+    getListener().onBytesRead();
   }
 
   /** Reads until a frame is not admitted. The listener must then stop the channel's reads. */

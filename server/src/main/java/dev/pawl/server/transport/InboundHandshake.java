@@ -37,6 +37,7 @@ final class InboundHandshake implements Connection.Listener {
 
   @Override
   public void onClosed(@Nullable String failure) {
+    transport.removeHandshake(connection);
     if (failure != null) {
       transport.logRefusal(remoteAddress, failure);
     }

@@ -2,7 +2,9 @@ package dev.pawl.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.NodeTrustManager;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.TlsFiles;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -29,6 +31,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -73,11 +76,11 @@ public final class Sockets implements AutoCloseable {
                 .build();
         clientTls =
             SslContextBuilder.forClient()
-                .trustManager(tls.caCertificate().toFile())
+                .trustManager(NodeTrustManager.read(tls.caCertificate()))
                 .endpointIdentificationAlgorithm("HTTPS")
                 .protocols(TLS_PROTOCOL)
                 .build();
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | GeneralSecurityException e) {
         throw new IOException("cannot load the TLS files: " + e.getMessage(), e);
       }
     }
@@ -106,6 +109,7 @@ public final class Sockets implements AutoCloseable {
             .group(ioThreads)
             .channel(hasEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new AcceptLimit(OpenFiles.readLimit().getMaxSocketsPerPort()))
             .childHandler(
                 createInitializer(
                     INBOUND_USER_TIMEOUT_MILLIS,

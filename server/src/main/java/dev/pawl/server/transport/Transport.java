@@ -3,15 +3,18 @@ package dev.pawl.server.transport;
 import dev.pawl.protocol.Limits;
 import dev.pawl.replication.PeerTransport;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.core.Authentication;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -37,6 +40,11 @@ public final class Transport implements AutoCloseable {
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, InboundPeer> inboundPeers = new ConcurrentHashMap<>();
   private final Set<ClientConnection> clients = ConcurrentHashMap.newKeySet();
+  private final long maxHandshakeCount = OpenFiles.readLimit().getMaxClientCount();
+
+  /** Accepted connections that have not authenticated, oldest first. Guarded by itself. */
+  private final SequencedSet<Connection> handshakes = new LinkedHashSet<>();
+
   private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
   private volatile @Nullable FrameHandler handler;
   private volatile boolean isClosed;
@@ -63,6 +71,7 @@ public final class Transport implements AutoCloseable {
         channel -> {
           Connection connection = addConnection(channel);
           connection.setListener(new InboundHandshake(this, connection));
+          addHandshake(connection);
         });
   }
 
@@ -147,7 +156,24 @@ public final class Transport implements AutoCloseable {
                 });
   }
 
+  /** Closes the oldest handshake at the limit, so that silent sockets keep nobody out. */
+  private void addHandshake(Connection connection) {
+    synchronized (handshakes) {
+      handshakes.add(connection);
+      if (handshakes.size() > maxHandshakeCount) {
+        var _ = handshakes.removeFirst().getChannel().close();
+      }
+    }
+  }
+
+  void removeHandshake(Connection connection) {
+    synchronized (handshakes) {
+      handshakes.remove(connection);
+    }
+  }
+
   void acceptClient(Authentication authentication, Connection connection) {
+    removeHandshake(connection);
     ClientConnection client = new ClientConnection(this, connection, authentication);
     connection.getReader().expectClientFrames(Limits.MAX_CLIENT_FRAME_BYTES, client::tryAdmitFrame);
     connection.completeHandshake(client);
@@ -177,6 +203,7 @@ public final class Transport implements AutoCloseable {
   }
 
   void acceptPeer(PeerGreeting greeting, Connection connection) {
+    removeHandshake(connection);
     // A node with an empty disk has no catalog yet, and learns the sender's address here.
     getOrAddPeer(greeting.nodeId(), greeting.address());
     InboundPeer peer = new InboundPeer(this, connection, greeting.nodeId(), greeting.address());

@@ -173,6 +173,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: importInstances
+      x-commands: [instance import]
       summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key and state_base64.
       requestBody:
         required: true
@@ -197,6 +198,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     put:
       operationId: putInstance
+      x-commands: [instance put]
       summary: Replaces an instance's state with the body, or creates the instance.
       parameters:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put or converted after this generation." }
@@ -531,6 +533,26 @@ paths:
       summary: Runs a dead letter's callback again. If it traps, the code is CALLBACK_TRAPPED, and it gets a new id.
       responses:
         "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/dead-letters/resubmit-all:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: resubmitAllDeadLetters
+      summary: Resubmits all dead letters that the stream has now, and goes on after failures.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/dead-letters/discard-all:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: discardAllDeadLetters
+      summary: Deletes all dead letters that the stream has now, and goes on after failures.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/usage:
     parameters:
@@ -929,6 +951,12 @@ components:
         tenants: { type: array, maxItems: 10, items: { $ref: "#/components/schemas/TenantRates" }, description: "The busiest first." }
         ack_p50_millis: { type: [number, "null"], description: "Null without acknowledgements, and for the token of a tenant." }
         ack_p99_millis: { type: [number, "null"], description: "Null without acknowledgements, and for the token of a tenant." }
+    RemovalCounts:
+      type: object
+      required: [removed_count, failed_counts]
+      properties:
+        removed_count: { type: integer, format: int64 }
+        failed_counts: { type: object, additionalProperties: { type: integer }, description: "By error code, such as CALLBACK_TRAPPED. It is empty if all were removed." }
     VersionList:
       type: object
       required: [versions]

@@ -135,6 +135,10 @@ class AdministrationApiTest extends HttpTestBase {
     assertThat(caller.getJson("/dead-letters").findValuesAsText("id"))
         .hasSize(1)
         .doesNotContainAnyElementsOf(ids);
+    assertThat(caller.callSuccessfully("POST", "/dead-letters/resubmit-all", ""))
+        .contains("\"removed_count\":0,\"failed_counts\":{\"CALLBACK_TRAPPED\":1}");
+    assertThat(caller.callSuccessfully("POST", "/dead-letters/discard-all", ""))
+        .contains("\"removed_count\":1,\"failed_counts\":{}");
   }
 
   @Test
