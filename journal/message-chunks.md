@@ -51,5 +51,6 @@ A message that changes the same bytes as its key's previous one in the entry, an
 On `zipf` that saves 42% of the checkpoint bytes and about 40% of a follower's time; on `fleet`, 5% of the bytes.
 
 It was first reverted, because the simulator's guests drew a random value and emitted in every callback, so that no seed merged anything. It returned with `MergeProbe`, whose guest does neither.
+With a planted bug that merges only the first module's delta, 15 of 24 seeds fail.
 On a cluster at 1 million `zipf` messages/s, in seconds without a flush, the disk wrote 301 MB/s with it and 398 without. The merger takes about a tenth of the leader's time, so the CPU saved on followers is mostly
 spent there: 7.0 µs a message against 6.7 in that one pair of runs.

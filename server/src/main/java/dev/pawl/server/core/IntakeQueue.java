@@ -17,8 +17,8 @@ import java.util.function.IntPredicate;
 
 /**
  * The client frames that wait for a loop's next {@link IntakeTick}. While each tick finds frames,
- * an arrival wakes no thread. Each frame's session bounds the bytes here. Any thread calls {@link
- * #addFrame}, and the loop calls the rest.
+ * an arrival wakes no thread. A client's connection bounds its bytes here, and so does a forwarding
+ * node's budget. Any thread calls {@link #addFrame}, and the loop calls the rest.
  *
  * <p>The frames of a congested partition stay here, so their connections stop reading, and an
  * overload waits in the clients. See journal/overload.md.
