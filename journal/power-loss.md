@@ -18,6 +18,8 @@ Every partition waits for a current catalog, and the catalog waited for each of 
 That alone was not enough: the check against [obsolete memberships](obsolete-memberships.md) still waited for the missing node. It now omits one node, if at least five voters have answered, after 2 s.
 An obsolete cluster can therefore form from all but one node of an earlier one. The cluster epoch limits what that costs.
 
+A review found that zones of 3, 2 and 1 nodes had five voters that survived any zone, and now had six that did not. The sixth voter is therefore left out if it would be the third in its zone.
+
 ## Old disks
 
 The design was for peers to store each node's WAL id, incarnation and durable position. We built one number instead, because that triple has two flaws. A restored disk that runs for a while, or restarts a few times,
@@ -42,6 +44,7 @@ The epoch is the version at which the catalog's voters last settled. The catalog
 | **It refuses clients until its catalog reaches that epoch, and tells its peers** | Chosen. It needs no verdict: a current node is behind for milliseconds |
 
 Any tenant could then stop a cluster by claiming a high epoch, so nodes sign it. An obsolete cluster whose `cluster-secret` has since been rotated cannot check the signature, and is not fenced. A client learns an epoch only when it opens a connection.
+A current node that hears of an epoch, and can then fetch the catalog from no peer, refuses clients but keeps its leaderships. That needs a change of voters, and then an outage of every node that knows of it, within the delay of a fetch.
 
 ## On six machines
 

@@ -40,6 +40,12 @@ public final class VoterPlanner {
       remaining.remove(next);
       voters.add(next);
     }
+    // Five voters survive the loss of a zone that has two, and six not of one that has three.
+    if (voterCount == MAX_VOTER_COUNT
+        && voters.stream().filter(voters.getLast()::sharesZoneWith).count()
+            == MAX_VOTER_COUNT / 2) {
+      voters.removeLast();
+    }
     return voters.stream().map(Candidate::id).toList();
   }
 }

@@ -194,6 +194,20 @@ class PlacementTest {
         .containsExactly(1, 11, 21, 31, 41, 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"aabbcc, 6", "aaabbc, 5", "aaaaabbc, 5", "aaabbb, 5", "aaaabc, 6", "aaaaaa, 6"})
+  void catalogHasNoSixthVoterThatWouldMakeTheLossOfItsZoneFatal(String zones, int expectedCount) {
+    List<Candidate> nodes =
+        IntStream.range(0, zones.length())
+            .mapToObj(
+                index ->
+                    new Candidate(
+                        index + 1, zones.substring(index, index + 1), Availability.AVAILABLE))
+            .toList();
+
+    assertThat(VoterPlanner.planVoters(nodes, List.of())).hasSize(expectedCount);
+  }
+
   /** With one zone, the nodes have none. */
   private static List<Candidate> createNodes(int nodeCount, int zoneCount) {
     return IntStream.rangeClosed(1, nodeCount)
