@@ -53,13 +53,14 @@
     }
   }
 
-  // JSON would silently turn these into {}.
-  for (const type of [Map, Set]) {
+  // JSON would silently turn these into plain objects, most of them empty.
+  const TypedArray = Object.getPrototypeOf(Uint8Array);
+  for (const type of [ArrayBuffer, DataView, Error, Map, Promise, RegExp, Set, TypedArray, WeakMap, WeakSet]) {
     Object.defineProperty(type.prototype, "toJSON", {
       configurable: true,
       writable: true,
       value() {
-        return isEncoding ? throwError(`a ${type.name} has no JSON form; use an object or an array`) : this;
+        return isEncoding ? throwError(`${type.name} has no JSON form; use an object, array or string`) : this;
       },
     });
   }

@@ -29,6 +29,9 @@ final class ModuleRunReport {
   private long totalFuel;
   private long maxFuel;
 
+  /** That of the callback which used {@link #maxFuel}. */
+  private long fuelLimit = GuestExecutor.DEFAULT_FUEL_LIMIT;
+
   ModuleRunReport(Printer printer) {
     this.printer = printer;
   }
@@ -41,7 +44,10 @@ final class ModuleRunReport {
   void addResult(Cause cause, DetachedInstance.Result result) {
     callbackCount++;
     totalFuel += result.fuelUsed();
-    maxFuel = Math.max(maxFuel, result.fuelUsed());
+    if (result.fuelUsed() >= maxFuel) {
+      maxFuel = result.fuelUsed();
+      fuelLimit = result.fuelLimit();
+    }
     for (byte[] payload : result.outputs()) {
       outputCount++;
       printEvent("output", cause, TerminalText.formatBytes(payload), "payload", payload);
@@ -86,13 +92,7 @@ final class ModuleRunReport {
   void printSummary() {
     printer.printOutcome(
         "callbacks: %d, outputs: %d, traps: %d, fuel: %d (at most %d per callback, limit %d)"
-            .formatted(
-                callbackCount,
-                outputCount,
-                trapCount,
-                totalFuel,
-                maxFuel,
-                GuestExecutor.DEFAULT_FUEL_LIMIT),
+            .formatted(callbackCount, outputCount, trapCount, totalFuel, maxFuel, fuelLimit),
         new Row()
             .add("type", "summary")
             .add("callback_count", callbackCount)

@@ -55,6 +55,27 @@ class ModuleRunTest {
   @TempDir Path directory;
 
   @Test
+  void scriptHasFuelForAFullJsonState(@TempDir Path scriptDirectory) throws IOException {
+    Path script =
+        Files.writeString(
+            scriptDirectory.resolve("rule.js"),
+            """
+        export function onMessage(message, { state }) {
+          state.points ??= Array.from({ length: 1900 }, (_, index) => ({ time: 1767225600 + index, lat: 52.1234 }));
+          state.points[0].time++;
+        }
+        """);
+    Path input =
+        Files.writeString(
+            scriptDirectory.resolve("input.jsonl"), "{\"key\": \"k\", \"payload\": 1}\n".repeat(2));
+
+    CommandResult result =
+        CommandResult.execute("module", "run", script.toString(), "--input", input.toString());
+
+    assertThat(result.out()).contains("[{\"time\":1767225602,", "traps: 0", "limit 100000000");
+  }
+
+  @Test
   void showsForwardedMessagesWithoutDeliveringThem() throws IOException {
     String relay =
         """

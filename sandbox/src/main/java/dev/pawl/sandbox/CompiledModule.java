@@ -33,6 +33,7 @@ record CompiledModule(
     byte[][] dataSegments,
     byte[] config,
     @Nullable FunctionNames functionNames,
+    FuelRule fuelRule,
     boolean isCodeShared,
     CodePrefetcher.Profile profile)
     implements GuestModule {
@@ -42,6 +43,11 @@ record CompiledModule(
   @Override
   public boolean hasCallback(Callback callback) {
     return getEntry(callback) != ABSENT;
+  }
+
+  @Override
+  public long getFuelLimit(int dataBytes) {
+    return fuelRule.getLimit(dataBytes);
   }
 
   @Override
@@ -96,6 +102,7 @@ record CompiledModule(
         dataSegments,
         scriptConfig,
         null,
+        FuelRule.SCRIPT,
         true,
         profile);
   }
@@ -115,6 +122,7 @@ record CompiledModule(
         dataSegments,
         config,
         functionNames,
+        fuelRule,
         isCodeShared,
         profile);
   }

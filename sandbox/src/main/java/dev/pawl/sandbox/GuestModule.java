@@ -5,6 +5,11 @@ public interface GuestModule {
   /** Returns whether the module exports {@code callback}. */
   boolean hasCallback(Callback callback);
 
+  /** Returns the fuel of a callback whose state and payload have {@code dataBytes} together. */
+  default long getFuelLimit(int dataBytes) {
+    return GuestExecutor.DEFAULT_FUEL_LIMIT;
+  }
+
   /** Returns the size of the initial memory without its runs of zeros, which a node keeps. */
   default int getImageBytes() {
     return 0;

@@ -50,6 +50,7 @@ final class ModuleCompiler {
         segments,
         config,
         isFirstLevel ? null : new FunctionNames(module.nameSection, module.functionTypeIds.size()),
+        isFirstLevel ? FuelRule.FIXED : FuelRule.BY_SIZE,
         /* isCodeShared= */ false,
         new CodePrefetcher.Profile());
   }

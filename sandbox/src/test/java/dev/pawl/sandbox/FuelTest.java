@@ -22,6 +22,20 @@ class FuelTest {
   private static final String UNUSED_FUNCTION = "(func " + "(call $recurse)".repeat(1_000) + ")";
 
   @ParameterizedTest
+  @CsvSource({
+    "START_FUNCTION, 65536, 2000000",
+    "INITIALIZER, 2000, 2000000",
+    "INITIALIZER, 65536, 65536000",
+    "INITIALIZER, 1114112, 100000000"
+  })
+  void limitGrowsWithTheDataExceptInTheFirstRelease(
+      ExecutionLevel level, int dataBytes, long expectedLimit) throws Exception {
+    GuestModule module = new WasmRuntime().load(Guests.compile(1, "", ""), level, new byte[0]);
+
+    assertThat(module.getFuelLimit(dataBytes)).isEqualTo(expectedLimit);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

@@ -90,7 +90,10 @@ class ScriptTest {
           throw { code: 3 }                         | {"code":3}
           message.json()                            | SyntaxError
           context.emit()                            | a value of type undefined has no JSON form
-          context.state.seen = new Set([1])         | a Set has no JSON form
+          context.state.seen = new Set([1])         | Set has no JSON form
+          context.state.last = message.bytes()      | TypedArray has no JSON form
+          context.emit(message.bytes().buffer)      | ArrayBuffer has no JSON form
+          context.emit([Promise.resolve(1)])        | Promise has no JSON form
           context.state.self = context.state        | circular reference
           context.state = 1                         | state must be an object
           context.stat = {}                         | not extensible
@@ -148,7 +151,7 @@ class ScriptTest {
       assertThat(
               HexFormat.of()
                   .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())))
-          .isEqualTo("413db6ea11c74ced6363be40207ac540de66da3c4fcd7c9794c3b37e2b8f3d34");
+          .isEqualTo("b8e7b6b45531bc9f25652e248c5704e5480cfed42b636e2d8770f73a8939bbd2");
     }
   }
 }

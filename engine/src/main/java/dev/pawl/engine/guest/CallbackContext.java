@@ -53,6 +53,7 @@ public final class CallbackContext implements GuestHost {
   private int typedEffectCount;
   private int outputBytes;
   private @Nullable Trap startTrap;
+  private long fuelLimit;
   private long fuelUsed;
   private long sliceFuelUsed;
   private int effectBytes;
@@ -89,6 +90,7 @@ public final class CallbackContext implements GuestHost {
     randomCount = 0;
     fuelUsed = sliceFuelUsed = 0;
     discardEffects();
+    fuelLimit = module.getFuelLimit(oldState.getLength() + getInputSize());
     startTrap = findStartTrap(module);
     return startTrap != null
         || endSlice(
@@ -96,7 +98,7 @@ public final class CallbackContext implements GuestHost {
                 module,
                 invocation.getCallback(),
                 invocation.getArgument(),
-                GuestExecutor.DEFAULT_FUEL_LIMIT,
+                fuelLimit,
                 SLICE_FUEL,
                 this));
   }
@@ -180,6 +182,10 @@ public final class CallbackContext implements GuestHost {
     timers.read(0, timersCopy, 0, timers.getSize());
     return Timers.getEarliestMillis(timersCopy, 0, timers.getSize())
         < Timers.getEarliestMillis(oldTimers.getArray(), oldTimers.getOffset());
+  }
+
+  public long getFuelLimit() {
+    return fuelLimit;
   }
 
   public long getFuelUsed() {

@@ -28,6 +28,7 @@ public final class DetachedInstance {
       List<Send> sends,
       @Nullable String trap,
       long fuelUsed,
+      long fuelLimit,
       byte[] effects) {}
 
   /** A message that a callback forwarded. */
@@ -87,6 +88,7 @@ public final class DetachedInstance {
         sends,
         trap == null ? null : trap.getMessage(),
         context.getFuelUsed(),
+        context.getFuelLimit(),
         effects.toByteArray());
   }
 
