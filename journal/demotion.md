@@ -49,6 +49,20 @@ The wait is for the next heartbeat. A replica that must catch up on much data is
 
 The larger price is a second, permanent failure during the outage. If C is cut off, B dies and C returns, 0.1.0 continued by itself; now the operator must accept B's loss. We judged a restart beside a dead node to be far more common.
 
+## Rolling restarts
+
+On six 4-core VMs with TLS, `pawl bench` ran `fleet` while each node in turn got SIGTERM and was started again at once. One run each; both verified, with no client error. **Both miss the goal of 250 ms.**
+
+| Rate | Longest stall of each 10 s window before the first stop | During the restarts | SIGTERM to exit | Exit to ready |
+|---|---|---|---|---|
+| 400,000/s, a node every 30 s | 164 to 362 ms | 534 to 3,385 ms | 0.8 to 1.3 s | 4 to 27 s |
+| 200,000/s, a node every 24 s | 182 and 184 ms | 130 to 648 ms, and 14.6 s once | 0.7 to 1.0 s | 10 to 38 s |
+
+Steal time was up to 13% in the first run, and up to 38% in the second. In the first, the time was spent in the queue of the slowest node, whose p99 reached 1.4 s. In the second, we sampled each node every second. The restarted node we looked at had no idle
+CPU for over 18 s, and at two of three stops the longest queue was on the node that had restarted last. So the likely cause is that a new JVM replays, catches up and then leads with uncompiled code. We did not try handing over only to nodes that have run for a while.
+
+The 14.6 s were the script's doing: it stopped node 4 while node 3 was still demoted, and groups with two voters let it exit at once. An orchestrator may do the same, so a stopping voter now waits up to 15 s for a running replica's promotion.
+
 ## Planted bugs
 
 Each was run against `DemotionTest` and seeds 0 to 299 of the replication simulator.
