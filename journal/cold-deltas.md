@@ -20,6 +20,24 @@ A checkpoint has the sizes and the generation, so a follower can tell that usage
 
 Cold deltas are charged for the rows that their flush will hold. Pages are now read by key, so Bloom filters skip the runs that lack them.
 
+## Measurement
+
+```
+pawl bench --keys 2000000 --rate 50000 --warm-up 15s --duration 20s --seed 1 \
+  --set instance-memory-mib=200 --set memory-mib=3072 --set log-mib=1024 --set history-mib=256
+```
+
+The commit before this change and the change alternated on a 32-core VM that ran nothing else. Every run verified. In the third round the host was busy.
+
+| | Server µs per message | Acknowledgement p99, ms | Disk bytes per message |
+|---|---|---|---|
+| Before | 235, 168, 200 | 3,289, 23, 38 | 4,890, 2,985, 2,853 |
+| Cold deltas, and pages read by key | 122, 112, 143 | 24, 22, 31 | 2,897, 3,312, 2,845 |
+
+The target of 110 µs is **narrowly missed**. The store's read threads are now 16% of a profile, and most of the rest is the cost per turn of loops and sockets at a low rate.
+Not measured: the two parts by themselves, 10 million keys, 10 minutes, and a bounded page cache; all files fitted in this one.
+
 ## Checks
 
-`ColdDeltasTest` loads instances before, during and after the flush that holds their deltas. It fails if a load ignores the flush in progress.
+`ColdDeltasTest` loads instances before, during and after the flush that holds their deltas. It fails if a load ignores the flush in progress. The simulator passed 600 seeds,
+and failed 8 of 100 when a load did not mark the pages of its deltas dirty.

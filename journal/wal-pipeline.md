@@ -42,5 +42,8 @@ by itself, CPU at 400,000 messages/s, and the slowing of the store.
 |---|---|
 | No fsync of a frame; of a prepared header; at recovery | 108; 104; 83 |
 | No directory sync for a prepared name; for a recycled segment | 104; 1 |
-| No directory sync between deletions of prepared segments | **0: this needs a test** |
+| No directory sync between deletions of prepared segments | 0, so `WalDirectoryTest` was added |
 | Confirmation out of order; any later frame means damage; never damage | 3; 20; 2 |
+
+Later, each of the storage's 21 syncs was removed by itself. Four removals failed no test: the one above, that of the format marker's directory, and the two `force` calls below the
+simulated disk. `NodeDirectoryTest` and `LocalSyncTest`, which watches the JDK's `FileForce` events, now cover them, and each of the 21 fails a test.
