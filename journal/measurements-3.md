@@ -20,7 +20,7 @@ Only the total was measured in alternating runs. These are single runs, so only 
 |---|---|
 | [A jump table in the interpreter](interpreter-switch.md) | `fleet` at 400,000/s: 26.7 to 12.7 µs |
 | [Merged deltas](message-chunks.md#merged-deltas) | 97 of 398 WAL bytes per `zipf` message. No CPU |
-| [Congested partitions keep their frames](overload.md) | Overload no longer fills heaps or refuses messages |
+| [Congested partitions keep their frames](overload.md) | Under overload, the commit stage fell from 1,966 to 229 ms, and resident memory from 10.3 to 7.6 GiB |
 | [The pause of merges, and a smaller log](merge-pause.md) | Not isolated; the log's size decides the rate on some hosts |
 | A tick of 10 to 20 ms instead of 12 | **Not shown:** 11.0 and 13.5 µs against 12.7, on three VMs. Commits at a p99 of 14 to 45 ms kept it near 15 ms, so its threshold was then raised from 30 to 34 ms |
 | 9 partition loops on 10 cores instead of 7 | The busiest loop was 75% busy near 4.5 million/s, against 92% at 4 million/s. Its cost at low rates is not known |
