@@ -1,5 +1,6 @@
 package dev.pawl.engine.log;
 
+import static dev.pawl.engine.log.RecordCursor.EXTENDED_TYPE;
 import static dev.pawl.engine.log.RecordCursor.HAS_POSITION_STEP;
 import static dev.pawl.engine.log.RecordCursor.SAME_CALL;
 import static dev.pawl.engine.log.RecordCursor.SAME_CHECKSUM;
@@ -121,12 +122,9 @@ public final class EntryWriter {
 
   public LogRecord writeKeySequence(
       int tenantId, int streamId, Slice digest, long sequence, boolean isFirst) {
-    int head =
-        RecordType.KEY_SEQUENCE.ordinal()
-            | getStreamFlag(tenantId, streamId)
-            | (isFirst ? RecordCursor.IS_FIRST_SEQUENCE : 0);
-    writeHead(head);
-    writeStream(head, tenantId, streamId);
+    int flags = getStreamFlag(tenantId, streamId) | (isFirst ? RecordCursor.IS_FIRST_SEQUENCE : 0);
+    writeHead(RecordType.KEY_SEQUENCE, flags);
+    writeStream(flags, tenantId, streamId);
     writeEffects(digest.getArray(), digest.getLength());
     records.writeVarint(sequence);
     last.value = sequence;
@@ -174,9 +172,9 @@ public final class EntryWriter {
 
   private LogRecord encodeSubject(int tenantId, int streamId, Slice key, Slice input) {
     subjectCount++;
-    int head = RecordType.SUBJECT.ordinal() | getStreamFlag(tenantId, streamId);
-    writeHead(head);
-    writeStream(head, tenantId, streamId);
+    int flags = getStreamFlag(tenantId, streamId);
+    writeHead(RecordType.SUBJECT, flags);
+    writeStream(flags, tenantId, streamId);
     key.writeTo(records);
     last.keyLength = key.getLength();
     last.keyOffset = records.getSize() - key.getLength();
@@ -186,12 +184,11 @@ public final class EntryWriter {
 
   /** The callback's time may not be later than the entry's. */
   public LogRecord writeCheckpoint(Checkpoint checkpoint) {
-    int head =
-        RecordType.CHECKPOINT.ordinal()
-            | (checkpoint.moduleId == last.moduleId ? SAME_MODULE : 0)
+    int flags =
+        (checkpoint.moduleId == last.moduleId ? SAME_MODULE : 0)
             | (hasSameCall(checkpoint) ? SAME_CALL : 0);
-    writeInstance(head, checkpoint.moduleId, checkpoint.generation);
-    if ((head & SAME_CALL) == 0) {
+    writeInstance(RecordType.CHECKPOINT, flags, checkpoint.moduleId, checkpoint.generation);
+    if ((flags & SAME_CALL) == 0) {
       last.moduleVersion = checkpoint.moduleVersion;
       last.flags = checkpoint.flags;
       last.argument = checkpoint.argument;
@@ -218,7 +215,7 @@ public final class EntryWriter {
   /** Writes a record of a type that has the fields {@code module, generation, version}. */
   public LogRecord writeInstanceRecord(
       RecordType type, int moduleId, long generation, int version) {
-    writeInstance(type.ordinal(), moduleId, generation);
+    writeInstance(type, /* flags= */ 0, moduleId, generation);
     records.writeVarint(version);
     last.moduleVersion = version;
     return last;
@@ -237,8 +234,8 @@ public final class EntryWriter {
   public LogRecord writeStreamRecord(
       RecordType type, int tenantId, int streamId, long id, long value) {
     writePendingMark(); // Such a record may read or drop marks.
-    writeHead(type.ordinal());
-    writeStream(type.ordinal(), tenantId, streamId);
+    writeHead(type, /* flags= */ 0);
+    writeStream(/* flags= */ 0, tenantId, streamId);
     records.writeVarint(id).writeVarint(value);
     last.id = id;
     last.value = value;
@@ -246,7 +243,7 @@ public final class EntryWriter {
   }
 
   public LogRecord writeChangeResult(long nonce, byte[] result) {
-    writeHead(RecordType.DECIDE_CHANGE.ordinal());
+    writeHead(RecordType.DECIDE_CHANGE, /* flags= */ 0);
     records.writeLong(nonce);
     last.id = nonce;
     writeEffects(result, result.length);
@@ -257,17 +254,17 @@ public final class EntryWriter {
     return streamId == last.streamId && tenantId == last.tenantId ? SAME_STREAM : 0;
   }
 
-  private void writeStream(int head, int tenantId, int streamId) {
-    if ((head & SAME_STREAM) == 0) {
+  private void writeStream(int flags, int tenantId, int streamId) {
+    if ((flags & SAME_STREAM) == 0) {
       records.writeVarint(tenantId).writeVarint(streamId);
       last.tenantId = tenantId;
       last.streamId = streamId;
     }
   }
 
-  private void writeInstance(int head, int moduleId, long generation) {
-    writeHead(head);
-    if ((head & SAME_MODULE) == 0) {
+  private void writeInstance(RecordType type, int flags, int moduleId, long generation) {
+    writeHead(type, flags);
+    if ((flags & SAME_MODULE) == 0) {
       records.writeVarint(moduleId);
       last.moduleId = moduleId;
     }
@@ -281,13 +278,18 @@ public final class EntryWriter {
     last.effectsOffset = records.getSize() - length;
   }
 
-  private void writeHead(int head) {
-    last.typeOrdinal = head & RecordCursor.TYPE_MASK;
+  private void writeHead(RecordType type, int flags) {
+    last.typeOrdinal = type.ordinal();
     last.positionStep = positionStep;
-    if (positionStep == 0) {
-      records.writeByte(head);
-    } else {
-      records.writeByte(head | HAS_POSITION_STEP).writeVarint(positionStep);
+    records.writeByte(
+        Math.min(type.ordinal(), EXTENDED_TYPE)
+            | flags
+            | (positionStep == 0 ? 0 : HAS_POSITION_STEP));
+    if (type.ordinal() >= EXTENDED_TYPE) {
+      records.writeByte(type.ordinal());
+    }
+    if (positionStep != 0) {
+      records.writeVarint(positionStep);
       positionStep = 0;
     }
   }

@@ -26,7 +26,10 @@ public final class RecordCursor extends LogRecord {
   /** In the first byte of any record but a mark. */
   static final int HAS_POSITION_STEP = 1 << 7;
 
-  static final int TYPE_MASK = 31;
+  private static final int TYPE_MASK = 31;
+
+  /** In the type bits of a first byte: the next byte has the type's ordinal. */
+  static final int EXTENDED_TYPE = TYPE_MASK;
 
   private final WireReader reader = new WireReader(Bytes.EMPTY);
   private final Slice key = new Slice();
@@ -53,7 +56,7 @@ public final class RecordCursor extends LogRecord {
       return false;
     }
     int head = reader.readByte();
-    typeOrdinal = head & TYPE_MASK;
+    typeOrdinal = (head & TYPE_MASK) == EXTENDED_TYPE ? reader.readByte() : head & TYPE_MASK;
     RecordType type = getType();
     positionStep =
         (head & HAS_POSITION_STEP) == 0 || type == RecordType.MARK ? 0 : reader.readVarint();

@@ -9,6 +9,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EntryFormatTest {
   private static final long TIME_MILLIS = 1_000;
@@ -72,6 +74,22 @@ class EntryFormatTest {
             List.of(1, 3, -5L, 13L, 0),
             List.of(1, 3, -5L, 99L),
             List.of(1, 3, -5L, Long.MAX_VALUE, 0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "MARK", mode = EnumSource.Mode.EXCLUDE)
+  void everyTypeIsReadBackWithItsPositionStep(RecordType type) {
+    writer.open(new EntryHeader(0, TIME_MILLIS, 0, 1));
+    writer.advancePosition().writeStreamRecord(type, 0, 0, 0, 0);
+    // Padding, since other types have longer fields than a stream record.
+    writer.writeStreamRecord(RecordType.SUBJECT, 0, 0, 0, 0);
+    writer.writeChangeResult(0, new byte[100]);
+
+    RecordCursor cursor = new RecordCursor().openEntry(writer.close());
+
+    assertThat(cursor.advance()).isTrue();
+    assertThat(cursor.getType()).isEqualTo(type);
+    assertThat(cursor.getPositionStep()).isEqualTo(1);
   }
 
   private List<Object> writeRandomSubject() {
