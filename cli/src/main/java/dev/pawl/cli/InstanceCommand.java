@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       InstanceCommand.Get.class,
       InstanceCommand.Put.class,
       InstanceCommand.Import.class,
+      InstanceRebuildCommand.class,
       InstanceCommand.Reset.class,
       InstanceCommand.Delete.class,
       InstanceCommand.Evict.class,
@@ -178,8 +179,7 @@ final class InstanceCommand {
       try (var _ =
           Progress.start(
               getErr(),
-              () ->
-                  "%,d of %,d states imported".formatted(states.getImportedCount(), totalCount))) {
+              () -> Progress.formatBar(states.getImportedCount(), totalCount, "states imported"))) {
         InstanceStateReader.readAll(Files.newInputStream(file), states::add);
         states.finish();
       }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Progress implements AutoCloseable {
   private static final int TERMINAL_INTERVAL_MILLIS = 500;
   private static final int LOG_INTERVAL_MILLIS = 5000;
+  private static final int BAR_WIDTH = 20;
   private static final String CLEAR_LINE = "\r\033[K";
 
   private final PrintWriter err;
@@ -42,12 +43,30 @@ public final class Progress implements AutoCloseable {
     return new Progress(err, false, isTerminal() ? null : status);
   }
 
+  /** Returns a status with a bar. {@code totalCount} may be an estimate. */
+  static String formatBar(long doneCount, long totalCount, String label) {
+    long maxCount = Math.max(doneCount, totalCount);
+    int filledWidth = (int) (BAR_WIDTH * doneCount / Math.max(1, maxCount));
+    return "[%s%s] %,d of %,d %s"
+        .formatted(
+            "#".repeat(filledWidth),
+            "-".repeat(BAR_WIDTH - filledWidth),
+            doneCount,
+            maxCount,
+            label);
+  }
+
   @Override
   public void close() {
     timer.close();
     if (rewritesLine) {
       err.append(CLEAR_LINE).flush();
     }
+  }
+
+  /** Prints a line that the next status does not overwrite. */
+  void printLine(String line) {
+    err.append((rewritesLine ? CLEAR_LINE : "") + line + "\n").flush();
   }
 
   private void printStatus(String status) {

@@ -52,6 +52,38 @@ class ModuleConfigTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void rebuildRunsEveryInputWithTheCurrentConfiguration() throws IOException {
+    deployGuest().assertSuccess();
+    sendCsv(0, 74).assertSuccess();
+    setConfig("a").assertSuccess();
+
+    assertThat(run("instance", "rebuild", module, "--all", "--dry-run").out())
+        .contains("bus-36", "would change 37 of 37 instances");
+    JsonNode rebuilt = run("instance", "rebuild", module, "bus-1", "--json").parseRecord();
+    JsonNode summary = run("instance", "rebuild", module, "--all", "--json").parseRecord();
+
+    assertThat(decodeField(rebuilt, "previous_state_base64")).isEqualTo("--");
+    assertThat(decodeField(rebuilt, "state_base64")).isEqualTo("aa");
+    assertThat(summary.get("rebuilt_count").asInt()).isEqualTo(37);
+    assertThat(summary.get("changed_count").asInt()).isEqualTo(36);
+    assertThat(getState("bus-2")).isEqualTo("aa");
+  }
+
+  @Test
+  void rebuildOfAllNamesTheInstancesThatFailed() throws IOException {
+    sendPayloads("good", "a");
+    sendPayloads("bad", "?");
+    deployAppender('?').assertSuccess();
+
+    CommandResult result = run("instance", "rebuild", module, "--all");
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.out()).contains("Rebuilt 1 instances");
+    assertThat(result.err()).contains("bad: CALLBACK_TRAPPED: version 2 traps");
+    assertThat(getState("bad")).isEqualTo("?");
+  }
+
+  @Test
   void refusedConfigurationChangesNothing() throws IOException {
     deployGuest("--config", writeFile("first", "a").toString()).assertSuccess();
 

@@ -41,6 +41,9 @@ import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.SoleBacklog;
@@ -391,6 +394,32 @@ public final class Admin {
   public Replay replayInstance(String tenant, String stream, String module, String key) {
     int streamId = findStreamId(tenant, stream);
     return call(getPartition(streamId, key), new ReplayInstance(streamId, module, key));
+  }
+
+  /**
+   * Runs an instance's inputs since its creation, reset or put through the current version, with no
+   * outputs, and replaces its state and timers with the result. Messages may keep arriving.
+   *
+   * @param isDryRun whether to return the result, and replace nothing
+   */
+  public Rebuilt rebuildInstance(
+      String tenant, String stream, String module, String key, boolean isDryRun) {
+    int streamId = findStreamId(tenant, stream);
+    return listings.rebuildInstance(
+        getPartition(streamId, key), new RebuildInstances(streamId, module, key, isDryRun));
+  }
+
+  /**
+   * Does {@link #rebuildInstance} for every instance of a module, and passes each one's result to
+   * {@code action}. An instance that cannot be rebuilt does not stop the others.
+   */
+  public RebuildSummary rebuildInstances(
+      String tenant,
+      String stream,
+      String module,
+      boolean isDryRun,
+      Consumer<RebuildResult> action) {
+    return listings.rebuildInstances(findStreamId(tenant, stream), module, isDryRun, action);
   }
 
   /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */

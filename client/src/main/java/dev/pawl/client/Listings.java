@@ -1,21 +1,32 @@
 package dev.pawl.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.client.Admin.DeadLetterList;
 import dev.pawl.client.Admin.InstanceList;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildPage;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -60,6 +71,45 @@ final class Listings {
         EvictionPage::nextPageToken,
         page -> count.add(page.evictedCount()));
     return count.sum();
+  }
+
+  Rebuilt rebuildInstance(int partition, RebuildInstances request) {
+    RebuildPage page = new RebuildPage(List.of(), Bytes.EMPTY);
+    while (page.results().isEmpty()) {
+      page = PawlClient.await(client.call(partition, request.withPageToken(page.nextPageToken())));
+    }
+    if (page.results().get(0) instanceof NotRebuilt refusal) {
+      throw refusal.failure().toException();
+    }
+    return (Rebuilt) page.results().get(0);
+  }
+
+  /** One partition's error says that it had no effect, which is not true of the whole rebuild. */
+  RebuildSummary rebuildInstances(
+      int streamId, String module, boolean isDryRun, Consumer<RebuildResult> action) {
+    AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
+    AtomicBoolean mayHaveEffect = new AtomicBoolean();
+    try {
+      forEachPage(
+          new RebuildInstances(streamId, module, null, isDryRun)::withPageToken,
+          RebuildPage::nextPageToken,
+          page -> {
+            mayHaveEffect.set(!isDryRun);
+            for (RebuildResult result : page.results()) {
+              summary.updateAndGet(counts -> counts.add(result));
+              action.accept(result);
+            }
+          });
+    } catch (PawlException e) {
+      if (!mayHaveEffect.get()) {
+        throw e;
+      }
+      throw new PawlException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the rebuild stopped, and may have replaced some instances; %s: %s"
+              .formatted(e.getCode(), e.toFailure().message()));
+    }
+    return requireNonNull(summary.get());
   }
 
   /** Requests every page of every partition, from a few partitions at a time. */

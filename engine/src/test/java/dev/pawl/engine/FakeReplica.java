@@ -30,6 +30,8 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   final List<byte[]> scannedKeys = new ArrayList<>();
   private final Deque<GatedAction> gate = new ArrayDeque<>();
   private final Deque<Runnable> storeCallbacks = new ArrayDeque<>();
+  private final Deque<Runnable> historyCallbacks = new ArrayDeque<>();
+  boolean isHistoryPaused;
   HistoryEpochs historyEpochs = HistoryEpochs.INITIAL;
   long historyStartIndex = 1;
   long damagedIndex = -1;
@@ -54,6 +56,9 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   }
 
   void runStoreCallbacks() {
+    while (!isHistoryPaused && !historyCallbacks.isEmpty()) {
+      historyCallbacks.remove().run();
+    }
     while (!storeCallbacks.isEmpty()) {
       storeCallbacks.remove().run();
     }
@@ -150,12 +155,12 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     while (index >= historyStartIndex
         && index != damagedIndex
         && visitor.visit(getLocalEntry(index))) {
-      index--;
+      index = visitor.getNextIndex(index);
     }
     if (index == damagedIndex) {
       visitor.onDamage("entry " + index + " is damaged");
     }
-    storeCallbacks.add(onDone);
+    historyCallbacks.add(onDone);
   }
 
   private LogEntry getLocalEntry(long index) {

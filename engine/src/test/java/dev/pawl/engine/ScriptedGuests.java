@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * Guests that interpret their input as commands separated by semicolons, such as {@code size 8;
  * write 0 abc; emit x}. A module's hash is the script of its {@code on_upgrade}, and a timer emits
- * its id.
+ * its id. In a message, {@code $version} stands for that script, so that versions can differ.
  */
 final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvider {
   /** The upgrade script of a module that does not export {@code on_timer}. */
@@ -84,7 +84,8 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     host.readInput(input, 0, 0, input.length);
     String script =
         switch (callback) {
-          case MESSAGE -> new String(input, UTF_8);
+          case MESSAGE ->
+              new String(input, UTF_8).replace("$version", ((Module) module).upgradeScript());
           case TIMER -> argument < 0 ? "trap timer" : "emit timer" + argument;
           case UPGRADE -> ((Module) module).upgradeScript().replace("$previous", "v" + argument);
         };

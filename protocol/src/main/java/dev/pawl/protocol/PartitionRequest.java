@@ -8,7 +8,10 @@ import static dev.pawl.protocol.Principal.Role.CONSUME;
 import static dev.pawl.protocol.Principal.Role.READ;
 import static dev.pawl.protocol.Principal.Role.SEND;
 
+import dev.pawl.protocol.Request.Done;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the leader of one partition. Every reply passes the commit gate. */
@@ -131,6 +134,55 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
                 .formatted(keyBytes, state.length, Limits.MAX_KEY_BYTES, Limits.MAX_STATE_BYTES));
       }
       return keyBytes + state.length;
+    }
+  }
+
+  /**
+   * Runs the retained inputs of instances through their module's current version, and replaces each
+   * one's state and timers with the result. The first request has an empty {@code pageToken} and no
+   * effect. Each later one advances the rebuild for a short time, so its page may be empty.
+   *
+   * @param key null for every instance of the partition
+   */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  record RebuildInstances(
+      int streamId, String module, @Nullable String key, boolean isDryRun, byte[] pageToken)
+      implements PartitionRequest<RebuildPage> {
+    public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
+      this(streamId, module, key, isDryRun, Bytes.EMPTY);
+    }
+
+    public RebuildInstances withPageToken(byte[] newPageToken) {
+      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken);
+    }
+  }
+
+  /** {@code nextPageToken} is empty after the last page. */
+  record RebuildPage(List<RebuildResult> results, byte[] nextPageToken) {}
+
+  /** What a rebuild did with one instance. */
+  sealed interface RebuildResult {}
+
+  /**
+   * An instance just before and just after its rebuild. In a dry run, both have one generation.
+   *
+   * @param inputCount the messages and timers that ran again
+   * @param skippedCount those that had become dead letters, and timers that this version never set
+   */
+  record Rebuilt(Instance before, Instance after, long inputCount, long skippedCount)
+      implements RebuildResult {
+    /** Returns whether the state or the timers differ. */
+    public boolean isChanged() {
+      return !Arrays.equals(before.state(), after.state())
+          || !Set.copyOf(before.timers()).equals(Set.copyOf(after.timers()));
+    }
+  }
+
+  /** An instance that was left as it was, unless the code is {@link ErrorCode#OUTCOME_UNKNOWN}. */
+  record NotRebuilt(String key, Failure failure) implements RebuildResult {
+    /** Returns whether the instance was reset, deleted or replaced during the rebuild. */
+    public boolean isAborted() {
+      return failure.code() == ErrorCode.GENERATION_MISMATCH;
     }
   }
 

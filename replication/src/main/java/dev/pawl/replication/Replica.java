@@ -86,7 +86,7 @@ public interface Replica {
    * Fetches commands with their inputs from the other replicas. Only a leader may call it, and the
    * loss of its leadership cancels the fetch.
    *
-   * @param positions newest first
+   * @param positions in ascending or descending order
    * @param consumer takes each payload in that order, and returns whether to continue
    * @param onDone also runs at the first command that no reachable replica returns
    */

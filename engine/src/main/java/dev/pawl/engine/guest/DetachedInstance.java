@@ -6,6 +6,7 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -101,6 +102,24 @@ public final class DetachedInstance {
 
   public byte[] getState() {
     return state;
+  }
+
+  /** Returns the timers in the form that {@link Timers} describes. */
+  public byte[] getEncodedTimers() {
+    return timers;
+  }
+
+  /** Removes the timer {@code id}, and returns whether it was set. */
+  public boolean removeTimer(int id) {
+    int lastOffset = timers.length - Timers.TIMER_BYTES;
+    for (int offset = 0; offset <= lastOffset; offset += Timers.TIMER_BYTES) {
+      if (Bytes.getInt(timers, offset) == id) {
+        System.arraycopy(timers, lastOffset, timers, offset, Timers.TIMER_BYTES);
+        timers = Arrays.copyOf(timers, lastOffset);
+        return true;
+      }
+    }
+    return false;
   }
 
   public List<Timer> getTimers() {

@@ -63,6 +63,10 @@ final class ActiveModule {
                 .isPresent());
   }
 
+  boolean hasVersion(int version) {
+    return definition.findVersion(version).isPresent();
+  }
+
   UpgradePlan getUpgradePlan() {
     if (upgradePlan == null) {
       upgradePlan = new UpgradePlan(definition);

@@ -1,21 +1,17 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.DetachedInstance;
-import dev.pawl.engine.log.Format1Entry;
-import dev.pawl.engine.log.InputCursor;
-import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.RecordCursor;
-import dev.pawl.engine.log.RecordType;
-import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.HistoryEvent.MissingInput;
+import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
+import dev.pawl.engine.log.HistoryEvent.Start;
+import dev.pawl.engine.log.HistoryParser;
 import dev.pawl.protocol.Bytes;
-import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -27,41 +23,31 @@ import org.jspecify.annotations.Nullable;
  * the entries that this replica holds without their inputs, and calls {@link #finish}.
  */
 final class InstanceHistory implements GroupLog.HistoryVisitor {
-  /** One recorded callback. Of those whose deltas were merged, the last has the effects of all. */
-  record Checkpoint(Invocation invocation, boolean isTrapped, byte[] effects) {
-    boolean isMergedWithNext() {
-      return effects.length == 0;
-    }
-  }
-
   /** The instance's part of one entry. {@code checkpoints} is empty if it lacks its inputs. */
-  private record EntryPart(LogPosition position, int callbackCount, List<Checkpoint> checkpoints) {
+  private record EntryPart(
+      LogPosition position, int callbackCount, List<RecordedCallback> checkpoints) {
     boolean hasInputs() {
       return !checkpoints.isEmpty();
     }
   }
 
   private static final int MAX_BYTES = 32 << 20;
-  private static final int CHECKPOINT_OVERHEAD_BYTES = 256;
 
-  private final int moduleId;
-  private final Slice key;
-  private final RecordCursor cursor = new RecordCursor();
-  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private final HistoryParser parser;
+  private final Deque<RecordedCallback> checkpoints = new ArrayDeque<>();
 
   /** Newest first. */
   private final Deque<EntryPart> pendingParts = new ArrayDeque<>();
 
   private boolean isFromCreation;
-  private byte @Nullable [] putEffects;
+  private @Nullable Start start;
   private long skippedCount;
   private long visitedBytes;
   private long collectedBytes;
   private @Nullable String damage;
 
-  InstanceHistory(int moduleId, Slice key) {
-    this.moduleId = moduleId;
-    this.key = key;
+  InstanceHistory(int moduleId, String key) {
+    parser = new HistoryParser(moduleId, key::equals);
   }
 
   @Override
@@ -106,7 +92,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   void skipExpiredVersions(IntPredicate isExpired) {
     int expiredCount = 0;
     int visitedCount = 0;
-    for (Checkpoint checkpoint : checkpoints) {
+    for (RecordedCallback checkpoint : checkpoints) {
       visitedCount++;
       if (isExpired.test(checkpoint.invocation().getModuleVersion())) {
         expiredCount = visitedCount;
@@ -130,51 +116,27 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   }
 
   private static long getSizeBytes(EntryPart part) {
-    return (long) CHECKPOINT_OVERHEAD_BYTES * part.callbackCount()
-        + part.checkpoints().stream()
-            .mapToInt(it -> it.effects().length + it.invocation().getInput().getLength())
-            .sum();
+    return part.hasInputs()
+        ? HistoryEvent.sumSizeBytes(part.checkpoints())
+        : (long) HistoryEvent.OVERHEAD_BYTES * part.callbackCount();
   }
 
   private EntryPart parseEntry(LogPosition position, byte[] entry, boolean hasInputs) {
-    List<Checkpoint> found = new ArrayList<>();
-    int callbackCount = 0;
-    byte[] payload = Format1Entry.translate(entry, 0);
-    cursor.openEntry(payload);
-    InputCursor inputs = new InputCursor(payload);
-    while (cursor.advance()) {
-      if (hasInputs) {
-        inputs.follow(cursor);
-      }
-      if (!cursor.isInstanceRecord()
-          || cursor.getModuleId() != moduleId
-          || !cursor.getKey().hasSameBytes(key.getArray(), key.getOffset(), key.getLength())) {
-        continue;
-      }
-      boolean isPut = cursor.getType() == RecordType.PUT;
-      if (isPut
-          || cursor.getType() == RecordType.RESET
-          || cursor.getGeneration() == Instances.NO_GENERATION) {
-        isFromCreation = true;
-        putEffects = isPut ? cursor.getEffects().toByteArray() : null;
-        found.clear();
-        callbackCount = 0;
-      }
-      if (cursor.getType() == RecordType.CHECKPOINT) {
-        callbackCount++;
-        if (hasInputs) {
-          Invocation invocation = inputs.copyInvocation(cursor);
-          for (Invocation next : inputs.copyMergedInvocations(cursor)) {
-            found.add(new Checkpoint(invocation, false, Bytes.EMPTY));
-            invocation = next;
-            callbackCount++;
-          }
-          found.add(
-              new Checkpoint(invocation, cursor.isTrapped(), cursor.getEffects().toByteArray()));
+    List<RecordedCallback> found = new ArrayList<>();
+    int missingCount = 0;
+    for (HistoryEvent event : parser.parseEntry(position.index(), entry, hasInputs)) {
+      switch (event) {
+        case Start newStart -> {
+          isFromCreation = true;
+          start = newStart;
+          found.clear();
+          missingCount = 0;
         }
+        case RecordedCallback callback -> found.add(callback);
+        case MissingInput _ -> missingCount++;
       }
     }
-    return new EntryPart(position, callbackCount, found);
+    return new EntryPart(position, found.size() + missingCount, found);
   }
 
   @Override
@@ -193,13 +155,9 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
 
   /** Returns the instance at the start of a history that {@link #isFromCreation}. */
   DetachedInstance createFirstInstance() {
-    if (putEffects == null) {
-      return new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
-    }
-    WireReader reader = new WireReader(putEffects);
-    byte[] state = reader.readSized();
-    return new DetachedInstance(
-        state, Arrays.copyOfRange(putEffects, reader.getPosition(), putEffects.length));
+    return start == null
+        ? new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY)
+        : new DetachedInstance(start.state(), start.timers());
   }
 
   /** Returns how many retained callbacks cannot be replayed for lack of inputs or code. */
@@ -208,7 +166,7 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   }
 
   /** Returns the checkpoints, oldest first. */
-  Deque<Checkpoint> getCheckpoints() {
+  Deque<RecordedCallback> getCheckpoints() {
     return checkpoints;
   }
 }

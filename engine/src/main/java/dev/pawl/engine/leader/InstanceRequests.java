@@ -105,15 +105,18 @@ final class InstanceRequests {
                   : callbacks.prepare(stream, module, key);
           if (progress == Task.Progress.DONE) {
             byte[] instance = callbacks.getPrepared(module, key);
-            if (!Instances.exists(instance)) {
-              throw new PawlException(
-                  ErrorCode.NOT_FOUND,
-                  "module " + moduleName + " has no instance for key " + keyText);
-            }
+            requireExisting(instance, moduleName, keyText);
             action.run(stream, module, key, instance);
           }
           return progress;
         });
+  }
+
+  static void requireExisting(byte[] instance, String moduleName, String keyText) {
+    if (!Instances.exists(instance)) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND, "module " + moduleName + " has no instance for key " + keyText);
+    }
   }
 
   /** Returns the bytes of a key, or throws if this partition cannot have it. */

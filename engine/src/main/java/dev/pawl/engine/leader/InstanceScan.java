@@ -38,6 +38,13 @@ final class InstanceScan {
     lastKey = reader.hasRemaining() ? reader.readSized() : null;
   }
 
+  /** Continues a scan that started at {@code startPosition}, after {@code lastKey} if not null. */
+  InstanceScan(LeaderContext leader, long startPosition, byte @Nullable [] lastKey) {
+    this.leader = leader;
+    this.startPosition = Math.min(startPosition, leader.state().getPosition());
+    this.lastKey = lastKey;
+  }
+
   /**
    * Passes the next key to {@code visitor}, and again in later steps until that returns {@code
    * DONE}. The key's instance may have been deleted. Returns {@code DONE} once no key is left.

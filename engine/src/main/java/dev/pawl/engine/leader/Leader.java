@@ -110,6 +110,7 @@ public final class Leader {
   public void endTurn() {
     outputs.answerReadyPolls();
     outputs.expirePolls();
+    requests.endTurn();
     housekeeping.endTurn();
     forwarder.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();

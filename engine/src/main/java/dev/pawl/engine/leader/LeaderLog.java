@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
@@ -18,6 +19,7 @@ import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The leader's open entry. Records are applied as they are written, and {@link #propose} hands the
@@ -40,6 +42,7 @@ final class LeaderLog {
   private final long startNanos;
   private final RecordedClock clock;
 
+  private ObjLongConsumer<byte[]> proposalListener = (_, _) -> {};
   private boolean isEntryTimeTrusted;
   private boolean isClosed;
 
@@ -185,7 +188,30 @@ final class LeaderLog {
                 Instances.getGeneration(instance),
                 module.getCurrentVersion(),
                 newState,
-                Instances.viewTimers(instance, new Slice())));
+                Instances.viewTimers(instance, new Slice()),
+                /* isRebuild= */ false));
+  }
+
+  /** Replaces the state and the timers of an instance with those of {@code copy}. */
+  void appendRebuild(
+      ActiveStream stream,
+      int moduleId,
+      Slice key,
+      byte[] instance,
+      int version,
+      DetachedInstance copy) {
+    proposeIfFull();
+    appendSubject(stream, key, NO_INPUT);
+    apply(
+        entry
+            .advancePosition()
+            .writePut(
+                moduleId,
+                Instances.getGeneration(instance),
+                version,
+                copy.getState(),
+                Slice.of(copy.getEncodedTimers()),
+                /* isRebuild= */ true));
   }
 
   /** Appends the result of an administrative change, in the same entry as its effects. */
@@ -225,6 +251,11 @@ final class LeaderLog {
     apply(entry.writeStreamRecord(RecordType.ADD_TOTALS, tenantId, streamId, messageCount, fuel));
   }
 
+  /** {@code listener} gets each entry that is proposed, with its index. */
+  void setProposalListener(ObjLongConsumer<byte[]> listener) {
+    proposalListener = listener;
+  }
+
   /** Gates an action on everything written so far. */
   void releaseAfterCommit(GatedAction action) {
     awaitingCommit.add(action);
@@ -251,7 +282,8 @@ final class LeaderLog {
   void propose() {
     if (entry.isOpen()) {
       usage.drain();
-      replica.propose(entry.close());
+      byte[] payload = entry.close();
+      proposalListener.accept(payload, replica.propose(payload));
     }
     awaitingCommit.forEach(replica::afterCommit);
     awaitingCommit.clear();

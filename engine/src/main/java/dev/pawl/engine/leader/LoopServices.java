@@ -7,6 +7,7 @@ import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.MemoryBudget;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Clock;
+import dev.pawl.protocol.Pool;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ public record LoopServices(
     MemoryBudget budget,
     QueueBudget queueBudget,
     ForwardBudget forwardBudget,
+    Pool rebuildPool,
     EngineMetrics metrics,
     ForwardTransport transport) {
   public static LoopServices create(
@@ -42,6 +44,7 @@ public record LoopServices(
         new MemoryBudget(memoryBudgetBytes),
         new QueueBudget(memoryBudgetBytes),
         new ForwardBudget(memoryBudgetBytes),
+        RebuildRequests.createPool(memoryBudgetBytes),
         metrics,
         transport);
   }

@@ -83,14 +83,8 @@ final class PutRequests {
     boolean addsState = false;
     for (int index = 0; index < keys.size(); index++) {
       byte[] instance = getInstance(module, keys.get(index));
-      if (request.ifGeneration() != null && !Instances.exists(instance)) {
-        throw new PawlException(
-            ErrorCode.NOT_FOUND,
-            "module "
-                + request.module()
-                + " has no instance for key "
-                + keys.get(index).decodeText());
-      } else if (request.ifGeneration() != null) {
+      if (request.ifGeneration() != null) {
+        InstanceRequests.requireExisting(instance, request.module(), keys.get(index).decodeText());
         instanceRequests.checkGeneration(request.ifGeneration(), instance);
       }
       addsInstance |= !Instances.exists(instance);

@@ -1,14 +1,13 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.guest.RecordedRouter;
 import dev.pawl.engine.log.EffectComparison;
+import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
-import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
@@ -17,7 +16,6 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.Callback;
-import dev.pawl.sandbox.GuestModule;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -57,7 +55,8 @@ final class ReplayRequests {
         request.module(),
         request.key(),
         (stream, module, key, instance) -> {
-          Run run = new Run(call, module, new InstanceHistory(module.getId(), key), instance);
+          Run run =
+              new Run(call, module, new InstanceHistory(module.getId(), request.key()), instance);
           leader.log().propose();
           leader
               .replica()
@@ -77,7 +76,7 @@ final class ReplayRequests {
     private final Deque<ReplayStep> steps = new ArrayDeque<>();
     private final EffectComparison comparison = new EffectComparison();
     private DetachedInstance instance;
-    private @Nullable Iterator<InstanceHistory.Checkpoint> toUndo;
+    private @Nullable Iterator<RecordedCallback> toUndo;
     private long stepCount;
     private int replyBytes;
     private boolean doAllStepsMatch = true;
@@ -132,7 +131,7 @@ final class ReplayRequests {
         toUndo = history.getCheckpoints().descendingIterator();
       }
       if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
-        InstanceHistory.Checkpoint undone = toUndo.next();
+        RecordedCallback undone = toUndo.next();
         if (!undone.isMergedWithNext()) {
           instance.undo(undone.effects());
         }
@@ -142,7 +141,7 @@ final class ReplayRequests {
             .chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
         return Task.Progress.YIELDED;
       }
-      InstanceHistory.Checkpoint next = history.getCheckpoints().peek();
+      RecordedCallback next = history.getCheckpoints().peek();
       if (next != null) {
         return redo(stream, next);
       }
@@ -162,7 +161,7 @@ final class ReplayRequests {
       return Task.Progress.DONE;
     }
 
-    private Task.Progress redo(ActiveStream stream, InstanceHistory.Checkpoint recorded) {
+    private Task.Progress redo(ActiveStream stream, RecordedCallback recorded) {
       ActiveModule module = stream.findModule(moduleId);
       if (module == null) {
         throw new PawlException(
@@ -177,34 +176,14 @@ final class ReplayRequests {
                 + invocation.getModuleVersion()
                 + " was dropped during the replay");
       }
-      GuestModule code = module.findCode(invocation.getModuleVersion());
-      if (code == null) {
-        return Task.Progress.BLOCKED;
-      }
-      ExecutionPool executions = leader.loop().executions();
-      CallbackContext context = executions.getCurrent().getContext();
-      Tenant tenant = stream.tenant();
-      boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
-      if (!endSlice(tenant, module, context, hasEnded)) {
-        executions.suspendCurrent(
-            tenant, () -> endSlice(tenant, module, context, context.resume()));
-      }
-      return Task.Progress.YIELDED;
+      return new DetachedRunner(leader.loop(), stream.tenant(), module)
+          .runCallback(
+              instance,
+              invocation,
+              result -> compareStep(history.getCheckpoints().removeFirst(), result));
     }
 
-    /** Returns {@code hasEnded}, which says whether the slice was its callback's last. */
-    private boolean endSlice(
-        Tenant tenant, ActiveModule module, CallbackContext context, boolean hasEnded) {
-      long copyFuel = instance.getState().length / Long.BYTES;
-      leader.loop().scheduler().chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
-      if (hasEnded) {
-        compareStep(
-            history.getCheckpoints().removeFirst(), instance.finish(context, module.getName()));
-      }
-      return hasEnded;
-    }
-
-    private void compareStep(InstanceHistory.Checkpoint recorded, DetachedInstance.Result result) {
+    private void compareStep(RecordedCallback recorded, DetachedInstance.Result result) {
       Invocation invocation = recorded.invocation();
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)

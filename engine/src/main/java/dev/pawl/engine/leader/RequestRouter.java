@@ -28,6 +28,7 @@ import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
@@ -53,6 +54,7 @@ final class RequestRouter {
   private final InstanceRequests instances;
   private final PutRequests puts;
   private final ReplayRequests replays;
+  private final RebuildRequests rebuilds;
   private final DeadLetterRequests deadLetters;
   private final Changes changes;
   private final Set<Call> openCalls = new LinkedHashSet<>();
@@ -77,6 +79,7 @@ final class RequestRouter {
     instances = new InstanceRequests(leader, callbacks);
     puts = new PutRequests(leader, instances, quotas);
     replays = new ReplayRequests(leader, instances);
+    rebuilds = new RebuildRequests(leader, instances, quotas);
     deadLetters = new DeadLetterRequests(leader, callbacks, quotas);
   }
 
@@ -138,6 +141,8 @@ final class RequestRouter {
           puts.putInstances(call, authorize(call, request.streamId()), request);
       case ReplayInstance request ->
           replays.replayInstance(call, authorize(call, request.streamId()), request);
+      case RebuildInstances request ->
+          rebuilds.rebuildInstances(call, authorize(call, request.streamId()), request);
       case ReadOutputs request -> {
         authorizeScope(call, request.streamId());
         outputs.readOutputs(call, request);
@@ -193,7 +198,12 @@ final class RequestRouter {
     }
   }
 
+  void endTurn() {
+    rebuilds.dropIdleRebuilds();
+  }
+
   void failOpenCalls(Failure failure) {
+    rebuilds.close();
     List.copyOf(openCalls).forEach(call -> call.fail(failure));
   }
 }

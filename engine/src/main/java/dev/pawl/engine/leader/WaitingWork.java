@@ -17,6 +17,7 @@ final class WaitingWork {
   enum Kind {
     MESSAGES(5),
     REQUESTS(30),
+    REBUILDS(30),
     /** A timer is never given up. */
     TIMERS(Long.MAX_VALUE);
 

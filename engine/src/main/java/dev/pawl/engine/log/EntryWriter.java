@@ -215,15 +215,21 @@ public final class EntryWriter {
   /** Writes a record of a type that has the fields {@code module, generation, version}. */
   public LogRecord writeInstanceRecord(
       RecordType type, int moduleId, long generation, int version) {
-    writeInstance(type, /* flags= */ 0, moduleId, generation);
+    return writeInstanceRecord(type, /* flags= */ 0, moduleId, generation, version);
+  }
+
+  private LogRecord writeInstanceRecord(
+      RecordType type, int flags, int moduleId, long generation, int version) {
+    writeInstance(type, flags, moduleId, generation);
     records.writeVarint(version);
     last.moduleVersion = version;
     return last;
   }
 
   public LogRecord writePut(
-      int moduleId, long generation, int version, byte[] state, Slice timers) {
-    writeInstanceRecord(RecordType.PUT, moduleId, generation, version);
+      int moduleId, long generation, int version, byte[] state, Slice timers, boolean isRebuild) {
+    writeInstanceRecord(
+        RecordType.PUT, isRebuild ? RecordCursor.IS_REBUILD : 0, moduleId, generation, version);
     WireWriter effects = new WireWriter().writeSized(state);
     effects.writeRaw(timers.getArray(), timers.getOffset(), timers.getLength());
     writeEffects(effects.getArray(), effects.getSize());

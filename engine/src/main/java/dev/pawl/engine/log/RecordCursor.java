@@ -23,6 +23,9 @@ public final class RecordCursor extends LogRecord {
   /** In the first byte of a key's sequence, which may also have {@link #SAME_STREAM}. */
   static final int IS_FIRST_SEQUENCE = 1 << 6;
 
+  /** In the first byte of a put. */
+  static final int IS_REBUILD = 1 << 6;
+
   /** In the first byte of any record but a mark. */
   static final int HAS_POSITION_STEP = 1 << 7;
 
@@ -35,6 +38,7 @@ public final class RecordCursor extends LogRecord {
   private final Slice key = new Slice();
   private final Slice effects = new Slice();
   private EntryHeader header = new EntryHeader(0, 0, 0, 0);
+  private boolean isRebuild;
 
   /** Returns the offset of an entry's inputs. The bytes before it can be applied without them. */
   public static int getRecordsEnd(byte[] entry) {
@@ -73,6 +77,7 @@ public final class RecordCursor extends LogRecord {
         moduleVersion = reader.readCount();
       }
       case PUT -> {
+        isRebuild = (head & IS_REBUILD) != 0;
         readInstance(head);
         moduleVersion = reader.readCount();
         readEffects();
@@ -139,6 +144,11 @@ public final class RecordCursor extends LogRecord {
 
   public EntryHeader getHeader() {
     return header;
+  }
+
+  /** Returns whether a {@link RecordType#PUT} is the result of a rebuild. */
+  boolean isRebuild() {
+    return isRebuild;
   }
 
   public Slice getKey() {

@@ -97,7 +97,8 @@ public enum RecordType {
   DROP_FORWARD_MARKS,
   /**
    * {@code module, generation, version, effects}: starts a new lifetime. The effects are its state,
-   * sized, and then the timers that it keeps, so that a replay can start here.
+   * sized, and then its timers, so that a replay can start here. A flag marks the result of a
+   * rebuild, which the next rebuild ignores.
    */
   PUT,
   /**

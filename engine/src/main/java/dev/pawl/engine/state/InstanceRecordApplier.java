@@ -167,9 +167,10 @@ final class InstanceRecordApplier {
 
   private void applyPut(LogRecord record, byte[] entry, int slot) {
     int stateSize = record.openEffects(entry, effects).readCount();
-    byte[] instance = resize(slot, stateSize, Instances.getTimersSize(table.get(slot)));
+    int sizeBytes = effects.getRemaining();
+    byte[] instance = resize(slot, stateSize, sizeBytes - stateSize);
     System.arraycopy(
-        entry, effects.skip(stateSize), instance, Instances.getStateOffset(instance), stateSize);
+        entry, effects.getPosition(), instance, Instances.getStateOffset(instance), sizeBytes);
     startLifetime(markDirty(instance, Delta.getPages(0, stateSize)), record.getModuleVersion());
   }
 

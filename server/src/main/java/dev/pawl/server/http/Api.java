@@ -222,6 +222,18 @@ final class Api {
                 .allowRepeat(),
             Route.of("POST", INSTANCE + "/evict", bindAdmin(InstanceEndpoints::evictInstance))
                 .allowRepeat(),
+            Route.of(
+                    "POST",
+                    MODULE + "/rebuild",
+                    bindAdmin(InstanceEndpoints::rebuildInstances),
+                    "dry_run")
+                .allowRepeat(),
+            Route.of(
+                    "POST",
+                    INSTANCE + "/rebuild",
+                    bindAdmin(InstanceEndpoints::rebuildInstance),
+                    "dry_run")
+                .allowRepeat(),
             Route.of("GET", INSTANCE + "/replay", bindAdmin(InstanceEndpoints::replayInstance)),
             Route.of(
                     "POST",

@@ -2,18 +2,28 @@ package dev.pawl.server.http;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.InstanceImport;
+import dev.pawl.client.RebuildSummary;
 import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the instances of a module. */
 final class InstanceEndpoints {
+  /** Of the changed keys, and of the failures, in the answer to a rebuild of all instances. */
+  private static final int MAX_LISTED_COUNT = 100;
+
   private InstanceEndpoints() {}
 
   static FullHttpResponse getInstance(Exchange exchange, Admin admin) throws IOException {
@@ -84,6 +94,48 @@ final class InstanceEndpoints {
     Replay replay = admin.replayInstance(path.tenant(), path.stream(), path.module(), key);
     return Responses.createJson(
         Rows.describeReplay(key, replay).add("steps", Rows.describeReplaySteps(replay)));
+  }
+
+  static FullHttpResponse rebuildInstance(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    String key = exchange.getPathParameter("key");
+    return Responses.createJson(
+        Rows.describeRebuilt(
+            admin.rebuildInstance(
+                path.tenant(), path.stream(), path.module(), key, isDryRun(exchange))));
+  }
+
+  static FullHttpResponse rebuildInstances(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    List<String> changedKeys = new ArrayList<>();
+    List<Row> failures = new ArrayList<>();
+    Consumer<RebuildResult> listResult =
+        result -> {
+          switch (result) {
+            case Rebuilt rebuilt
+                when rebuilt.isChanged() && changedKeys.size() < MAX_LISTED_COUNT ->
+                changedKeys.add(rebuilt.after().key());
+            case NotRebuilt refusal
+                when !refusal.isAborted() && failures.size() < MAX_LISTED_COUNT ->
+                failures.add(
+                    new Row()
+                        .add("key", refusal.key())
+                        .add("code", refusal.failure().code().name())
+                        .add("detail", refusal.failure().message()));
+            default -> {}
+          }
+        };
+    RebuildSummary summary =
+        admin.rebuildInstances(
+            path.tenant(), path.stream(), path.module(), isDryRun(exchange), listResult);
+    return Responses.createJson(
+        Rows.describeRebuildSummary(summary)
+            .add("changed_keys", changedKeys)
+            .add("failures", failures));
+  }
+
+  private static boolean isDryRun(Exchange exchange) {
+    return exchange.getBooleanParameter("dry_run", false);
   }
 
   private static FullHttpResponse changeInstance(Exchange exchange, Admin admin, Change change) {

@@ -2,12 +2,14 @@ package dev.pawl.server.rendering;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.Admin.SubscriptionStatus;
+import dev.pawl.client.RebuildSummary;
 import dev.pawl.client.SubscriptionLag;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
@@ -68,6 +70,23 @@ public final class Rows {
         .add("module_version", instance.moduleVersion())
         .add("timers", describeTimers(instance.timers()))
         .add("state", instance.state());
+  }
+
+  public static Row describeRebuilt(Rebuilt rebuilt) {
+    return describeInstance(rebuilt.after())
+        .add("previous_timers", describeTimers(rebuilt.before().timers()))
+        .add("previous_state", rebuilt.before().state())
+        .add("is_changed", rebuilt.isChanged())
+        .add("input_count", rebuilt.inputCount())
+        .add("skipped_count", rebuilt.skippedCount());
+  }
+
+  public static Row describeRebuildSummary(RebuildSummary summary) {
+    return new Row()
+        .add("rebuilt_count", summary.rebuiltCount())
+        .add("changed_count", summary.changedCount())
+        .add("aborted_count", summary.abortedCount())
+        .add("failed_count", summary.failedCount());
   }
 
   public static List<Row> describeTimers(List<Timer> timers) {

@@ -497,6 +497,34 @@ paths:
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/rebuild:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: rebuildInstances
+      summary: Rebuilds every instance of a module. One that cannot be rebuilt is counted, and does not stop the others.
+      parameters:
+        - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuildSummary" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/rebuild:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: rebuildInstance
+      x-commands: [instance rebuild]
+      summary: Runs an instance's retained inputs through the current version, and replaces its state and timers with the result.
+      parameters:
+        - { name: dry_run, in: query, schema: { type: boolean, default: false }, description: "Reports what would change, and replaces nothing." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RebuiltInstance" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}/replay:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -999,6 +1027,37 @@ components:
         role: { type: string }
         created_at_millis: { type: integer, format: int64 }
         expires_at_millis: { type: [integer, "null"], format: int64 }
+    RebuiltInstance:
+      type: object
+      required: [key, generation, module_version, timers, state_base64, previous_timers, previous_state_base64, is_changed, input_count, skipped_count]
+      properties:
+        key: { type: string }
+        generation: { type: integer, format: int64 }
+        module_version: { type: integer, format: int64 }
+        timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
+        state_base64: { type: string, contentEncoding: base64 }
+        previous_timers: { type: array, items: { $ref: "#/components/schemas/Timer" } }
+        previous_state_base64: { type: string, contentEncoding: base64 }
+        is_changed: { type: boolean }
+        input_count: { type: integer, format: int64 }
+        skipped_count: { type: integer, format: int64 }
+    RebuildSummary:
+      type: object
+      required: [rebuilt_count, changed_count, aborted_count, failed_count, changed_keys, failures]
+      properties:
+        rebuilt_count: { type: integer, format: int64 }
+        changed_count: { type: integer, format: int64 }
+        aborted_count: { type: integer, format: int64, description: "The instances that were reset, deleted or replaced meanwhile." }
+        failed_count: { type: integer, format: int64 }
+        changed_keys: { type: array, items: { type: string }, description: "The first 100." }
+        failures: { type: array, items: { $ref: "#/components/schemas/RebuildFailure" }, description: "The first 100." }
+    RebuildFailure:
+      type: object
+      required: [key, code, detail]
+      properties:
+        key: { type: string }
+        code: { type: string }
+        detail: { type: string }
     Replay:
       type: object
       required: [key, matches, from_creation, skipped_count, step_count, replayed_state_base64, stored_state_base64, steps]

@@ -56,6 +56,27 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void onlyAnAdministratorRebuildsInstances() throws Exception {
+    Caller admin = createTenant("rebuild");
+    Caller reader =
+        new Caller(1, createToken("rebuild", "read").get("secret").asText(), admin.prefix());
+    String path = "/modules/echo/instances/k";
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+    long generation = admin.getJson(path).get("generation").asLong();
+
+    assertThat(admin.call("POST", path + "/rebuild?dry_run=true", "").body())
+        .contains("\"is_changed\":false", "\"input_count\":1");
+    assertProblem(reader.call("POST", path + "/rebuild", ""), 403, "PERMISSION_DENIED");
+    assertProblem(reader.call("POST", "/modules/echo/rebuild", ""), 403, "PERMISSION_DENIED");
+    assertProblem(admin.call("POST", path + "2/rebuild", ""), 404, "NOT_FOUND");
+    assertProblem(admin.call("POST", "/modules/other/rebuild", ""), 404, "NOT_FOUND");
+
+    assertThat(admin.call("POST", "/modules/echo/rebuild", "").body())
+        .contains("\"rebuilt_count\":1");
+    assertThat(admin.getJson(path).get("generation").asLong()).isGreaterThan(generation);
+  }
+
+  @Test
   void consumeTokenCommitsAndReadTokenDoesNot() throws Exception {
     Caller admin = createTenant("roles");
     admin.callSuccessfully("POST", "/messages", MESSAGE);

@@ -6,8 +6,11 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.Request;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Reads, lists and replays instances, and records what it sees. */
+/** Reads, lists and replays instances, tries rebuilds, and records what it sees. */
 final class InstanceReader {
   private static final long MAX_READ_INTERVAL_MILLIS = 120;
   private static final int BURST_READ_COUNT = 12;
@@ -70,8 +73,33 @@ final class InstanceReader {
     switch (environment.getRandom().nextInt(10)) {
       case 0 -> replayInstance(id);
       case 1 -> listInstances(id, Bytes.EMPTY, new HashMap<>(), environment.getNowNanos());
+      case 2 -> checkDryRun(id);
       default -> getInstance(id, _ -> {}, () -> {});
     }
+  }
+
+  /** On a module's first version, a rebuild repeats every callback exactly. */
+  private void checkDryRun(InstanceId id) {
+    long startNanos = environment.getNowNanos();
+    Consumer<Rebuilt> checkResult =
+        rebuilt -> {
+          InstanceId rebuiltId = new InstanceId(id.streamId(), id.module(), rebuilt.before().key());
+          addStateRead(rebuiltId, startNanos, rebuilt.before().state());
+          Invariant.REBUILD_MATCHES.require(
+              rebuilt.after().moduleVersion() > 1 || !rebuilt.isChanged(),
+              "a rebuild of %s with the version that ran its inputs differs: %s",
+              rebuiltId,
+              rebuilt);
+        };
+    String key = environment.drawBoolean(0.5) ? id.key() : null;
+    new RebuildCall(
+            workload.cluster, client, workload.topology.getPartition(id), checkResult, () -> {})
+        .requestPages(new RebuildInstances(id.streamId(), id.module(), key, /* isDryRun= */ true));
+  }
+
+  private void addStateRead(InstanceId id, long startNanos, byte[] state) {
+    Interval interval = new Interval(startNanos, environment.getNowNanos());
+    workload.history.getReads(id).add(new Read(interval, GuestModel.hashState(state), null, 0, 0));
   }
 
   private void replayInstance(InstanceId id) {
@@ -82,9 +110,7 @@ final class InstanceReader {
         request,
         replay -> {
           requireMatch(id, replay);
-          Interval interval = new Interval(startNanos, environment.getNowNanos());
-          long stateHash = GuestModel.hashState(replay.storedState());
-          workload.history.getReads(id).add(new Read(interval, stateHash, null, 0, 0));
+          addStateRead(id, startNanos, replay.storedState());
         },
         failure -> isFinalReplayFailure(workload.cluster, request, failure));
   }
@@ -98,7 +124,7 @@ final class InstanceReader {
   }
 
   /** Returns false if {@code failure} is retryable, and ends the run if it is unexpected. */
-  static boolean isFinalReplayFailure(Cluster cluster, ReplayInstance request, Failure failure) {
+  static boolean isFinalReplayFailure(Cluster cluster, Request<?> request, Failure failure) {
     boolean isFinal =
         switch (failure.code()) {
           case NOT_FOUND, HISTORY_EXPIRED -> true;

@@ -38,6 +38,8 @@ public enum Invariant {
    */
   RECORDED_TIME,
   REPLAY_MATCHES,
+  /** A rebuild yields the state that its version computes from all of the instance's inputs. */
+  REBUILD_MATCHES,
   /** The leader and followers of a partition store the same instances, timers and source marks. */
   REPLICAS_AGREE,
   /** An open of a source fences its older epochs. */

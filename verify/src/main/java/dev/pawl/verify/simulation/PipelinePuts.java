@@ -61,7 +61,7 @@ final class PipelinePuts {
     lastCount += COUNT_STEP;
     history.addPut(stream + "/" + key, lastCount);
     InstanceState state =
-        new InstanceState(key, new WireWriter().writeInt(lastCount).toByteArray());
+        new InstanceState(key, new WireWriter().writeInt(lastCount).writeInt(0).toByteArray());
     int streamId = requireNonNull(streamIdsByName.get(stream));
     isPending = true;
     client.callUntilSuccess(
@@ -76,13 +76,15 @@ final class PipelinePuts {
   /**
    * Reads the instance of {@code message}, which must have its last put and the messages after it.
    */
-  void checkState(PipelineMessage message, DataLossRun.Waiter waiter) {
+  byte[] readFinalState(PipelineMessage message, DataLossRun.Waiter waiter) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
     int partition = partitioner.getPartition(streamId, message.key.getBytes(UTF_8));
     GetInstance request = new GetInstance(streamId, PipelineRun.MODULE, message.key);
-    int count = Bytes.getInt(client.callAndWait(partition, request, waiter).state(), 0);
+    byte[] state = client.callAndWait(partition, request, waiter).state();
+    int count = Bytes.getInt(state, 0);
     int expectedCount = history.getFinalCount(message.getInstanceName());
     Invariant.P2_STATE_EQUALS_REPLAY.require(
         count == expectedCount, "%s counts %d, but %d is expected", request, count, expectedCount);
+    return state;
   }
 }

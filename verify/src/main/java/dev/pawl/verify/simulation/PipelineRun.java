@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Most seeds have cycles, and a backlog quota of a few messages.
  */
 final class PipelineRun {
-  private static final String TENANT = "tenant";
+  static final String TENANT = "tenant";
   static final String MODULE = "relay";
   private static final byte[] GUEST =
       GuestVersion.compile(GuestVersion.readResource("pipeline.wat"));
@@ -88,6 +88,9 @@ final class PipelineRun {
     PipelinePuts puts =
         new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
     puts.scheduleNext();
+    PipelineRebuilds rebuilds =
+        new PipelineRebuilds(environment, cluster, history, partitioner, streamIdsByName);
+    rebuilds.scheduleNext();
     readers.forEach(PipelineReader::startRound);
     long durationMillis = cluster.getScenario().durationMillis();
     sendBursts(senders, environment.drawLogUniform(durationMillis / 200, durationMillis / 20));
@@ -98,6 +101,7 @@ final class PipelineRun {
     waiter.waitUntil(
         () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
     puts.stop(waiter);
+    rebuilds.stop(waiter);
     waitForResults(senders);
     environment.runFor(QUIET_PERIOD_MILLIS);
     long quietAtNanos = environment.getNowNanos();
@@ -107,7 +111,9 @@ final class PipelineRun {
     waitForResults(senders);
     history.checkResults();
     senders.checkResults();
-    history.listInstances().forEach(message -> puts.checkState(message, waiter));
+    for (PipelineMessage message : history.listInstances()) {
+      rebuilds.checkState(message.getInstanceName(), puts.readFinalState(message, waiter));
+    }
     history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
     IntStream.rangeClosed(1, partitioner.partitionCount())

@@ -1,0 +1,112 @@
+package dev.pawl.cli;
+
+import dev.pawl.client.Admin;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.RebuildSummary;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.NotRebuilt;
+import dev.pawl.protocol.PartitionRequest.RebuildResult;
+import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.server.rendering.Rows;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "rebuild",
+    description =
+        "Recomputes states from their retained inputs with the current version, and emits nothing.")
+@SuppressWarnings("NullAway.Init")
+final class InstanceRebuildCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
+  private ModuleName name;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "KEY",
+      description = "Put -- before one that starts with -.")
+  private @Nullable String key;
+
+  @Option(names = "--all", description = "Rebuilds every instance of the module, instead of KEY.")
+  private boolean rebuildsAll;
+
+  @Option(names = "--dry-run", description = "Shows what would change, and replaces nothing.")
+  private boolean isDryRun;
+
+  private @Nullable Failure firstFailure;
+
+  @Override
+  void validateArguments() {
+    if (rebuildsAll == (key != null)) {
+      throw createUsageError("Specify either KEY or --all");
+    }
+  }
+
+  @Override
+  void run(PawlClient client, Printer printer) {
+    Admin admin = client.getAdmin();
+    if (key == null) {
+      reportSummary(rebuildAll(admin, printer), printer);
+    } else {
+      printer.printRecord(
+          Rows.describeRebuilt(
+              admin.rebuildInstance(name.tenant(), name.stream(), name.module(), key, isDryRun)));
+    }
+  }
+
+  private RebuildSummary rebuildAll(Admin admin, Printer printer) {
+    long totalCount = admin.getUsage(name.tenant(), name.stream()).instanceCount();
+    AtomicLong doneCount = new AtomicLong();
+    Supplier<String> status = () -> Progress.formatBar(doneCount.get(), totalCount, "instances");
+    try (Progress progress =
+        isDryRun ? Progress.startBesideRows(getErr(), status) : Progress.start(getErr(), status)) {
+      return admin.rebuildInstances(
+          name.tenant(),
+          name.stream(),
+          name.module(),
+          isDryRun,
+          result -> {
+            doneCount.incrementAndGet();
+            reportResult(result, printer, progress);
+          });
+    }
+  }
+
+  private void reportResult(RebuildResult result, Printer printer, Progress progress) {
+    if (result instanceof Rebuilt rebuilt && isDryRun && rebuilt.isChanged()) {
+      printer.printRow(Rows.describeRebuilt(rebuilt));
+    } else if (result instanceof NotRebuilt refusal && !refusal.isAborted()) {
+      Failure failure = refusal.failure();
+      progress.printLine(
+          TerminalText.escape(refusal.key() + ": " + failure.code() + ": " + failure.message()));
+      firstFailure = Objects.requireNonNullElse(firstFailure, failure);
+    }
+  }
+
+  private void reportSummary(RebuildSummary summary, Printer printer) {
+    String sentence =
+        isDryRun
+            ? "A rebuild would change %,d of %,d instances of %s."
+                .formatted(summary.changedCount(), summary.rebuiltCount(), name)
+            : "Rebuilt %,d instances of %s, of which %,d changed."
+                .formatted(summary.rebuiltCount(), name, summary.changedCount());
+    if (summary.abortedCount() > 0) {
+      sentence +=
+          " Another %,d were reset, deleted or replaced meanwhile."
+              .formatted(summary.abortedCount());
+    }
+    printer.flush();
+    printer.printOutcome(sentence, Rows.describeRebuildSummary(summary));
+    if (firstFailure != null) {
+      throw new PawlException(
+          firstFailure.code(),
+          "%,d instances could not be rebuilt".formatted(summary.failedCount()));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.sandbox.GuestModule;
+import java.util.function.Consumer;
+
+/** Runs callbacks of {@link DetachedInstance}s in their tenant's turns, and charges the tenant. */
+record DetachedRunner(LoopServices loop, Tenant tenant, ActiveModule module) {
+  /**
+   * Starts a callback, unless its code is still being compiled. If the callback is suspended,
+   * {@code onFinished} runs before the tenant's next step.
+   */
+  Task.Progress runCallback(
+      DetachedInstance instance,
+      Invocation invocation,
+      Consumer<DetachedInstance.Result> onFinished) {
+    GuestModule code = module.findCode(invocation.getModuleVersion());
+    if (code == null) {
+      return Task.Progress.BLOCKED;
+    }
+    CallbackContext context = loop.executions().getCurrent().getContext();
+    boolean hasEnded = instance.start(context, code, invocation, CallbackContext.LogSink.DISCARD);
+    if (!endSlice(instance, context, hasEnded, onFinished)) {
+      loop.executions()
+          .suspendCurrent(tenant, () -> endSlice(instance, context, context.resume(), onFinished));
+    }
+    return Task.Progress.YIELDED;
+  }
+
+  /** Returns {@code hasEnded}, which says whether the slice was its callback's last. */
+  private boolean endSlice(
+      DetachedInstance instance,
+      CallbackContext context,
+      boolean hasEnded,
+      Consumer<DetachedInstance.Result> onFinished) {
+    long copyFuel = CallbackContext.CHECKPOINT_FUEL + instance.getState().length / Long.BYTES;
+    loop.scheduler().chargeFuel(tenant, context.getSliceFuelUsed() + copyFuel);
+    if (hasEnded) {
+      onFinished.accept(instance.finish(context, module.getName()));
+    }
+    return hasEnded;
+  }
+}

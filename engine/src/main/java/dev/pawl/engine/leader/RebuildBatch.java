@@ -1,0 +1,179 @@
+package dev.pawl.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.guest.RecordedRouter;
+import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Router;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of instances with consecutive keys, which one pass over the history rebuilds. The live
+ * instances keep running, and the copies follow them until each is removed.
+ */
+final class RebuildBatch {
+  /** Of the copies. If their states outgrow it, the last keys are left to the next batch. */
+  static final int MAX_BYTES = 8 << 20;
+
+  /** Each message that arrives during a rebuild is an event more, so events must be the faster. */
+  private static final int EVENTS_PER_STEP = 4;
+
+  /** Accepts every {@code send}, whose message is then discarded like an output. */
+  private static final Router DISCARDING_ROUTER = new RecordedRouter(Bytes.EMPTY);
+
+  // A batch gives up after this many new events, and this many more for each older one.
+  private static final int MIN_CATCH_UP_EVENT_COUNT = 10_000;
+  private static final int CATCH_UP_EVENTS_PER_OLD_EVENT = 4;
+
+  private final LeaderContext leader;
+  private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
+  private final Deque<PlannedCallback> plannedCallbacks = new ArrayDeque<>();
+  private @Nullable RebuildHistory history;
+  private long sizeBytes;
+  private boolean isTruncated;
+
+  /** The last entry when the first event since the batch had caught up was taken, or else 0. */
+  private long lastOldIndex;
+
+  private long remainingCatchUpCount;
+
+  private record PlannedCallback(RebuiltInstance copy, Invocation invocation) {}
+
+  RebuildBatch(LeaderContext leader) {
+    this.leader = leader;
+  }
+
+  /** Adds the next key, before the first {@link #catchUp}. */
+  void addKey(String key, ActiveModule module) {
+    RebuiltInstance copy = new RebuiltInstance(key, module);
+    copiesByKey.put(key, copy);
+    sizeBytes += copy.getSizeBytes();
+  }
+
+  boolean hasRoomForKey() {
+    return history == null && sizeBytes < MAX_BYTES * 3 / 4;
+  }
+
+  /** Takes a step. Returns {@code DONE} if the copies reflect every record of the leader. */
+  Task.Progress catchUp(Tenant tenant, ActiveModule module) {
+    if (history == null) {
+      history = new RebuildHistory(leader, module.getId(), copiesByKey.keySet());
+    }
+    if (remainingCatchUpCount < 0) {
+      throw new PawlException(
+          ErrorCode.QUOTA_EXCEEDED,
+          "the rebuild cannot catch up in partition %d, because the tenant's new messages use most of its fuel there; send less, or raise fuel-per-second"
+              .formatted(leader.partitionId()));
+    }
+    for (int count = 0;
+        count < EVENTS_PER_STEP && leader.loop().scheduler().canRun(tenant);
+        count++) {
+      if (plannedCallbacks.isEmpty()) {
+        truncateToLimit();
+        HistoryEvent event = history.pollEvent();
+        if (event == null && history.isWaiting()) {
+          return Task.Progress.BLOCKED;
+        } else if (event == null) {
+          lastOldIndex = 0;
+          return Task.Progress.DONE;
+        }
+        countEvent(event);
+        planCallbacks(event, module);
+      }
+      if (!plannedCallbacks.isEmpty() && runCallback(tenant, module) == Task.Progress.BLOCKED) {
+        return Task.Progress.BLOCKED;
+      }
+    }
+    return Task.Progress.YIELDED;
+  }
+
+  private void countEvent(HistoryEvent event) {
+    if (lastOldIndex == 0) {
+      lastOldIndex = leader.replica().getAppliedIndex();
+      remainingCatchUpCount = MIN_CATCH_UP_EVENT_COUNT;
+    }
+    boolean isOld = event.location().entryIndex() <= lastOldIndex;
+    remainingCatchUpCount += isOld ? CATCH_UP_EVENTS_PER_OLD_EVENT : -1;
+  }
+
+  private void planCallbacks(HistoryEvent event, ActiveModule module) {
+    RebuiltInstance copy = requireNonNull(copiesByKey.get(event.key()));
+    int oldSizeBytes = copy.getSizeBytes();
+    for (Invocation invocation : copy.planCallbacks(event, module)) {
+      plannedCallbacks.add(new PlannedCallback(copy, invocation.setRouter(DISCARDING_ROUTER)));
+    }
+    onCopyChanged(copy, oldSizeBytes);
+  }
+
+  private Task.Progress runCallback(Tenant tenant, ActiveModule module) {
+    RebuiltInstance copy = plannedCallbacks.element().copy();
+    Invocation invocation = plannedCallbacks.element().invocation();
+    int oldSizeBytes = copy.getSizeBytes();
+    return new DetachedRunner(leader.loop(), tenant, module)
+        .runCallback(
+            copy.getInstance(),
+            invocation,
+            result -> {
+              plannedCallbacks.remove();
+              if (result.trap() != null) {
+                plannedCallbacks.clear();
+                copy.onTrap(invocation, result.trap());
+              }
+              onCopyChanged(copy, oldSizeBytes);
+            });
+  }
+
+  private void onCopyChanged(RebuiltInstance copy, int oldSizeBytes) {
+    sizeBytes += copy.getSizeBytes() - oldSizeBytes;
+    if (copy.findFailure() != null) {
+      requireNonNull(history).discardKey(copy.getKey());
+    }
+  }
+
+  private void truncateToLimit() {
+    while (sizeBytes > MAX_BYTES) {
+      removeCopy(requireNonNull(copiesByKey.lastEntry()).getValue());
+      isTruncated = true;
+    }
+  }
+
+  /** Returns whether keys that were added have been left to the next batch. */
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  /** Returns a view of the remaining copies, in key order. */
+  SequencedCollection<RebuiltInstance> getCopies() {
+    return copiesByKey.sequencedValues();
+  }
+
+  /** Returns why a copy that has caught up may not replace its instance, or null. */
+  @Nullable Failure findFailure(RebuiltInstance copy) {
+    Failure failure = copy.findFailure();
+    return failure != null ? failure : requireNonNull(history).findGap(copy.getKey());
+  }
+
+  void removeCopy(RebuiltInstance copy) {
+    copiesByKey.remove(copy.getKey());
+    requireNonNull(history).discardKey(copy.getKey());
+    sizeBytes -= copy.getSizeBytes();
+  }
+
+  void onProposed(long index, byte[] entry) {
+    if (history != null) {
+      history.onProposed(index, entry);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pawl.engine.log;
+
+import dev.pawl.engine.log.HistoryEvent.Location;
+import dev.pawl.engine.log.HistoryEvent.MissingInput;
+import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
+import dev.pawl.engine.log.HistoryEvent.Start;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Extracts the {@link HistoryEvent}s of some of a module's instances from log entries. It is
+ * thread-safe if {@code keyFilter} is.
+ */
+public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
+  /**
+   * Returns the events of the entry at {@code entryIndex}, in order. They share no memory with it.
+   */
+  public List<HistoryEvent> parseEntry(long entryIndex, byte[] stored, boolean hasInputs) {
+    List<HistoryEvent> events = new ArrayList<>();
+    byte[] entry = Format1Entry.translate(stored, 0);
+    RecordCursor record = new RecordCursor().openEntry(entry);
+    InputCursor inputs = new InputCursor(entry);
+    for (int recordIndex = 0; record.advance(); recordIndex++) {
+      if (hasInputs) {
+        inputs.follow(record);
+      }
+      if (!record.isInstanceRecord() || record.getModuleId() != moduleId) {
+        continue;
+      }
+      String key = record.getKey().decodeText();
+      if (!keyFilter.test(key)) {
+        continue;
+      }
+      Location location = new Location(entryIndex, recordIndex);
+      if (record.getType() == RecordType.PUT
+          || record.getType() == RecordType.RESET
+          || record.getGeneration() == 0) {
+        events.add(readStart(key, location, record));
+      }
+      if (record.getType() == RecordType.CHECKPOINT && hasInputs) {
+        Invocation invocation = inputs.copyInvocation(record);
+        for (Invocation next : inputs.copyMergedInvocations(record)) {
+          events.add(new RecordedCallback(key, location, invocation, false, Bytes.EMPTY));
+          invocation = next;
+        }
+        byte[] effects = record.getEffects().toByteArray();
+        events.add(new RecordedCallback(key, location, invocation, record.isTrapped(), effects));
+      } else if (record.getType() == RecordType.CHECKPOINT) {
+        events.add(new MissingInput(key, location));
+      }
+    }
+    return events;
+  }
+
+  private static Start readStart(String key, Location location, RecordCursor record) {
+    int version = record.getModuleVersion();
+    long timeMillis = record.getHeader().timeMillis();
+    if (record.getType() != RecordType.PUT) {
+      return new Start(key, location, false, version, timeMillis, Bytes.EMPTY, Bytes.EMPTY);
+    }
+    byte[] effects = record.getEffects().toByteArray();
+    WireReader reader = new WireReader(effects);
+    byte[] state = reader.readSized();
+    byte[] timers = Arrays.copyOfRange(effects, reader.getPosition(), effects.length);
+    return new Start(key, location, record.isRebuild(), version, timeMillis, state, timers);
+  }
+}
