@@ -90,6 +90,15 @@ public final class WireReader {
 
   /** Reads a varint that must be in [0, {@link Integer#MAX_VALUE}]. */
   public int readCount() {
+    int start = position;
+    if (start < limit && array[start] >= 0) {
+      position = start + 1;
+      return array[start];
+    }
+    return readLargeCount();
+  }
+
+  private int readLargeCount() {
     long value = readVarint();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedDataException("count " + value + " is out of range");

@@ -43,12 +43,15 @@ public final class WireWriter {
   /** Writes 1 to 10 bytes; a negative value takes 10. */
   public WireWriter writeVarint(long value) {
     ensureCapacity(MAX_VARINT_BYTES);
+    byte[] target = array;
+    int offset = size;
     long remaining = value;
     while ((remaining & ~0x7fL) != 0) {
-      array[size++] = (byte) (remaining | 0x80);
+      target[offset++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    array[size++] = (byte) remaining;
+    target[offset] = (byte) remaining;
+    size = offset + 1;
     return this;
   }
 
@@ -118,7 +121,12 @@ public final class WireWriter {
 
   private void ensureCapacity(int length) {
     if (length > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+      grow(length);
     }
+  }
+
+  /** Kept out of {@link #ensureCapacity}, which is inlined into every write. */
+  private void grow(int length) {
+    array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
   }
 }

@@ -1,5 +1,6 @@
 package dev.pawl.engine.guest;
 
+import dev.pawl.engine.log.LogRecord;
 import static dev.pawl.sandbox.Trap.checkRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -174,8 +175,17 @@ public final class CallbackContext implements GuestHost {
     return randomCount > 0;
   }
 
+  /** Returns {@link LogRecord#isInPlace} for the last callback. An empty instance is deleted. */
+  public boolean isInPlace() {
+    return state.getSize() == oldState.getLength()
+        && timers.getSize() == oldTimers.getLength()
+        && state.getSize() + timers.getSize() > 0
+        && invocation.isMessage()
+        && !hasAdvancedTimer();
+  }
+
   /** Returns whether the last callback has made the instance's earliest deadline earlier. */
-  public boolean hasAdvancedTimer() {
+  private boolean hasAdvancedTimer() {
     if (!timers.isWritten()) {
       return false;
     }

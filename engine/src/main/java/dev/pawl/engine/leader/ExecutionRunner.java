@@ -38,8 +38,8 @@ final class ExecutionRunner {
       }
       Trap trap = context.finish(module.getName(), step.checkpoint.getEffects());
       step.checkpoint.setOutcome(trap != null, context.hasUsedSeed());
-      if (context.hasAdvancedTimer()) {
-        step.checkpoint.markTimerAdvanced();
+      if (context.isInPlace()) {
+        step.checkpoint.markInPlace();
       }
       scheduler.chargeCallback(
           stream.tenant(), context.getSliceFuelUsed(), context.getCheckpointFuel());

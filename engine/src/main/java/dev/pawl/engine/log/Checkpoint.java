@@ -12,7 +12,7 @@ public final class Checkpoint {
   static final int TRAPPED_FLAG = 4;
   static final int RESUBMITTED_FLAG = 8;
   static final int SEEDED_FLAG = 16;
-  static final int ADVANCES_TIMER_FLAG = 32;
+  static final int IN_PLACE_FLAG = 64;
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
 
@@ -54,9 +54,9 @@ public final class Checkpoint {
     return this;
   }
 
-  /** See {@link LogRecord#mayAdvanceTimer}. */
-  public void markTimerAdvanced() {
-    flags |= ADVANCES_TIMER_FLAG;
+  /** See {@link LogRecord#isInPlace}. */
+  public void markInPlace() {
+    flags |= IN_PLACE_FLAG;
   }
 
   public int getModuleId() {
@@ -71,7 +71,7 @@ public final class Checkpoint {
    * Returns whether replay needs only a payload to repeat the callback, in an entry of that time.
    */
   boolean isMergeableAt(long entryTimeMillis) {
-    return flags == Callback.MESSAGE.ordinal() && generation != 0 && timeMillis == entryTimeMillis;
+    return flags == (Callback.MESSAGE.ordinal() | IN_PLACE_FLAG) && timeMillis == entryTimeMillis;
   }
 
   /** Returns whether the callback created or converted its instance. */

@@ -45,6 +45,12 @@ public final class Delta {
     return pages;
   }
 
+  /** Like {@link #applyRuns}, for a whole delta that keeps the size of [start, end). */
+  public static long applyInPlace(WireReader reader, byte[] target, int start, int end) {
+    checkSize(readConstantSize(reader), end - start);
+    return applyRuns(reader, target, start, end - start);
+  }
+
   /** Like {@link #applyRuns}, but changes nothing. */
   public static long readPages(WireReader reader) {
     return applyRuns(reader, Bytes.EMPTY, 0, 0);

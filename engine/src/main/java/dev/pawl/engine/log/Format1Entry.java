@@ -163,8 +163,6 @@ public final class Format1Entry {
       invocation.markResubmitted();
     }
     checkpoint.open(moduleId, generation, invocation).setOutcome((flags & TRAPPED_FLAG) != 0, true);
-    // Format 1 does not tell.
-    checkpoint.markTimerAdvanced();
     translateEffects(new WireReader(reader.readSized()), checkpoint.getEffects());
     writer.writeCheckpoint(checkpoint);
   }

@@ -7,6 +7,7 @@ import dev.pawl.sandbox.Trap;
 public final class Invocation {
   private static final Slice NO_INPUT = new Slice();
   private static final Callback[] CALLBACKS = Callback.values();
+  private static final int MESSAGE_ORDINAL = Callback.MESSAGE.ordinal();
 
   private final Slice key = new Slice();
   private final Slice input = new Slice();
@@ -87,6 +88,10 @@ public final class Invocation {
 
   public boolean isResubmitted() {
     return isResubmitted;
+  }
+
+  public boolean isMessage() {
+    return callbackOrdinal == MESSAGE_ORDINAL;
   }
 
   public Callback getCallback() {

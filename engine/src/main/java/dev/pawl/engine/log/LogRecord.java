@@ -103,9 +103,12 @@ public class LogRecord {
     return (flags & Checkpoint.RESUBMITTED_FLAG) != 0;
   }
 
-  /** Returns false if the instance's earliest deadline is no earlier than before the callback. */
-  public boolean mayAdvanceTimer() {
-    return (flags & Checkpoint.ADVANCES_TIMER_FLAG) != 0;
+  /**
+   * Returns whether a checkpoint only overwrites bytes of an existing instance's state and timers:
+   * its sizes, generation, versions and wake-up stay as they are. It may have typed effects.
+   */
+  public boolean isInPlace() {
+    return (flags & Checkpoint.IN_PLACE_FLAG) != 0;
   }
 
   /** Returns whether the callback drew a random value, so that its seed is among the inputs. */

@@ -51,7 +51,7 @@ final class ColdDeltas {
 
   /** Returns whether {@link #add} should take the record, if its instance is not in memory. */
   boolean canAdd(LogRecord record, byte[] entry) {
-    if (!budget.hasRoomForColdDeltas() || !changesOnlyBytes(record, entry)) {
+    if (!budget.hasRoomForColdDeltas() || record.getType() != RecordType.CHECKPOINT || !record.isInPlace()) {
       return false;
     }
     InstanceDeltas deltas =
@@ -59,22 +59,7 @@ final class ColdDeltas {
     return deltas == null || deltas.encoded.getSize() < MAX_DELTA_BYTES;
   }
 
-  /** Returns whether the record leaves its instance's sizes, versions and wake-up as they are. */
-  boolean changesOnlyBytes(LogRecord record, byte[] entry) {
-    if (record.getType() != RecordType.CHECKPOINT
-        || record.getCallback() != Callback.MESSAGE
-        || record.getGeneration() == Instances.NO_GENERATION
-        || record.mayAdvanceTimer()) {
-      return false;
-    }
-    int stateSize = Delta.readConstantSize(record.openEffects(entry, reader));
-    Delta.readPages(reader);
-    int timersSize = Delta.readConstantSize(reader);
-    // An empty instance is deleted.
-    return stateSize != Delta.RESIZED && timersSize != Delta.RESIZED && stateSize + timersSize > 0;
-  }
-
-  /** Takes the two deltas that {@code effects} is about to read; see {@link #changesOnlyBytes}. */
+  /** Takes the two deltas that {@code effects} is about to read; see {@link LogRecord#isInPlace}. */
   void add(LogRecord record, Slice instanceKey, WireReader effects) {
     int start = effects.getPosition();
     int stateSize = Delta.readConstantSize(effects);

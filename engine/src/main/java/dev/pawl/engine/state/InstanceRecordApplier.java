@@ -37,19 +37,39 @@ final class InstanceRecordApplier {
     coldDeltas = state.getInstances().getColdDeltas();
   }
 
+  /** Like {@link #apply}, for a checkpoint for which {@link LogRecord#isInPlace} holds. */
+  void applyInPlace(LogRecord record, byte[] entry, int expectedSlot) {
+    int slot = table.findAgain(expectedSlot, record.getModuleId(), record.viewKey(entry, key));
+    record.openEffects(entry, effects);
+    if (slot == InstanceTable.NO_SLOT && !state.getInstances().isComplete()) {
+      coldDeltas.add(record, key, effects);
+    } else {
+      byte[] instance = state.getInstances().get(slot);
+      checkGeneration(record, Instances.getGeneration(instance));
+      prepareChange(slot);
+      int stateOffset = Instances.getStateOffset(instance);
+      int timersOffset = stateOffset + Instances.getStateSize(instance);
+      long statePages = Delta.applyInPlace(effects, instance, stateOffset, timersOffset);
+      long timerPages = Delta.applyInPlace(effects, instance, timersOffset, instance.length);
+      markDirty(instance, statePages | timerPages);
+    }
+    applyEffects(record, record.getGeneration());
+  }
+
+  private void prepareChange(int slot) {
+    collector.collectBeforeChange(slot);
+    table.markChanged(slot);
+  }
+
   /** Applies a record of {@code entry}, whose instance is probably in {@code expectedSlot}. */
   void apply(LogRecord record, byte[] entry, int expectedSlot) {
     int slot = table.findAgain(expectedSlot, record.getModuleId(), record.viewKey(entry, key));
     boolean wasInTable = slot != InstanceTable.NO_SLOT;
     if (!wasInTable) {
-      if (!state.getInstances().isComplete() && coldDeltas.changesOnlyBytes(record, entry)) {
-        coldDeltas.add(record, key, record.openEffects(entry, effects));
-        applyEffects(record, record.getGeneration());
-        return;
-      }
+      
       slot = table.insert(Instances.createAbsent(record.getModuleId(), key), 0);
     }
-    collector.collectBeforeChange(slot);
+    prepareChange(slot);
     byte[] before = table.get(slot);
     checkGeneration(record, Instances.getGeneration(before));
     boolean didExist = Instances.exists(before);
@@ -57,8 +77,7 @@ final class InstanceRecordApplier {
     int oldTimersSize = Instances.getTimersSize(before);
     int oldVersion = Instances.getModuleVersion(before);
     int oldAttemptedVersion = Instances.getAttemptedVersion(before);
-    table.setFlags(slot, InstanceTable.DIRTY | InstanceTable.REFERENCED);
-    table.clearFlags(slot, InstanceTable.EXPENDABLE);
+    
 
     switch (record.getType()) {
       case CHECKPOINT -> applyCheckpoint(record, entry, slot);
@@ -126,7 +145,12 @@ final class InstanceRecordApplier {
 
   private void checkGeneration(LogRecord record, long generation) {
     if (generation != record.getGeneration()) {
-      throw new IllegalStateException(
+      throw createGenerationError(record, generation);
+    }
+  }
+
+  private IllegalStateException createGenerationError(LogRecord record, long generation) {
+    return new IllegalStateException(
           "%s at position %d is for generation %d of an instance of module %d, which has generation %d"
               .formatted(
                   record.getType(),
@@ -134,7 +158,6 @@ final class InstanceRecordApplier {
                   record.getGeneration(),
                   record.getModuleId(),
                   generation));
-    }
   }
 
   private void applyCheckpoint(LogRecord record, byte[] entry, int slot) {

@@ -183,6 +183,10 @@ final class InstanceTable {
     tags[slot] |= flags;
   }
 
+  void markChanged(int slot) {
+    tags[slot] = (tags[slot] | DIRTY | REFERENCED) & ~EXPENDABLE;
+  }
+
   void clearFlags(int slot, int flags) {
     tags[slot] &= ~flags;
   }

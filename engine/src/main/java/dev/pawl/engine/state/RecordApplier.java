@@ -131,7 +131,11 @@ public final class RecordApplier {
   /** Like {@link #apply}, for a checkpoint whose instance was last seen in {@code slot}. */
   public void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
     state.position += record.getPositionStep();
-    instanceApplier.apply(record, entry, slot);
+    if (record.isInPlace()) {
+      instanceApplier.applyInPlace(record, entry, slot);
+    } else {
+      instanceApplier.apply(record, entry, slot);
+    }
   }
 
   /**
