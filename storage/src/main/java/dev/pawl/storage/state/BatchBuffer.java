@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import java.util.function.Consumer;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
@@ -64,14 +65,19 @@ public final class BatchBuffer {
   }
 
   /** Returns each row's chunk index and offset, in the order in which the rows were added. */
-  long[] listAddresses() {
+  private long[] listAddresses() {
+    return listAddresses(_ -> {});
+  }
+
+  /** Like {@link #listAddresses()}, and also passes each row to {@code visitor}. */
+  long[] listAddresses(Consumer<Row> visitor) {
     long[] addresses = new long[rowCount];
     Row row = new Row();
     int ordinal = 0;
     for (int index = 0; index < chunks.size(); index++) {
       for (int offset = 0; offset < chunks.get(index).getSize(); offset = row.getEnd()) {
         addresses[ordinal] = (long) index << Integer.SIZE | offset;
-        viewRow(addresses[ordinal++], row);
+        visitor.accept(viewRow(addresses[ordinal++], row));
       }
     }
     return addresses;

@@ -20,7 +20,7 @@ final class RunWriter implements Closeable {
   private static final int BLOCK_BYTES = 8 << 10;
 
   /** A run gets key blocks if they take at most this share of it, and of memory. */
-  private static final int MIN_BYTES_PER_KEY_BYTE = 16;
+  private static final int MIN_BYTES_PER_KEY_BYTE = 8;
 
   private static final int MAX_KEY_BYTES = 16 << 20;
 

@@ -1,5 +1,7 @@
 package dev.pawl.storage.state;
 
+import org.agrona.collections.IntArrayList;
+import dev.pawl.protocol.WireWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -31,13 +33,21 @@ final class SortedBatch {
   private final BitSet supersededPositions = new BitSet();
   private final Row row = new Row();
 
+  /** The rows without their values, which fit in the CPU cache while they are sorted. */
+  private final WireWriter keys = new WireWriter();
+
+  private final IntArrayList keyOffsets = new IntArrayList();
+
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("unused")
   private int prefetchedSum;
 
   SortedBatch(BatchBuffer batch) {
     this.batch = batch;
-    addresses = batch.listAddresses();
+    addresses = batch.listAddresses(listed -> {
+      keyOffsets.addInt(keys.getSize());
+      listed.writeKeyTo(keys);
+    });
     ordinalBits = Integer.SIZE - Integer.numberOfLeadingZeros(addresses.length);
     digitBytes = Math.min(MAX_DIGIT_BYTES, (Long.SIZE - 1 - LENGTH_BITS - ordinalBits) / Byte.SIZE);
     sortKeys = new long[addresses.length];
@@ -51,7 +61,7 @@ final class SortedBatch {
 
   void writeTo(RunWriter writer) throws IOException {
     for (int position = 0; position < sortKeys.length; position++) {
-      prefetchRows(position, 0, sortKeys.length);
+      prefetchRows(position);
       if (!supersededPositions.get(position)) {
         writer.add(viewRow(position));
       }
@@ -61,8 +71,7 @@ final class SortedBatch {
 
   private void sortByDigit(Span span, Deque<Span> unsortedSpans) {
     for (int position = span.start; position < span.end; position++) {
-      prefetchRows(position, span.start, span.end);
-      viewRow(position);
+      row.wrap(keys.getArray(), keyOffsets.getInt(getOrdinal(position)), keys.getSize());
       int remainingBytes = Math.min(row.getKeyLength() - span.keyOffset, digitBytes + 1);
       long digit = row.getKeyBytes(span.keyOffset, digitBytes) << LENGTH_BITS | remainingBytes;
       sortKeys[position] = digit << ordinalBits | getOrdinal(position);
@@ -85,11 +94,11 @@ final class SortedBatch {
     }
   }
 
-  /** At intervals of a loop over [start, end), loads the next rows so that their misses overlap. */
-  private void prefetchRows(int position, int start, int end) {
-    if ((position - start) % PREFETCH_ROW_COUNT == 0) {
+  /** At intervals, loads the next rows so that their misses overlap. */
+  private void prefetchRows(int position) {
+    if (position % PREFETCH_ROW_COUNT == 0) {
       int sum = 0;
-      for (int next = position; next < Math.min(end, position + PREFETCH_ROW_COUNT); next++) {
+      for (int next = position; next < Math.min(sortKeys.length, position + PREFETCH_ROW_COUNT); next++) {
         sum += batch.touchRow(addresses[getOrdinal(next)]);
       }
       prefetchedSum += sum;
