@@ -55,6 +55,8 @@ public record Resources(
       List.of(
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
+          // With those limits, each null and range check would otherwise get code that throws.
+          "-XX:-OmitStackTraceInFastThrow",
           "-XX:-ProfileExceptionHandlers",
           "-XX:-UseTypeSpeculation");
 
