@@ -92,6 +92,21 @@ public final class MessageCursor {
     return getSourceId() == Sources.SEQUENCED_ID;
   }
 
+  /**
+   * Returns whether this message is the next that a source sent, with the same epoch, after the one
+   * that starts at {@code otherStart} of the same array.
+   */
+  public boolean isNextOfSource(int otherStart) {
+    byte[] array = getArray();
+    long otherSequence = Bytes.getLong(array, otherStart + SEQUENCE_OFFSET);
+    return getStreamId() == Bytes.getInt(array, otherStart)
+        && getSourceId() == Bytes.getLong(array, otherStart + SOURCE_ID_OFFSET)
+        && !isSequenced()
+        && getEpoch() == Bytes.getLong(array, otherStart + EPOCH_OFFSET)
+        && getPreviousSequence() == otherSequence
+        && getSequence() > otherSequence;
+  }
+
   public long getEpoch() {
     return Bytes.getLong(getArray(), start + EPOCH_OFFSET);
   }

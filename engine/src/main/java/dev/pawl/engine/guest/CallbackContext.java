@@ -1,12 +1,12 @@
 package dev.pawl.engine.guest;
 
-import dev.pawl.engine.log.LogRecord;
 import static dev.pawl.sandbox.Trap.checkRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.Route;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.SplitMix;
@@ -134,10 +134,10 @@ public final class CallbackContext implements GuestHost {
   /**
    * Encodes the effects of the callback that has ended.
    *
-   * @param effects an empty buffer, which receives the effects of a {@link Checkpoint}
+   * @param checkpoint one that has just been opened, and receives the effects and the outcome
    * @return the trap, if any. The callback's only effect is then to consume the timer that fired.
    */
-  public @Nullable Trap finish(String moduleName, WireWriter effects) {
+  public @Nullable Trap finish(String moduleName, Checkpoint checkpoint) {
     Trap trap = getTrap();
     if (trap != null) {
       discardEffects();
@@ -145,8 +145,13 @@ public final class CallbackContext implements GuestHost {
           typedEffects, invocation.getInput(), String.valueOf(trap.getMessage()));
       typedEffectCount = 1;
     }
-    state.writeDelta(effects);
-    timers.writeDelta(effects);
+    WireWriter effects = checkpoint.getEffects();
+    state.writeDelta(effects, checkpoint.getRuns());
+    boolean haveTimersChanged = timers.writeDelta(effects, checkpoint.getRuns());
+    checkpoint.setOutcome(trap != null, /* hasUsedSeed= */ randomCount > 0);
+    if (isInPlace()) {
+      checkpoint.markInPlace(!haveTimersChanged && typedEffectCount == 0);
+    }
     if (typedEffectCount > 0) {
       effects.writeString(moduleName).writeRaw(typedEffects.getArray(), 0, typedEffects.getSize());
     }
@@ -170,13 +175,8 @@ public final class CallbackContext implements GuestHost {
     }
   }
 
-  /** Returns whether the last callback drew a random value. */
-  public boolean hasUsedSeed() {
-    return randomCount > 0;
-  }
-
   /** Returns {@link LogRecord#isInPlace} for the last callback. An empty instance is deleted. */
-  public boolean isInPlace() {
+  private boolean isInPlace() {
     return state.getSize() == oldState.getLength()
         && timers.getSize() == oldTimers.getLength()
         && state.getSize() + timers.getSize() > 0

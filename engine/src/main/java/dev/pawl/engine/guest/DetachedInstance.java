@@ -1,5 +1,6 @@
 package dev.pawl.engine.guest;
 
+import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
 import dev.pawl.engine.log.Invocation;
@@ -70,8 +71,9 @@ public final class DetachedInstance {
 
   /** Applies the effects of the callback that has ended. */
   public Result finish(CallbackContext context, String moduleName) {
-    WireWriter effects = new WireWriter();
-    Trap trap = context.finish(moduleName, effects);
+    Checkpoint checkpoint = new Checkpoint();
+    Trap trap = context.finish(moduleName, checkpoint);
+    WireWriter effects = checkpoint.getEffects();
     WireReader reader = effects.toReader();
     state = Delta.redo(reader, state);
     timers = Delta.redo(reader, timers);

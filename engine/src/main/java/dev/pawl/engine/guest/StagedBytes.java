@@ -1,6 +1,7 @@
 package dev.pawl.engine.guest;
 
 import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.DeltaRuns;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
@@ -127,23 +128,26 @@ final class StagedBytes {
   /**
    * Writes the changes as a {@link Delta}: a run for each sequence of changed words, less the
    * unchanged bytes at its two ends. Replay compares deltas, so this form must not change.
+   *
+   * @return whether any byte has changed
    */
-  void writeDelta(WireWriter writer) {
+  boolean writeDelta(WireWriter writer, DeltaRuns runs) {
     Delta.writeSizes(writer, base.getLength(), size);
     int lastRunEnd = 0;
     for (int group = firstGroup; group < endGroup; group++) {
       for (long words = writtenWords[group]; words != 0; words &= words - 1) {
         int offset = getFirstOffset(group, words);
         if (offset >= lastRunEnd && getWord(offset) != 0) {
-          lastRunEnd = writeRun(writer, offset, lastRunEnd);
+          lastRunEnd = writeRun(writer, runs, offset, lastRunEnd);
         }
       }
     }
     writer.writeByte(0);
+    return lastRunEnd > 0;
   }
 
   /** Writes the run that starts in the word at {@code wordOffset}, and returns its end. */
-  private int writeRun(WireWriter writer, int wordOffset, int lastRunEnd) {
+  private int writeRun(WireWriter writer, DeltaRuns runs, int wordOffset, int lastRunEnd) {
     int start = wordOffset + Long.numberOfTrailingZeros(getWord(wordOffset)) / Byte.SIZE;
     int end = wordOffset + Long.BYTES;
     while (getWord(end) != 0) {
@@ -151,6 +155,7 @@ final class StagedBytes {
     }
     end -= Long.numberOfLeadingZeros(getWord(end - Long.BYTES)) / Byte.SIZE;
     writer.writeVarint(end - start).writeVarint(start - lastRunEnd);
+    runs.addRun(start, end - start, writer.getSize());
     writer.writeRaw(difference, start, end - start);
     return end;
   }

@@ -119,6 +119,30 @@ final class Callbacks {
     return requireNonNull(instances.find(module.getId(), key));
   }
 
+  /**
+   * Like {@link #prepareMessage}, but logs nothing. It succeeds only if each of the key's instances
+   * exists, and needs no preparation.
+   */
+  boolean findCurrentInstances(ActiveStream stream, long keyHash, Slice key) {
+    ActiveModule[] modules = stream.modules();
+    for (int index = 0; index < modules.length; index++) {
+      ActiveModule module = modules[index];
+      int slot = instances.findSlot(keyHash, module.getId(), key);
+      if (slot == InstanceCache.NOT_LOADED) {
+        return false;
+      }
+      byte[] instance = instances.get(slot);
+      int version = module.getCurrentVersion();
+      if (!Instances.exists(instance)
+          || Instances.getModuleVersion(instance) != version
+          || module.findCode(version) == null) {
+        return false;
+      }
+      preparedSlots[index] = slot;
+    }
+    return true;
+  }
+
   /** Calls {@link #prepare} for each module of a stream, where the instance needs it. */
   Task.Progress prepareMessage(ActiveStream stream, long keyHash, Slice key) {
     ActiveModule[] modules = stream.modules();

@@ -20,7 +20,9 @@ final class Execution {
     int moduleIndex;
     int version;
 
-    /** Where the instance cache had the instance when the execution started. */
+    /**
+     * Where the instance cache has the instance. Unless {@link #isStateOnly}, it may have moved.
+     */
     int slot;
 
     /** Set when the execution is suspended, since the cache may then move or evict the instance. */
@@ -36,6 +38,7 @@ final class Execution {
   private final ExecutionRouter router;
   private int stepCount;
   private int finishedCount;
+  private int stateOnlyCount;
   private long fuelUsed;
 
   Execution(CallbackContext context, ExecutionRouter router) {
@@ -51,7 +54,7 @@ final class Execution {
    */
   Execution reset(int streamId, int hopCount) {
     router.setCause(streamId, hopCount);
-    stepCount = finishedCount = 0;
+    stepCount = finishedCount = stateOnlyCount = 0;
     fuelUsed = 0;
     return this;
   }
@@ -101,7 +104,12 @@ final class Execution {
 
   void finishStep() {
     fuelUsed += context.getFuelUsed();
-    finishedCount++;
+    stateOnlyCount += checkpoints[finishedCount++].isStateOnly() ? 1 : 0;
+  }
+
+  /** Returns whether all steps have finished, and {@link Checkpoint#isStateOnly} holds for each. */
+  boolean isStateOnly() {
+    return stateOnlyCount == stepCount;
   }
 
   boolean isFinished() {

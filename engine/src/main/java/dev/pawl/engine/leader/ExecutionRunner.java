@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
@@ -36,11 +37,7 @@ final class ExecutionRunner {
         scheduler.chargeFuel(stream.tenant(), context.getSliceFuelUsed());
         return;
       }
-      Trap trap = context.finish(module.getName(), step.checkpoint.getEffects());
-      step.checkpoint.setOutcome(trap != null, context.hasUsedSeed());
-      if (context.isInPlace()) {
-        step.checkpoint.markInPlace();
-      }
+      Trap trap = context.finish(module.getName(), step.checkpoint);
       scheduler.chargeCallback(
           stream.tenant(), context.getSliceFuelUsed(), context.getCheckpointFuel());
       if (trap != null) {
@@ -110,6 +107,12 @@ final class ExecutionRunner {
     }
     for (int index = 0; index < execution.getStepCount(); index++) {
       instances.restore(requireNonNull(execution.getStep(index).retainedInstance));
+    }
+    Slice key = execution.getInvocation().getKey();
+    for (int index = 0; execution.isStateOnly() && index < execution.getStepCount(); index++) {
+      Execution.Step step = execution.getStep(index);
+      step.slot =
+          instances.findSlot(instances.computeKeyHash(key), step.checkpoint.getModuleId(), key);
     }
     leader.log().proposeIfFull();
     onFinished.run();

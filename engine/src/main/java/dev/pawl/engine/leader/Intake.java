@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.ForwardSession;
 import dev.pawl.engine.log.Slice;
@@ -59,6 +61,9 @@ final class Intake {
   private final List<SendBatch> batchesWithOutcomes = new ArrayList<>();
   private long keyHash;
 
+  /** Whether the current message was applied, and changed nothing that its admission checked. */
+  private boolean isAdmissionValid;
+
   Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas, Forwarder forwarder) {
     this.leader = leader;
     this.callbacks = callbacks;
@@ -109,13 +114,58 @@ final class Intake {
       return;
     }
     @Nullable ActiveStream[] streams = chunk.resolveStreams();
-    for (int index = 0; index < streams.length; index++) {
+    for (int index = 0; index < streams.length; ) {
+      ActiveStream stream = streams[index];
       chunk.openMessage(index, message);
       advanceMessage();
       keyHash = chunk.getKeyHash(index);
-      onMessage(streams[index], chunk.getBatch(index), chunk.getOrdinal(index));
+      isAdmissionValid = false;
+      onMessage(stream, chunk.getBatch(index), chunk.getOrdinal(index));
+      index++;
+      if (isAdmissionValid && chunk.isSuccessor(index) && leader.canRunCallbacks()) {
+        index = runSuccessors(requireNonNull(stream), index);
+      }
     }
     chunk.clear();
+  }
+
+  /**
+   * Runs the {@linkplain MessageChunk#isSuccessor successors} of the current message under its
+   * admission, and moves their source's mark once. No entry is proposed meanwhile.
+   *
+   * @return the index of the first message that has not run
+   */
+  private int runSuccessors(ActiveStream stream, int firstIndex) {
+    LeaderLog log = leader.log();
+    long sequence = message.getSequence();
+    int checksum = message.getChecksum();
+    Execution unlogged = null;
+    int index = firstIndex;
+    for (;
+        chunk.isSuccessor(index) && !log.isFull() && scheduler.canRun(stream.tenant());
+        index++) {
+      advanceMessage();
+      keyHash = chunk.getKeyHash(index);
+      if (!callbacks.findCurrentInstances(stream, keyHash, key)) {
+        break;
+      }
+      Execution execution = callbacks.startMessage(stream, key, payload, ExecutionRouter.NO_HOPS);
+      if (!execution.isStateOnly()) {
+        unlogged = execution;
+        break;
+      }
+      stream.tenant().chargeMessage(scheduler.getNowNanos());
+      log.appendMessage(stream, keyHash, execution);
+      sequence = message.getSequence();
+      checksum = message.getChecksum();
+    }
+    log.appendMark(stream, message.getSourceId(), sequence, checksum);
+    SendBatch batch = chunk.getBatch(firstIndex);
+    batch.repeatLastOutcome(index - firstIndex);
+    if (unlogged != null) {
+      logOrSuspend(stream, batch, chunk.getOrdinal(index++), null, null, unlogged);
+    }
+    return index;
   }
 
   /** Gives {@code failure} to the messages that have not run. */
@@ -271,6 +321,16 @@ final class Intake {
       @Nullable WaitingMessage task) {
     leader.log().proposeIfFull();
     Execution execution = callbacks.startMessage(stream, key, payload, getHopCount(stream, batch));
+    return logOrSuspend(stream, batch, ordinal, sequenceRow, task, execution);
+  }
+
+  private Task.Progress logOrSuspend(
+      ActiveStream stream,
+      SendBatch batch,
+      int ordinal,
+      byte @Nullable [] sequenceRow,
+      @Nullable WaitingMessage task,
+      Execution execution) {
     if (execution.isFinished() && !mustAwaitCatalog(batch, execution)) {
       logMessage(stream, batch, ordinal, sequenceRow, execution);
       return Task.Progress.DONE;
@@ -304,7 +364,11 @@ final class Intake {
     if (batch.isForwarded()) {
       leader.log().appendForwardedMessage(stream, message, execution);
     } else if (sequenceRow == null) {
-      leader.log().appendMessage(stream, message, keyHash, execution);
+      leader
+          .log()
+          .appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
+      leader.log().appendMessage(stream, keyHash, execution);
+      isAdmissionValid = execution.isStateOnly();
     } else {
       boolean isFirst = !Instances.exists(sequenceRow);
       leader

@@ -15,7 +15,6 @@ import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
-import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -123,22 +122,32 @@ final class LeaderLog {
     append(type, stream.getTenantId(), stream.getId(), id, value);
   }
 
-  /** Appends a message's source mark and the checkpoints of all its modules, atomically. */
-  void appendMessage(
-      ActiveStream stream, MessageCursor message, long keyHash, Execution execution) {
+  /** Moves a source's mark past messages whose checkpoints must be in the same entry. */
+  void appendMark(ActiveStream stream, long sourceId, long sequence, int checksum) {
     int tenantId = stream.tenant().getId();
-    long sourceId = message.getSourceId();
-    long sequence = message.getSequence();
-    int checksum = message.getChecksum();
     openEntry().writeMark(tenantId, stream.id(), sourceId, sequence, checksum);
     applier.moveMark(tenantId, stream.id(), sourceId, sequence, checksum);
-    Invocation invocation = execution.getInvocation();
+  }
+
+  /** Appends or merges the checkpoints of a message that has a source; see {@link #appendMark}. */
+  void appendMessage(ActiveStream stream, long keyHash, Execution execution) {
     int count = execution.getStepCount();
-    if (entry.mergeOrStartMessage(
-        tenantId, stream.id(), keyHash, invocation, execution.getCheckpoints(), count)) {
+    boolean isMerged =
+        openEntry()
+            .mergeOrStartMessage(
+                stream.tenant().getId(),
+                stream.id(),
+                keyHash,
+                execution.getInvocation(),
+                execution.getCheckpoints(),
+                count);
+    if (execution.isStateOnly()) {
       for (int index = 0; index < count; index++) {
         Execution.Step step = execution.getStep(index);
-        applier.applyMergedDelta(step.checkpoint, invocation.getKey(), step.slot);
+        applier.applyStateRuns(step.checkpoint, step.slot);
+        if (!isMerged) {
+          entry.writeCheckpoint(step.checkpoint);
+        }
       }
     } else {
       appendSteps(execution);
@@ -243,7 +252,7 @@ final class LeaderLog {
 
   private void addUsage(ActiveStream stream, Execution execution) {
     Invocation invocation = execution.getInvocation();
-    boolean isMessage = invocation.getCallback() == Callback.MESSAGE && !invocation.isResubmitted();
+    boolean isMessage = invocation.isMessage() && !invocation.isResubmitted();
     usage.add(stream.tenant().getId(), stream.id(), isMessage ? 1 : 0, execution.getFuelUsed());
   }
 
@@ -274,9 +283,13 @@ final class LeaderLog {
    * Starts a new entry if this one is large. Records that must be atomic may not be in progress.
    */
   void proposeIfFull() {
-    if (entry.getSizeBytes() >= FULL_ENTRY_BYTES) {
+    if (isFull()) {
       propose();
     }
+  }
+
+  boolean isFull() {
+    return entry.getSizeBytes() >= FULL_ENTRY_BYTES;
   }
 
   void propose() {

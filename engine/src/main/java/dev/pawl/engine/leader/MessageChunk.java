@@ -34,6 +34,7 @@ final class MessageChunk {
   private final int[] offsets = new int[MESSAGE_COUNT];
   private final int[] streamIds = new int[MESSAGE_COUNT];
   private final long[] keyHashes = new long[MESSAGE_COUNT];
+  private final boolean[] successorFlags = new boolean[MESSAGE_COUNT];
   private int count;
   private int sizeBytes;
   private long lastSourceId;
@@ -61,6 +62,19 @@ final class MessageChunk {
     streamIds[count] = message.getStreamId();
     key.wrap(message.getArray(), message.getKeyOffset(), message.getKeyLength());
     keyHashes[count] = instances.computeKeyHash(key);
+    successorFlags[count] =
+        ordinal > 0
+            && count > 0
+            && message.isNextOfSource(offsets[count - 1])
+            && MessageLimits.check(message, key) == null;
+    if (!successorFlags[count]) {
+      prefetchDeduplication(batch, message);
+    }
+    sizeBytes += message.getEnd() - message.getStart();
+    count++;
+  }
+
+  private void prefetchDeduplication(SendBatch batch, MessageCursor message) {
     if (message.isSequenced()) {
       prefetcher.addInstance(
           instances.computeKeyHash(sequenceCheck.computeDigest(message)),
@@ -69,8 +83,14 @@ final class MessageChunk {
       lastSourceId = message.getSourceId();
       prefetcher.addMark(batch.isForwarded() ? -streamIds[count] : streamIds[count], lastSourceId);
     }
-    sizeBytes += message.getEnd() - message.getStart();
-    count++;
+  }
+
+  /**
+   * Returns whether there is a valid message at {@code index} that follows the one before it both
+   * in their frame and in their source. If that one was applied, so may this one be.
+   */
+  boolean isSuccessor(int index) {
+    return index < count && successorFlags[index];
   }
 
   private boolean startsStream(int index) {
@@ -94,8 +114,9 @@ final class MessageChunk {
     }
     long sum = 0;
     for (int depth = 0; depth < ActiveStream.TOUCH_DEPTH; depth++) {
-      for (ActiveStream stream : streams) {
-        sum += stream == null ? 0 : stream.touch(depth);
+      for (int index = 0; index < count; index++) {
+        ActiveStream stream = streams[index];
+        sum += stream == null || !startsStream(index) ? 0 : stream.touch(depth);
       }
     }
     sink = sum;

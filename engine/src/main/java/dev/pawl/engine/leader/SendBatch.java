@@ -77,6 +77,12 @@ sealed class SendBatch permits ForwardBatch {
                 || rejection.code() == ErrorCode.QUOTA_EXCEEDED);
   }
 
+  /** Gives the next {@code count} messages the last outcome, which was no rejection. */
+  void repeatLastOutcome(int count) {
+    runLength += count;
+    acknowledgedCount += count;
+  }
+
   private void writeRun() {
     if (results.getSize() == 0) {
       Frames.writeHeader(results, Frames.SEND_RESULT, requestId, leader.partitionId());

@@ -16,7 +16,9 @@ public final class Checkpoint {
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
 
+  private final DeltaRuns runs = new DeltaRuns();
   private WireWriter effects = new WireWriter();
+  private boolean isStateOnly;
 
   int moduleId;
   long generation;
@@ -40,6 +42,8 @@ public final class Checkpoint {
       effects = new WireWriter();
     }
     effects.truncate(0);
+    runs.clear();
+    isStateOnly = false;
     return this;
   }
 
@@ -54,13 +58,28 @@ public final class Checkpoint {
     return this;
   }
 
-  /** See {@link LogRecord#isInPlace}. */
-  public void markInPlace() {
+  /** See {@link LogRecord#isInPlace} and {@link #isStateOnly}. */
+  public void markInPlace(boolean isStateOnly) {
     flags |= IN_PLACE_FLAG;
+    this.isStateOnly = isStateOnly;
+  }
+
+  /** Returns whether the callback's only effect is to overwrite {@link #getRuns} of the state. */
+  public boolean isStateOnly() {
+    return isStateOnly;
+  }
+
+  /** Returns the runs of the deltas in {@link #getEffects}. */
+  public DeltaRuns getRuns() {
+    return runs;
   }
 
   public int getModuleId() {
     return moduleId;
+  }
+
+  public long getGeneration() {
+    return generation;
   }
 
   public boolean isTrapped() {
@@ -71,7 +90,7 @@ public final class Checkpoint {
    * Returns whether replay needs only a payload to repeat the callback, in an entry of that time.
    */
   boolean isMergeableAt(long entryTimeMillis) {
-    return flags == (Callback.MESSAGE.ordinal() | IN_PLACE_FLAG) && timeMillis == entryTimeMillis;
+    return isStateOnly && (flags & SEEDED_FLAG) == 0 && timeMillis == entryTimeMillis;
   }
 
   /** Returns whether the callback created or converted its instance. */

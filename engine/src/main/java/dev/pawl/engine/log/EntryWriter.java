@@ -198,7 +198,7 @@ public final class EntryWriter {
       records.writeVarint(timeMillis - checkpoint.timeMillis);
     }
     writeEffects(checkpoint.getEffects().getArray(), checkpoint.getEffects().getSize());
-    merger.addCheckpoint(last);
+    merger.addCheckpoint(last.effectsOffset, checkpoint.getRuns());
     if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
       inputs.writeLong(checkpoint.seed);
     }

@@ -6,11 +6,9 @@ import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
-import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.Replica;
-import dev.pawl.sandbox.Callback;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.HashMap;
@@ -32,7 +30,6 @@ final class ColdDeltas {
 
   private final Replica replica;
   private final MemoryBudget budget;
-  private final WireReader reader = new WireReader(Bytes.EMPTY);
   private final Slice key = new Slice();
 
   /** By the key of the head row. A string compares in the store's order, and resists collisions. */
@@ -51,7 +48,9 @@ final class ColdDeltas {
 
   /** Returns whether {@link #add} should take the record, if its instance is not in memory. */
   boolean canAdd(LogRecord record, byte[] entry) {
-    if (!budget.hasRoomForColdDeltas() || record.getType() != RecordType.CHECKPOINT || !record.isInPlace()) {
+    if (!budget.hasRoomForColdDeltas()
+        || record.getType() != RecordType.CHECKPOINT
+        || !record.isInPlace()) {
       return false;
     }
     InstanceDeltas deltas =
@@ -59,7 +58,9 @@ final class ColdDeltas {
     return deltas == null || deltas.encoded.getSize() < MAX_DELTA_BYTES;
   }
 
-  /** Takes the two deltas that {@code effects} is about to read; see {@link LogRecord#isInPlace}. */
+  /**
+   * Takes the two deltas that {@code effects} is about to read; see {@link LogRecord#isInPlace}.
+   */
   void add(LogRecord record, Slice instanceKey, WireReader effects) {
     int start = effects.getPosition();
     int stateSize = Delta.readConstantSize(effects);

@@ -24,7 +24,6 @@ final class InstanceRecordApplier {
   private final InstanceCollector collector;
   private final ColdDeltas coldDeltas;
   private final WireReader effects = new WireReader(Bytes.EMPTY);
-  private final WireReader mergedEffects = new WireReader(Bytes.EMPTY);
   private final EffectCursor effect = new EffectCursor();
   private final Slice key = new Slice();
   private long nextEvictionFlushMillis;
@@ -45,7 +44,7 @@ final class InstanceRecordApplier {
       coldDeltas.add(record, key, effects);
     } else {
       byte[] instance = state.getInstances().get(slot);
-      checkGeneration(record, Instances.getGeneration(instance));
+      checkGeneration(record.getModuleId(), record.getGeneration(), instance);
       prepareChange(slot);
       int stateOffset = Instances.getStateOffset(instance);
       int timersOffset = stateOffset + Instances.getStateSize(instance);
@@ -66,18 +65,17 @@ final class InstanceRecordApplier {
     int slot = table.findAgain(expectedSlot, record.getModuleId(), record.viewKey(entry, key));
     boolean wasInTable = slot != InstanceTable.NO_SLOT;
     if (!wasInTable) {
-      
+
       slot = table.insert(Instances.createAbsent(record.getModuleId(), key), 0);
     }
     prepareChange(slot);
     byte[] before = table.get(slot);
-    checkGeneration(record, Instances.getGeneration(before));
+    checkGeneration(record.getModuleId(), record.getGeneration(), before);
     boolean didExist = Instances.exists(before);
     int oldStateSize = Instances.getStateSize(before);
     int oldTimersSize = Instances.getTimersSize(before);
     int oldVersion = Instances.getModuleVersion(before);
     int oldAttemptedVersion = Instances.getAttemptedVersion(before);
-    
 
     switch (record.getType()) {
       case CHECKPOINT -> applyCheckpoint(record, entry, slot);
@@ -134,30 +132,26 @@ final class InstanceRecordApplier {
     }
   }
 
-  /** The earlier checkpoint has made the same pages dirty, and no flush begins within an entry. */
-  void applyMergedDelta(Checkpoint checkpoint, Slice instanceKey, int expectedSlot) {
-    byte[] instance =
-        table.get(table.findAgain(expectedSlot, checkpoint.getModuleId(), instanceKey));
-    mergedEffects.wrap(checkpoint.getEffects().getArray(), 0, checkpoint.getEffects().getSize());
-    int stateSize = Delta.readNewSize(mergedEffects, Instances.getStateSize(instance));
-    Delta.applyRuns(mergedEffects, instance, Instances.getStateOffset(instance), stateSize);
+  /** See {@link RecordApplier#applyStateRuns}. */
+  void applyStateRuns(Checkpoint checkpoint, int slot) {
+    prepareChange(slot);
+    byte[] instance = markDirty(table.get(slot), checkpoint.getRuns().getPages());
+    checkGeneration(checkpoint.getModuleId(), checkpoint.getGeneration(), instance);
+    byte[] encoded = checkpoint.getEffects().getArray();
+    checkpoint.getRuns().applyToState(encoded, instance, Instances.getStateOffset(instance));
   }
 
-  private void checkGeneration(LogRecord record, long generation) {
-    if (generation != record.getGeneration()) {
-      throw createGenerationError(record, generation);
+  private void checkGeneration(int moduleId, long generation, byte[] instance) {
+    if (generation != Instances.getGeneration(instance)) {
+      throw createGenerationError(moduleId, generation, instance);
     }
   }
 
-  private IllegalStateException createGenerationError(LogRecord record, long generation) {
+  private IllegalStateException createGenerationError(
+      int moduleId, long generation, byte[] instance) {
     return new IllegalStateException(
-          "%s at position %d is for generation %d of an instance of module %d, which has generation %d"
-              .formatted(
-                  record.getType(),
-                  state.position,
-                  record.getGeneration(),
-                  record.getModuleId(),
-                  generation));
+        "a record at position %d is for generation %d of an instance of module %d, which has generation %d"
+            .formatted(state.position, generation, moduleId, Instances.getGeneration(instance)));
   }
 
   private void applyCheckpoint(LogRecord record, byte[] entry, int slot) {

@@ -32,6 +32,9 @@ final class InstanceTable {
   private static final int HASH_MASK = -32;
   private static final int MIN_CAPACITY = 16;
 
+  /** An instance's fields, a short key and the start of its state, in three cache lines. */
+  private static final int PREFETCHED_BYTES = 112;
+
   /** The array's header and alignment, and two slots. */
   private static final int OVERHEAD_BYTES = 40;
 
@@ -72,10 +75,42 @@ final class InstanceTable {
         : find(moduleId, key);
   }
 
-  /** Reads the slot at which a search for {@code hash} starts; see {@link Prefetcher}. */
-  int touchSlot(int hash) {
-    int slot = getHomeSlot(hash);
-    return tags[slot] + (instances[slot] == null ? 0 : 1);
+  /**
+   * Reads the instances with the first {@code count} of {@code hashes}, which it overwrites, and
+   * returns a value from them; see {@link Prefetcher}. The fewer instructions a loop has, the more
+   * of its cache misses overlap.
+   */
+  int touchInstances(int[] hashes, int count) {
+    byte[][] all = instances;
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += tags[getHomeSlot(hashes[index])];
+    }
+    int[] slots = hashes;
+    int slotCount = 0;
+    for (int index = 0; index < count; index++) {
+      int slot = findCandidate(hashes[index]);
+      if (slot != NO_SLOT) {
+        slots[slotCount++] = slot;
+      }
+    }
+    for (int index = 0; index < slotCount; index++) {
+      sum += all[slots[index]] == null ? 0 : 1;
+    }
+    // The addresses of an instance's other cache lines depend on its length.
+    for (int index = 0; index < slotCount; index++) {
+      sum += all[slots[index]].length;
+    }
+    for (int index = 0; index < slotCount; index++) {
+      byte[] instance = all[slots[index]];
+      int offset = Math.min(PREFETCHED_BYTES, instance.length) - 1;
+      sum += instance[offset] + instance[offset / 2];
+    }
+    for (int index = 0; index < slotCount; index++) {
+      byte[] instance = all[slots[index]];
+      sum += instance[Instances.getTimersSize(instance) == 0 ? 0 : instance.length - 1];
+    }
+    return sum;
   }
 
   /** Returns the slot of the first instance with {@code hash}, without reading any instance. */
@@ -225,7 +260,7 @@ final class InstanceTable {
   long computeKeyHash(Slice key) {
     byte[] array = key.getArray();
     int length = key.getLength();
-    long hash = SplitMix.mix(hashSeed + length);
+    long hash = hashSeed * (2L * length + 1);
     for (int index = 0; index + Long.BYTES <= length; index += Long.BYTES) {
       hash = SplitMix.mix(hash ^ Bytes.getLong(array, key.getOffset() + index));
     }
@@ -233,7 +268,7 @@ final class InstanceTable {
   }
 
   static int computeHash(long keyHash, int moduleId) {
-    return (int) SplitMix.mix(keyHash + moduleId) & HASH_MASK;
+    return (int) ((keyHash + moduleId * SplitMix.INCREMENT) >>> Integer.SIZE) & HASH_MASK;
   }
 
   private void addUsedBytes(long bytes) {

@@ -20,7 +20,6 @@ public final class Prefetcher {
   private final InstanceTable table;
   private final int[] markSlots = new int[CAPACITY];
   private final int[] instanceHashes = new int[CAPACITY];
-  private final int[] instanceSlots = new int[CAPACITY];
   private int markCount;
   private int instanceCount;
 
@@ -60,24 +59,7 @@ public final class Prefetcher {
     for (int index = 0; index < markCount; index++) {
       sum += marks.getStreamId(markSlots[index]);
     }
-    for (int index = 0; index < instanceCount; index++) {
-      sum += table.touchSlot(instanceHashes[index]);
-    }
-    int foundCount = 0;
-    for (int index = 0; index < instanceCount; index++) {
-      int slot = table.findCandidate(instanceHashes[index]);
-      if (slot != InstanceTable.NO_SLOT) {
-        instanceSlots[foundCount++] = slot;
-      }
-    }
-    // The addresses of an instance's other cache lines depend on its length.
-    for (int index = 0; index < foundCount; index++) {
-      sum += table.get(instanceSlots[index]).length;
-    }
-    for (int index = 0; index < foundCount; index++) {
-      sum += table.touchInstanceAt(instanceSlots[index]);
-    }
-    sink = sum;
+    sink = sum + table.touchInstances(instanceHashes, instanceCount);
     markCount = 0;
     instanceCount = 0;
   }

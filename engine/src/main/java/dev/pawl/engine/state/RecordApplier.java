@@ -123,9 +123,9 @@ public final class RecordApplier {
     state.revision = header.revision();
   }
 
-  /** Applies a leader's checkpoint that it has merged into an earlier one of its open entry. */
-  public void applyMergedDelta(Checkpoint checkpoint, Slice key, int slot) {
-    instanceApplier.applyMergedDelta(checkpoint, key, slot);
+  /** Applies a leader's {@linkplain Checkpoint#isStateOnly state-only} checkpoint in a slot. */
+  public void applyStateRuns(Checkpoint checkpoint, int slot) {
+    instanceApplier.applyStateRuns(checkpoint, slot);
   }
 
   /** Like {@link #apply}, for a checkpoint whose instance was last seen in {@code slot}. */

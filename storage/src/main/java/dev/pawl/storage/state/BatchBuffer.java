@@ -1,12 +1,12 @@
 package dev.pawl.storage.state;
 
-import java.util.function.Consumer;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The content of a {@link WriteBatch}. An event loop fills it, so rows go into small chunks that

@@ -1,6 +1,5 @@
 package dev.pawl.storage.state;
 
-import org.agrona.collections.IntArrayList;
 import dev.pawl.protocol.WireWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The rows of a batch in key order, without those that a later change in the batch supersedes.
@@ -44,10 +44,12 @@ final class SortedBatch {
 
   SortedBatch(BatchBuffer batch) {
     this.batch = batch;
-    addresses = batch.listAddresses(listed -> {
-      keyOffsets.addInt(keys.getSize());
-      listed.writeKeyTo(keys);
-    });
+    addresses =
+        batch.listAddresses(
+            listed -> {
+              keyOffsets.addInt(keys.getSize());
+              listed.writeKeyTo(keys);
+            });
     ordinalBits = Integer.SIZE - Integer.numberOfLeadingZeros(addresses.length);
     digitBytes = Math.min(MAX_DIGIT_BYTES, (Long.SIZE - 1 - LENGTH_BITS - ordinalBits) / Byte.SIZE);
     sortKeys = new long[addresses.length];
@@ -98,7 +100,9 @@ final class SortedBatch {
   private void prefetchRows(int position) {
     if (position % PREFETCH_ROW_COUNT == 0) {
       int sum = 0;
-      for (int next = position; next < Math.min(sortKeys.length, position + PREFETCH_ROW_COUNT); next++) {
+      for (int next = position;
+          next < Math.min(sortKeys.length, position + PREFETCH_ROW_COUNT);
+          next++) {
         sum += batch.touchRow(addresses[getOrdinal(next)]);
       }
       prefetchedSum += sum;
