@@ -14,10 +14,13 @@ was in time. Longer fixed timeouts would have slowed every failover on a local n
 
 The shortest round trip never rises, so a client that moves to a worse network must connect again. `SlowLinkTest` sends and reads 1 MiB through a proxy.
 
+Fifteen commands were also run once, several at a time, against three nodes with TLS and 63 partitions, through a proxy with 2 Mbit/s and a round trip of 1 s. All succeeded, in 6 to 13 s with the 1 MiB
+message, except that `dead-letter list` took 76 s, since it asked the partitions in turn. It now reads ahead, as does a page of instances. A proxy loses no packets and has no TCP slow start, so a real link is not tested.
+
 ## Open files
 
 Idle sockets could take every descriptor, and the next file of the WAL then ended the node. The tables that evict idle connections run on other threads than the listener, so a burst can outrun them.
-Each listener therefore also stops accepting at three eighths of the limit.
+Each listener therefore also stops accepting at three eighths of the limit. With `ulimit -n 1024` and 3,000 silent sockets on each port, a node had at most 786 descriptors, and served a send and a command.
 
 ## Host names
 

@@ -7,6 +7,7 @@ import dev.pawl.client.Admin.InstanceList;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -143,13 +144,17 @@ final class Listings {
             : TextCodec.decode(DeadLetterPosition.class, pageToken, "page token");
     List<DeadLetter> deadLetters = new ArrayList<>();
     long sizeBytes = 0;
+    ReadAhead<DeadLetters> firstPages = new ReadAhead<>(new ListDeadLetters(streamId, 0));
     while (next.partition() <= getPartitionCount()) {
       if (sizeBytes >= DEAD_LETTER_PAGE_BYTES) {
         return new DeadLetterList(deadLetters, TextCodec.encode(DeadLetterPosition.class, next));
       }
       List<DeadLetter> page =
           PawlClient.await(
-                  client.call(next.partition(), new ListDeadLetters(streamId, next.sequence())))
+                  next.sequence() == 0
+                      ? firstPages.take(next.partition())
+                      : client.call(
+                          next.partition(), new ListDeadLetters(streamId, next.sequence())))
               .deadLetters();
       deadLetters.addAll(page);
       for (DeadLetter deadLetter : page) {
@@ -169,6 +174,8 @@ final class Listings {
             ? new PageToken(1, Bytes.EMPTY)
             : TextCodec.decode(PageToken.class, pageToken, "page token");
     List<Instance> instances = new ArrayList<>();
+    ReadAhead<InstancePage> firstPages =
+        new ReadAhead<>(new ListInstances(streamId, module, Bytes.EMPTY));
     long sizeBytes = 0;
     while (next.partition() <= getPartitionCount()) {
       if (sizeBytes >= INSTANCE_PAGE_BYTES) {
@@ -176,7 +183,10 @@ final class Listings {
       }
       InstancePage page =
           PawlClient.await(
-              client.call(next.partition(), new ListInstances(streamId, module, next.position())));
+              next.position().length == 0
+                  ? firstPages.take(next.partition())
+                  : client.call(
+                      next.partition(), new ListInstances(streamId, module, next.position())));
       instances.addAll(page.instances());
       for (Instance instance : page.instances()) {
         sizeBytes += INSTANCE_OVERHEAD_BYTES + instance.key().length() + instance.state().length;
@@ -189,5 +199,29 @@ final class Listings {
 
   private int getPartitionCount() {
     return client.getRouting().partitioner().partitionCount();
+  }
+
+  /**
+   * The first pages of consecutive partitions. The more of them have fitted into a listing's page,
+   * the more it reads ahead, so a sparse listing takes few round trips and a dense one wastes no
+   * read.
+   */
+  private final class ReadAhead<P extends Record> {
+    private final Request<P> request;
+    private final Queue<CompletableFuture<P>> reads = new ArrayDeque<>();
+    private int depth;
+
+    ReadAhead(Request<P> request) {
+      this.request = request;
+    }
+
+    /** {@code partition} must follow that of the previous call. */
+    CompletableFuture<P> take(int partition) {
+      depth = Math.min(depth + 1, LISTED_PARTITION_CONCURRENCY);
+      while (reads.size() < depth && partition + reads.size() <= getPartitionCount()) {
+        reads.add(client.call(partition + reads.size(), request));
+      }
+      return reads.remove();
+    }
   }
 }
