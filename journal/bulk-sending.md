@@ -16,8 +16,6 @@ A single send and a buffered one share `Sender.admit`. The gain is unmeasured, f
 
 ## Not built
 
-- `pawl send` and the Kafka source do not use `SendBuffer`. `SendTracker` updates an atomic counter per completion, which `onBatchEnd` could share.
+- The Kafka source does not use `SendBuffer`. `SendTracker` updates an atomic counter per completion, which `onBatchEnd` could share.
 - **Credits.** Limit a producer's unanswered bytes per partition to its acknowledged rate times a target delay. The partition must answer a frame whose
   messages all wait in a tenant's queue with an empty result, or one stalled tenant would hold the credit of all others.
-- **Named sources on demand.** Order the opens on a majority of three partitions that the name selects, and open the others at their first message.
-  `pawl send` and the Kafka source read all marks first, so they must change too. Listing sources needs their names, and partitions store only a hash.

@@ -62,6 +62,7 @@ public final class Pawl {
           ModuleCommand.class,
           StreamCommand.class,
           SendCommand.class,
+          NamedSourceCommand.class,
           OutputsCommand.class,
           SubscriptionCommand.class,
           InstanceCommand.class,

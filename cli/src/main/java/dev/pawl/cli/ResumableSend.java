@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Sends an input through a named source, with {@link InputRow#sequence} as sequences.
  *
  * <p>Each message carries a checksum of the whole input up to its line, so a partition's mark
- * vouches for every line before it. Nothing is sent until the input has matched all marks. The
- * lines before the last mark that an interrupted run left unapplied wait in memory until then.
+ * vouches for every line before it. Nothing is sent until the input has matched the marks of all
+ * available partitions. The lines before the last mark that an interrupted run left unapplied wait
+ * in memory until then.
  */
 final class ResumableSend {
   private record CheckedRow(InputRow row, int checksum) {}
@@ -42,6 +45,10 @@ final class ResumableSend {
   private final NamedSource source;
   private final PacedBuffer buffer;
   private final CRC32C runningChecksum = new CRC32C();
+
+  /** The last line that was sent to each partition whose mark could not be checked in advance. */
+  private final Map<Integer, Long> lastSequencesByUnopenedPartition = new TreeMap<>();
+
   private boolean isAtEnd;
 
   ResumableSend(
@@ -69,13 +76,37 @@ final class ResumableSend {
     }
   }
 
+  /** Throws if a partition that opened late took lines for duplicates of a line that never came. */
+  void verifyLateMarks() {
+    lastSequencesByUnopenedPartition.forEach(
+        (partition, lastSequence) -> {
+          SourceMark mark = source.findMark(partition);
+          if (mark != null
+              && lastSequence != Sources.NO_SEQUENCE
+              && lastSequence < mark.sequence()) {
+            throw new PawlException(
+                ErrorCode.SOURCE_MISMATCH,
+                "this input lacks line %d of the one that source '%s' sent before, so its lines for partition %d were not applied"
+                    .formatted(mark.sequence(), sourceName, partition));
+          }
+        });
+  }
+
   /** Reads up to the last mark, and returns the rows until there that are not applied yet. */
   private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
     PriorityQueue<SourceMark> unmatchedMarks =
         new PriorityQueue<>(Comparator.comparingLong(SourceMark::sequence));
-    source.getMarks().stream()
-        .filter(mark -> mark.sequence() != Sources.NO_SEQUENCE)
-        .forEach(unmatchedMarks::add);
+    long[] markedSequences = new long[partitioner.partitionCount()];
+    lastSequencesByUnopenedPartition.clear();
+    for (int partition = 1; partition <= markedSequences.length; partition++) {
+      SourceMark mark = source.findMark(partition);
+      markedSequences[partition - 1] = mark == null ? Sources.NO_SEQUENCE : mark.sequence();
+      if (mark == null) {
+        lastSequencesByUnopenedPartition.put(partition, Sources.NO_SEQUENCE);
+      } else if (mark.sequence() != Sources.NO_SEQUENCE) {
+        unmatchedMarks.add(mark);
+      }
+    }
     List<CheckedRow> heldRows = new ArrayList<>();
     long heldBytes = 0;
     long appliedCount = 0;
@@ -85,8 +116,7 @@ final class ResumableSend {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
       CheckedRow checked = addChecksum(row);
-      SourceMark mark = source.getMarks().get(partitioner.getPartition(streamId, row.key()) - 1);
-      if (row.sequence() > mark.sequence()) {
+      if (row.sequence() > markedSequences[partitioner.getPartition(streamId, row.key()) - 1]) {
         heldRows.add(checked);
         heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
       } else if (!row.isHeader()) {
@@ -94,6 +124,11 @@ final class ResumableSend {
       }
       if (row.sequence() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
         unmatchedMarks.remove();
+      } else if (heldBytes > MAX_HELD_BYTES && !lastSequencesByUnopenedPartition.isEmpty()) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE,
+            "partitions %s did not answer, so nothing was sent; run the command again"
+                .formatted(lastSequencesByUnopenedPartition.keySet()));
       } else if (row.sequence() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
         throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
       }
@@ -122,6 +157,10 @@ final class ResumableSend {
   }
 
   private boolean sendRow(CheckedRow checked) {
+    if (!lastSequencesByUnopenedPartition.isEmpty() && !checked.row().isHeader()) {
+      lastSequencesByUnopenedPartition.replace(
+          partitioner.getPartition(streamId, checked.row().key()), checked.row().sequence());
+    }
     return checked.row().isHeader()
         || buffer.tryAdd(
             checked.row(),

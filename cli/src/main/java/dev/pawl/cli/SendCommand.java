@@ -104,6 +104,7 @@ final class SendCommand extends OneStreamCommand {
         new Thread(() -> getErr().println(tracker.describeInterruption(isResumable)));
     Runtime.getRuntime().addShutdownHook(signalHook);
     IncompleteRowException incompleteRow = null;
+    Runnable finalCheck = () -> {};
     try (var _ =
             Progress.start(
                 getErr(),
@@ -127,6 +128,7 @@ final class SendCommand extends OneStreamCommand {
             reader, buffer, (target, row) -> target.add(source, row.toMessage(), row.lineNumber()));
       } else {
         ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, buffer);
+        finalCheck = send::verifyLateMarks;
         try {
           send.sendAll(reader);
         } catch (PawlException e) {
@@ -145,6 +147,7 @@ final class SendCommand extends OneStreamCommand {
       }
     }
     tracker.requireSuccess(isResumable);
+    finalCheck.run();
     if (!tracker.hasStarted()) {
       tracker.printSummary(printer);
     }

@@ -3,6 +3,7 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -38,6 +39,22 @@ class SendFilesTest extends ClientCommandsTestBase {
 
     assertThat(send(file).assertSuccess().out()).contains("0 applied, 2 duplicate");
     assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void deletingASourceFreesItsNameForAnotherInput() throws IOException {
+    sendCsv(0, 50).assertSuccess();
+    sendCsv(100, 110).assertFailure("SOURCE_MISMATCH");
+    JsonNode listed = run("source", "list", stream, "--json").parseRecord();
+    assertThat(listed.get("name").asText()).isEqualTo("trips");
+    assertThat(listed.get("highest_sequence").asLong()).isEqualTo(51);
+
+    run("source", "delete", stream, "trips").assertSuccess();
+    run("source", "delete", stream, "trips").assertFailure("NOT_FOUND");
+    assertThat(sendCsv(100, 110).parseRecord().get("applied_count").asLong()).isEqualTo(10);
+
+    run("source", "delete", stream, listed.get("id").asText(), "--by-id").assertSuccess();
+    assertThat(run("source", "list", stream, "--json").assertSuccess().out()).isEmpty();
   }
 
   @Test

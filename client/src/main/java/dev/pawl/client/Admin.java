@@ -53,6 +53,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.TokenSecrets;
@@ -463,6 +464,26 @@ public final class Admin {
       boolean isDiscarded,
       DeadLetterListener listener) {
     new DeadLetterRemoval(client, findStreamId(tenant, stream), ids, isDiscarded).run(listener);
+  }
+
+  /** Lists a stream's named sources, by name. */
+  public List<SourceStatus> listSources(String tenant, String stream) {
+    return new SourceAdmin(client, findStreamId(tenant, stream)).listSources();
+  }
+
+  /**
+   * Drops the marks of a named source, which frees the name and its part of the source quota. Stop
+   * its producer first: whatever is sent under that name afterwards applies again.
+   */
+  public void deleteSource(String tenant, String stream, String name) {
+    new SourceAdmin(client, findStreamId(tenant, stream))
+        .deleteSource(Sources.getNamedId(name), "'" + name + "'");
+  }
+
+  /** Like {@link #deleteSource}, by {@link SourceStatus#id}. */
+  public void deleteSourceById(String tenant, String stream, String id) {
+    new SourceAdmin(client, findStreamId(tenant, stream))
+        .deleteSource(SourceAdmin.parseId(id), "with id " + id);
   }
 
   /** Reads the recent guest log lines of all partitions, oldest first. */

@@ -245,7 +245,7 @@ final class Ledger {
             .formatted(cause.code(), cause.message()));
   }
 
-  private void release(Chain chain, int length) {
+  void release(Chain chain, int length) {
     addPendingBytes(chain, -length - MESSAGE_OVERHEAD_BYTES);
   }
 

@@ -1,9 +1,17 @@
 package dev.pawl.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * all the failed ones again in order, or open the source again. A message past {@link
  * Message#checkLimits} makes the send throw instead, and holds up no other.
  *
+ * <p>A partition that was unavailable at the open is opened by its first message. Its messages wait
+ * for that for up to the delivery timeout, while those for other partitions go on.
+ *
  * <p>If the input differs at a mark, this and every later send fails with {@link
  * ErrorCode#SOURCE_MISMATCH}. That shows only when the input reaches the mark. A caller that can
  * read ahead should compare it with {@link #getMarks} before it sends anything.
@@ -36,9 +47,19 @@ public final class NamedSource extends Source {
               + MAX_UNAPPLIED_COUNT
               + " messages of this source have failed; open it again");
 
+  private static final SourceMark UNOPENED =
+      new SourceMark(Sources.NO_EPOCH, Sources.NO_SEQUENCE, 0, 0);
+
   private final long sourceId;
   private final long epoch;
+
+  /** By partition - 1. A partition that is not open yet has {@link #UNOPENED}. */
   private final List<SourceMark> marks;
+
+  /** Null if every partition was open from the start. */
+  private @Nullable SourceOpen open;
+
+  private Map<Integer, DeferredSends> deferredByPartition = Map.of();
 
   /** By partition - 1: whether the caller has sent a message below the mark, but not the mark's. */
   private final boolean[] isReplaying;
@@ -57,9 +78,49 @@ public final class NamedSource extends Source {
     isReplaying = new boolean[marks.size()];
   }
 
-  /** Returns the last applied message of each partition when it was opened, from partition 1 on. */
+  static NamedSource of(Sender sender, SourceOpen open, SourceOpen.Opened<SourceMark> opened) {
+    List<SourceMark> marks = new ArrayList<>();
+    opened
+        .replies()
+        .forEach(reply -> marks.add(SourceOpen.hasSucceeded(reply) ? reply.join() : UNOPENED));
+    NamedSource source =
+        new NamedSource(sender, open.streamId(), open.sourceId(), opened.epoch(), marks);
+    if (marks.contains(UNOPENED)) {
+      source.open = open;
+      source.deferredByPartition = new HashMap<>();
+    }
+    return source;
+  }
+
+  /**
+   * Returns the last applied message of each partition when it was opened, from partition 1 on. It
+   * first opens any partition that was unavailable, and throws if one stays so for the delivery
+   * timeout.
+   */
   public List<SourceMark> getMarks() {
-    return marks;
+    if (open == null) {
+      return Collections.unmodifiableList(marks);
+    }
+    List<CompletableFuture<SourceMark>> replies = new ArrayList<>();
+    for (int partition = 1; partition <= marks.size(); partition++) {
+      SourceMark mark = findMark(partition);
+      replies.add(
+          mark == null ? openPartition(partition) : CompletableFuture.completedFuture(mark));
+    }
+    List<SourceMark> opened = PawlClient.await(PawlClient.collectResults(replies));
+    synchronized (sender) {
+      for (int partition = 1; partition <= marks.size(); partition++) {
+        setFirstMark(partition, opened.get(partition - 1));
+      }
+      return List.copyOf(marks);
+    }
+  }
+
+  /** Returns one element of {@link #getMarks} without waiting, or null if it is not known yet. */
+  public @Nullable SourceMark findMark(int partition) {
+    synchronized (sender) {
+      return isOpen(partition) ? marks.get(partition - 1) : null;
+    }
   }
 
   /**
@@ -104,6 +165,10 @@ public final class NamedSource extends Source {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
     }
+    if (fatalFailure == null && isDeferring(chain)) {
+      defer(chain).add(sequence, checksum, message, callback, tag);
+      return;
+    }
     SourceMark mark = marks.get(chain.partition - 1);
     compareWithMark(chain.partition - 1, mark, sequence, checksum);
     if (fatalFailure != null) {
@@ -126,12 +191,68 @@ public final class NamedSource extends Source {
 
   @Override
   void onBufferFull(Chain chain, long sequence) {
-    reservePosition(chain, sequence);
+    if (fatalFailure == null && isDeferring(chain)) {
+      defer(chain).addUnsent(sequence);
+    } else {
+      reservePosition(chain, sequence);
+    }
   }
 
   @Override
   void onFailure(DetachedMessage message) {
     addUnapplied(message.chain(), message.sequence(), message.previousSequence());
+  }
+
+  private boolean isOpen(int partition) {
+    return marks.get(partition - 1).epoch() != UNOPENED.epoch();
+  }
+
+  private boolean isDeferring(Chain chain) {
+    return open != null
+        && (!isOpen(chain.partition) || deferredByPartition.containsKey(chain.partition));
+  }
+
+  private CompletableFuture<SourceMark> openPartition(int partition) {
+    return requireNonNull(open).openPartition(partition, epoch, sender.getDeliveryTimeout());
+  }
+
+  /**
+   * Returns the sends that wait for the chain's partition, and makes sure that it is being opened.
+   */
+  private DeferredSends defer(Chain chain) {
+    DeferredSends deferred =
+        deferredByPartition.computeIfAbsent(
+            chain.partition, partition -> new DeferredSends(this, chain));
+    if (!deferred.isOpening) {
+      deferred.isOpening = true;
+      sender.awaitCall(
+          openPartition(chain.partition),
+          (mark, error) -> onOpenEnded(chain.partition, deferred, mark, error));
+    }
+    return deferred;
+  }
+
+  private void onOpenEnded(
+      int partition, DeferredSends deferred, @Nullable SourceMark mark, @Nullable Throwable error) {
+    deferred.isOpening = false;
+    if (mark != null) {
+      setFirstMark(partition, mark);
+      deferredByPartition.remove(partition);
+      deferred.admitAll();
+      return;
+    }
+    deferred.rejectAll(Retries.describeUnsent((PawlException) requireNonNull(error)));
+    if (deferred.getSize() > MAX_UNAPPLIED_COUNT) {
+      fatalFailure = TOO_MANY_UNAPPLIED;
+    }
+  }
+
+  /** A later reply may already include this producer's own messages. */
+  private void setFirstMark(int partition, SourceMark mark) {
+    if (!isOpen(partition)) {
+      marks.set(partition - 1, mark);
+      getChain(partition).lastSequence = mark.sequence();
+    }
   }
 
   /**
@@ -165,7 +286,7 @@ public final class NamedSource extends Source {
   }
 
   /** Makes a new message that is not being sent the predecessor of the next one. */
-  private void reservePosition(Chain chain, long sequence) {
+  void reservePosition(Chain chain, long sequence) {
     if (sequence > chain.lastSequence) {
       addUnapplied(chain, sequence, chain.lastSequence);
       chain.lastSequence = sequence;

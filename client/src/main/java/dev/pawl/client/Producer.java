@@ -3,30 +3,15 @@ package dev.pawl.client;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest;
-import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
-import dev.pawl.protocol.PartitionRequest.OpenMarks;
-import dev.pawl.protocol.PartitionRequest.OpenSource;
-import dev.pawl.protocol.PartitionRequest.OpenedMarks;
-import dev.pawl.protocol.PartitionRequest.SourceMark;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
 
 /**
  * Sends messages asynchronously, through any number of sources that share its batches, buffer and
  * thread. Thread-safe; above about a million messages per second, use several producers.
  */
 public final class Producer implements AutoCloseable {
-  private static final int MAX_OPEN_ATTEMPTS = 5;
-
-  /**
-   * One partition issues the epochs of all named sources, so that a later open has a higher one.
-   */
-  private static final int EPOCH_PARTITION = 1;
-
   private final PawlClient client;
   private final Sender sender;
   private final ChainPool batchChains;
@@ -68,34 +53,31 @@ public final class Producer implements AutoCloseable {
     return new SendBuffer(sender, callback);
   }
 
-  /** Opens a named source on every partition, which fences any earlier producer of that name. */
+  /**
+   * Opens a named source on every available partition, which fences any earlier producer of that
+   * name there. A partition that does not answer within 2 s is opened by its first message.
+   */
   public NamedSource openSource(int streamId, String name) {
     return PawlClient.await(openSourceAsync(streamId, name));
   }
 
   /** Like {@link #openSource}, without blocking. */
   public CompletableFuture<NamedSource> openSourceAsync(int streamId, String name) {
-    long sourceId = Sources.getNamedId(name);
-    return open(
-            name,
-            epoch -> client.callPartitions(new OpenSource(streamId, sourceId, epoch)),
-            SourceMark::epoch)
-        .thenApply(
-            marks -> new NamedSource(sender, streamId, sourceId, marks.get(0).epoch(), marks));
+    SourceOpen open = SourceOpen.of(client, streamId, name);
+    return open.openAvailablePartitions().thenApply(opened -> NamedSource.of(sender, open, opened));
   }
 
   /**
    * Opens a name in one stream or, with {@link PartitionRequest#ALL_STREAMS}, in all that the token
-   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark.
+   * reaches, without blocking. Unlike {@link #openSource}, it creates no mark, and needs every
+   * partition.
    */
   public CompletableFuture<SourceGroup> openSourceGroup(int streamId, String name) {
-    long sourceId = Sources.getNamedId(name);
-    return open(
-            name,
-            epoch -> client.callPartitions(new OpenMarks(streamId, sourceId, epoch)),
-            OpenedMarks::highestEpoch)
+    SourceOpen open = SourceOpen.of(client, streamId, name);
+    return open.openExistingMarks()
         .thenApply(
-            replies -> new SourceGroup(sender, sourceId, replies.get(0).highestEpoch(), replies));
+            opened ->
+                new SourceGroup(sender, open.sourceId(), opened.epoch(), opened.joinReplies()));
   }
 
   /**
@@ -162,37 +144,5 @@ public final class Producer implements AutoCloseable {
     if (tooLarge != null) {
       throw tooLarge.toException();
     }
-  }
-
-  /** Returns the partitions' replies to an open whose epoch none of them exceeds. */
-  private <R> CompletableFuture<List<R>> open(
-      String name, LongFunction<CompletableFuture<List<R>>> request, ToLongFunction<R> replyEpoch) {
-    return client
-        .call(EPOCH_PARTITION, new GetSourceEpoch())
-        .thenCompose(issued -> openWithEpoch(name, request, replyEpoch, issued.elapsedMillis(), 1));
-  }
-
-  private static <R> CompletableFuture<List<R>> openWithEpoch(
-      String name,
-      LongFunction<CompletableFuture<List<R>>> request,
-      ToLongFunction<R> replyEpoch,
-      long issuedAtMillis,
-      int attemptNumber) {
-    long epoch = Sources.createNamedEpoch(issuedAtMillis, (int) RandomIds.createLong());
-    return request
-        .apply(epoch)
-        .thenCompose(
-            replies -> {
-              long highestEpoch = replies.stream().mapToLong(replyEpoch).max().orElseThrow();
-              if (highestEpoch == epoch) {
-                return CompletableFuture.completedFuture(replies);
-              }
-              if (attemptNumber == MAX_OPEN_ATTEMPTS) {
-                throw new PawlException(
-                    ErrorCode.SOURCE_FENCED, "other producers keep opening source '" + name + "'");
-              }
-              long laterMillis = Sources.getIssueTimeMillis(highestEpoch) + 1;
-              return openWithEpoch(name, request, replyEpoch, laterMillis, attemptNumber + 1);
-            });
   }
 }

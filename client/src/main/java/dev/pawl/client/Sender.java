@@ -9,13 +9,17 @@ import dev.pawl.protocol.Partitioner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,8 @@ final class Sender {
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
   private final Set<Connection> unflushed = new HashSet<>();
+  private final IdentityHashMap<CompletableFuture<?>, Consumer<Throwable>> awaitedCalls =
+      new IdentityHashMap<>();
   private long submitTimeMillis;
   private long nextSequence;
   private long nextTransmitNanos = System.nanoTime();
@@ -95,6 +101,30 @@ final class Sender {
 
   SourceEpochs getEpochs() {
     return epochs;
+  }
+
+  /** Needs the lock. */
+  Ledger getLedger() {
+    return ledger;
+  }
+
+  /**
+   * Passes the outcome of {@code call} to {@code action}, under the lock. A stop fails the call.
+   * Needs the lock.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  <R> void awaitCall(
+      CompletableFuture<R> call, BiConsumer<@Nullable R, @Nullable Throwable> action) {
+    awaitedCalls.put(call, error -> action.accept(null, error));
+    call.whenComplete(
+        (reply, error) ->
+            postAnswer(
+                () -> {
+                  if (awaitedCalls.remove(call) != null) {
+                    submitTimeMillis = Threads.getMonotonicMillis();
+                    action.accept(reply, error);
+                  }
+                }));
   }
 
   Duration getDeliveryTimeout() {
@@ -352,6 +382,8 @@ final class Sender {
     callerTurnsEndMillis = 0;
     applyAnswers();
     if (isStopped) {
+      awaitedCalls.values().forEach(onFailure -> onFailure.accept(CLOSED.toException()));
+      awaitedCalls.clear();
       expire(Long.MAX_VALUE, lastFailure -> CLOSED);
     }
     return transmit();

@@ -92,6 +92,9 @@ final class FakeCluster implements AutoCloseable {
   /** Their reads fail as unavailable. */
   final Set<Integer> unreadablePartitions = ConcurrentHashMap.newKeySet();
 
+  /** These have no leader. */
+  final Set<Integer> unavailablePartitions = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger sendFrameCount = new AtomicInteger();
   final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
 
@@ -193,7 +196,9 @@ final class FakeCluster implements AutoCloseable {
       if (group != Frames.NO_GROUP && drawFault()) {
         leaderIds[group] = 1 + random.nextInt(NODE_COUNT);
       }
-      if (group != Frames.NO_GROUP && leaderIds[group] != nodeId) {
+      if (unavailablePartitions.contains(group)) {
+        throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
+      } else if (group != Frames.NO_GROUP && leaderIds[group] != nodeId) {
         Failure failure =
             new Failure(ErrorCode.NOT_LEADER, "not the leader", drawFault() ? 0 : leaderIds[group]);
         session.send(Frames.encodeFailure(requestId, group, failure));

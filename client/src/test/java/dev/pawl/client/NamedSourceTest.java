@@ -99,6 +99,58 @@ class NamedSourceTest extends FakeClusterTestBase {
     assertEnds(send(producer.openSource(1, "file"), 0), APPLIED, null);
   }
 
+  @Test
+  void unavailablePartitionsHoldUpOnlyTheirOwnMessages() {
+    String otherKey =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "key" + index)
+            .filter(
+                key -> getPartition(1, key) != 1 && getPartition(1, key) != getPartition(1, "key"))
+            .findFirst()
+            .orElseThrow();
+    assertEnds(send(client.createProducer().openSource(1, "file"), 1), APPLIED, null);
+    cluster.unavailablePartitions.addAll(List.of(1, getPartition(1, "key")));
+
+    NamedSource source = client.createProducer().openSource(1, "file");
+    CompletableFuture<SendResult> repeated = send(source, 1);
+    CompletableFuture<SendResult> deferred = send(source, 2);
+    assertEnds(source.send(3, 0, createMessage(otherKey, 3)), APPLIED, null);
+    assertThat(deferred).isNotDone();
+    assertThat(source.findMark(1)).isNull();
+
+    cluster.unavailablePartitions.clear();
+    assertThat(source.getMarks().get(getPartition(1, "key") - 1).sequence()).isEqualTo(1);
+    assertEnds(repeated, DUPLICATE, null);
+    assertEnds(deferred, APPLIED, null);
+    assertThat(cluster.getPayloads()).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void messageThatTimedOutBeforeItsPartitionOpenedIsNotSkipped() {
+    cluster.unavailablePartitions.add(getPartition(1, "key"));
+    NamedSource source =
+        client
+            .createProducer(ProducerOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(2)))
+            .openSource(1, "file");
+    assertEnds(send(source, 1), REJECTED, ErrorCode.UNAVAILABLE);
+
+    cluster.unavailablePartitions.clear();
+    assertEnds(send(source, 2), REJECTED, ErrorCode.OUT_OF_ORDER);
+    assertEnds(send(source, 1), APPLIED, null);
+    assertEnds(send(source, 2), APPLIED, null);
+    assertThat(cluster.getPayloads()).containsExactly("1", "2");
+  }
+
+  @Test
+  void abortRejectsMessagesThatWaitForTheirPartitionToOpen() {
+    cluster.unavailablePartitions.add(getPartition(1, "key"));
+    Producer producer = client.createProducer();
+    CompletableFuture<SendResult> deferred = send(producer.openSource(1, "file"), 1);
+
+    producer.abort();
+    assertEnds(deferred, REJECTED, ErrorCode.UNAVAILABLE);
+  }
+
   private static CompletableFuture<SendResult> send(NamedSource source, int sequence) {
     return source.send(sequence, 0, createMessage("key", sequence));
   }

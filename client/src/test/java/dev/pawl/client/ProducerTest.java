@@ -205,7 +205,7 @@ class ProducerTest extends FakeClusterTestBase {
   @Test
   void reopeningFencesTheEarlierSourceEvenIfItsEpochIsInTheFuture() {
     long futureEpoch = Sources.createNamedEpoch(cluster.elapsedMillis + 3_600_000, 0);
-    client.call(2, new OpenSource(1, Sources.getNamedId("file"), futureEpoch)).join();
+    client.call(2, new OpenSource(1, Sources.getNamedId("file"), futureEpoch, null)).join();
     Producer producer = client.createProducer();
     NamedSource earlier = producer.openSource(1, "file");
     NamedSource later = producer.openSource(1, "file");

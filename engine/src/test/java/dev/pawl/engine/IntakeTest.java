@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetTotals;
+import dev.pawl.protocol.PartitionRequest.ListSources;
+import dev.pawl.protocol.PartitionRequest.ListedSource;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
@@ -48,7 +51,7 @@ class IntakeTest {
     int entryCount = fixture.replica.log.size();
     fixture.replica.isHandingOver = true;
 
-    assertThat(fixture.getError(new OpenSource(1, Sources.getNamedId("file"), 5)))
+    assertThat(fixture.getError(new OpenSource(1, Sources.getNamedId("file"), 5, null)))
         .isEqualTo(ErrorCode.NOT_LEADER);
     // Long enough for a sweep to find an expired source.
     for (int check = 0; check < 40; check++) {
@@ -81,14 +84,14 @@ class IntakeTest {
   void refusesGapsOtherContentAndFencedEpochs() {
     long source = Sources.getNamedId("file");
     assertThat(send(source, 5, 0, "append a")).startsWith("SOURCE_EXPIRED");
-    fixture.call(new OpenSource(1, source, 5));
+    fixture.call(new OpenSource(1, source, 5, null));
     assertThat(send(source, 5, 1, "append b")).startsWith("OUT_OF_ORDER");
     assertThat(send(source, 5, 0, "append a")).isEqualTo("APPLIED");
     assertThat(send(source, 5, 0, "append z")).startsWith("SOURCE_MISMATCH");
     fixture.flush();
     fixture.restart();
 
-    assertThat(fixture.call(new OpenSource(1, source, 6)))
+    assertThat(fixture.call(new OpenSource(1, source, 6, null)))
         .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
   }
@@ -98,18 +101,50 @@ class IntakeTest {
     long source = Sources.getNamedId("log");
     long older = 5 | Sources.OPEN_ON_DEMAND;
     long newer = 6 | Sources.OPEN_ON_DEMAND;
-    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6)).marks()).isEmpty();
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6, null)).marks()).isEmpty();
     assertThat(send(source, older, 1, "append b")).startsWith("OUT_OF_ORDER");
     assertThat(send(source, older, 0, "append a")).isEqualTo("APPLIED");
     assertThat(send(source, newer, 0, "append a")).startsWith("SOURCE_EXPIRED");
     fixture.restart();
 
-    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 4)).highestEpoch()).isEqualTo(5);
-    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6)).marks())
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 4, null)).highestEpoch())
+        .isEqualTo(5);
+    assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6, null)).marks())
         .containsExactly(new StreamMark(1, 0, "append a".hashCode()));
     assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_FENCED");
     assertThat(send(source, newer, 1, "append b")).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("ab");
+  }
+
+  @Test
+  void deletedSourcesLeaveTheOthersAndALateDeleteSparesANamesake() {
+    List<String> names = IntStream.range(0, 250).mapToObj(index -> "file-" + index).toList();
+    names.forEach(name -> fixture.call(new OpenSource(1, Sources.getNamedId(name), 5, name)));
+    long source = Sources.getNamedId(names.getFirst());
+    assertThat(send(source, 5, 0, "append a")).isEqualTo("APPLIED");
+    fixture.flush();
+
+    names
+        .subList(0, 100)
+        .forEach(name -> fixture.call(new DeleteSource(1, Sources.getNamedId(name), 5)));
+    assertThat(listSourceNames()).containsExactlyInAnyOrderElementsOf(names.subList(100, 250));
+    fixture.flush();
+    fixture.restart();
+    assertThat(listSourceNames()).containsExactlyInAnyOrderElementsOf(names.subList(100, 250));
+    assertThat(send(source, 5, 0, "append a")).startsWith("SOURCE_EXPIRED");
+
+    fixture.call(new OpenSource(1, source, 6, names.getFirst()));
+    assertThat(send(source, 6, 0, "append b")).isEqualTo("APPLIED");
+    assertThat(fixture.getError(new DeleteSource(1, source, 5))).isEqualTo(ErrorCode.SOURCE_FENCED);
+    fixture.restart();
+    assertThat(send(source, 6, 0, "append b")).isEqualTo("DUPLICATE");
+    assertThat(listSourceNames()).contains(names.getFirst());
+  }
+
+  private List<String> listSourceNames() {
+    return fixture.call(new ListSources(1, Long.MIN_VALUE)).sources().stream()
+        .map(ListedSource::name)
+        .toList();
   }
 
   @Test

@@ -16,7 +16,7 @@ class LargeWritesTest {
   void requestsOfOneTurnAreSplitIntoBoundedEntries() {
     PartitionFixture fixture = new PartitionFixture(1 << 20);
     for (int epoch = 1; epoch <= 50_000; epoch++) {
-      fixture.submitCall(new OpenSource(1, Sources.getNamedId("source"), (1L << 56) + epoch));
+      fixture.submitCall(new OpenSource(1, Sources.getNamedId("source"), (1L << 56) + epoch, null));
     }
     fixture.runTurns(1);
 

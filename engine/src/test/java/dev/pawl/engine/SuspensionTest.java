@@ -62,9 +62,9 @@ class SuspensionTest {
 
   @Test
   void sourceThatIsOpenedMeanwhileFencesTheMessage() {
-    fixture.call(new PartitionRequest.OpenSource(1, 1, 1));
+    fixture.call(new PartitionRequest.OpenSource(1, 1, 1, null));
     long suspended = fixture.submit(1, 1, 1, 0, "k", "append a" + BURN);
-    fixture.call(new PartitionRequest.OpenSource(1, 1, 2));
+    fixture.call(new PartitionRequest.OpenSource(1, 1, 2, null));
 
     assertThat(fixture.getOutcome(fixture.await(suspended))).startsWith("SOURCE_FENCED");
     assertThat(fixture.getUsage().instanceCount()).isZero();

@@ -185,7 +185,7 @@ class TenantIsolationTest {
     assertThat(fixture.send(1, "k", "append b")).startsWith("NOT_FOUND");
     List<PartitionRequest<?>> requests =
         List.of(
-            new OpenSource(1, 1, 1),
+            new OpenSource(1, 1, 1, null),
             new ClaimIdempotencyKey(1, 2, 3),
             new GetInstance(1, "m", "k"),
             new ListInstances(1, "m", Bytes.EMPTY),

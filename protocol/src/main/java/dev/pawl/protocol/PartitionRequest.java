@@ -25,9 +25,11 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /**
    * Opens a named source, unless it has a higher epoch already. The mark's epoch tells which.
    * Repeating an open changes nothing.
+   *
+   * @param name present if the partition should keep it for {@link ListSources}
    */
   @Operation(roles = SEND, effect = IDEMPOTENT)
-  record OpenSource(int streamId, long sourceId, long epoch)
+  record OpenSource(int streamId, long sourceId, long epoch, @Nullable String name)
       implements PartitionRequest<SourceMark> {}
 
   /**
@@ -42,13 +44,27 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * {@link #ALL_STREAMS}, in each that the token reaches. See {@link Sources#OPEN_ON_DEMAND}.
    */
   @Operation(roles = SEND, effect = IDEMPOTENT)
-  record OpenMarks(int streamId, long sourceId, long epoch)
+  record OpenMarks(int streamId, long sourceId, long epoch, @Nullable String name)
       implements PartitionRequest<OpenedMarks> {}
 
   /** {@code highestEpoch} is the request's, unless a mark has a higher one. */
   record OpenedMarks(List<StreamMark> marks, long highestEpoch, long historyEpoch) {}
 
   record StreamMark(int streamId, long sequence, int checksum) {}
+
+  /** Lists the named sources with the lowest ids above {@code afterId}. */
+  @Operation(roles = READ, effect = NONE)
+  record ListSources(int streamId, long afterId) implements PartitionRequest<ListedSources> {
+    public static final int PAGE_SIZE = 500;
+  }
+
+  record ListedSources(List<ListedSource> sources) {}
+
+  record ListedSource(long sourceId, @Nullable String name, long sequence) {}
+
+  /** Drops a source's mark if it has {@code epoch}, so a late copy spares a later producer's. */
+  @Operation(roles = ADMIN, effect = IDEMPOTENT)
+  record DeleteSource(int streamId, long sourceId, long epoch) implements PartitionRequest<Done> {}
 
   @Operation(roles = SEND, effect = NONE)
   record GetHistoryEpoch() implements PartitionRequest<HistoryEpoch> {}

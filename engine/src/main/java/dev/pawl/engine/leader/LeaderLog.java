@@ -228,6 +228,11 @@ final class LeaderLog {
     apply(openEntry().writeChangeResult(nonce, result));
   }
 
+  void appendSourceName(int tenantId, byte[] name) {
+    proposeIfFull();
+    apply(openEntry().advancePosition().writeIdAndEffects(RecordType.NAME_SOURCE, tenantId, name));
+  }
+
   private void appendSubject(ActiveStream stream, Slice key, Slice input) {
     apply(openEntry().writeSubject(stream.tenant().getId(), stream.id(), key, input));
   }

@@ -12,6 +12,7 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -22,6 +23,7 @@ import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
@@ -119,6 +121,10 @@ final class RequestRouter {
       }
       case GetHistoryEpoch _ ->
           call.replyAfterCommit(new HistoryEpoch(leader.replica().getHistoryEpoch()));
+      case ListSources request ->
+          sources.listSources(call, authorize(call, request.streamId()), request.afterId());
+      case DeleteSource request ->
+          sources.deleteSource(call, authorize(call, request.streamId()), request);
       case ClaimIdempotencyKey request ->
           sources.claimIdempotencyKey(call, authorize(call, request.streamId()), request);
       case GetInstance request ->

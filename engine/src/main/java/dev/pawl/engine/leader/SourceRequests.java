@@ -1,12 +1,19 @@
 package dev.pawl.engine.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.engine.state.SourceNames;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Claim;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
+import dev.pawl.protocol.PartitionRequest.ListSources;
+import dev.pawl.protocol.PartitionRequest.ListedSource;
+import dev.pawl.protocol.PartitionRequest.ListedSources;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
 import dev.pawl.protocol.PartitionRequest.OpenedMarks;
@@ -14,9 +21,11 @@ import dev.pawl.protocol.PartitionRequest.SourceEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Issues epochs, opens named sources, and claims idempotency keys. */
 final class SourceRequests {
@@ -55,6 +64,7 @@ final class SourceRequests {
             stream.id(),
             request.sourceId(),
             epoch);
+    keepName(call, request.sourceId(), request.name());
     mark = marks.find(stream.id(), request.sourceId());
     call.replyAfterCommit(
         new SourceMark(
@@ -73,6 +83,7 @@ final class SourceRequests {
             .filter(stream -> marks.find(stream.getId(), request.sourceId()) != SourceMarks.NO_SLOT)
             .toList();
     call.reserveReply((long) STREAM_MARK_BYTES * streams.size());
+    keepName(call, request.sourceId(), request.name());
     List<StreamMark> opened = new ArrayList<>();
     long highestEpoch = request.epoch();
     for (StreamState stream : streams) {
@@ -92,6 +103,51 @@ final class SourceRequests {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "only a named source is opened, with a positive epoch");
     }
+  }
+
+  private void keepName(Call call, long sourceId, @Nullable String name) {
+    SourceNames names = leader.state().getSourceNames();
+    int ownerId = call.getPrincipal().tenantId();
+    if (name != null
+        && names.find(sourceId) == null
+        && names.hasRoom(ownerId, name)
+        && Sources.getNamedId(name) == sourceId) {
+      leader.log().appendSourceName(ownerId, name.getBytes(UTF_8));
+    }
+  }
+
+  void listSources(Call call, ActiveStream stream, long afterId) {
+    SourceMarks marks = leader.state().getMarks();
+    SourceNames names = leader.state().getSourceNames();
+    List<ListedSource> sources =
+        marks
+            .listNamedIds(streamId -> streamId == stream.id())
+            .filter(sourceId -> sourceId > afterId)
+            .sorted()
+            .limit(ListSources.PAGE_SIZE)
+            .mapToObj(
+                id ->
+                    new ListedSource(
+                        id, names.find(id), marks.getSequence(marks.find(stream.id(), id))))
+            .toList();
+    call.reserveReply((long) STREAM_MARK_BYTES * sources.size());
+    call.replyAfterConfirmation(new ListedSources(sources));
+  }
+
+  void deleteSource(Call call, ActiveStream stream, DeleteSource request) {
+    requireNamedSource(request.sourceId(), request.epoch());
+    SourceMarks marks = leader.state().getMarks();
+    int mark = marks.find(stream.id(), request.sourceId());
+    if (mark != SourceMarks.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
+      throw new PawlException(
+          ErrorCode.SOURCE_FENCED, "a producer has opened the source meanwhile");
+    } else if (mark != SourceMarks.NO_SLOT) {
+      leader
+          .log()
+          .append(
+              RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), request.sourceId(), 0);
+    }
+    call.replyAfterConfirmation(new Done());
   }
 
   void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {

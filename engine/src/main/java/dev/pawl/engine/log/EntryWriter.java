@@ -249,10 +249,14 @@ public final class EntryWriter {
   }
 
   public LogRecord writeChangeResult(long nonce, byte[] result) {
-    writeHead(RecordType.DECIDE_CHANGE, /* flags= */ 0);
-    records.writeLong(nonce);
-    last.id = nonce;
-    writeEffects(result, result.length);
+    return writeIdAndEffects(RecordType.DECIDE_CHANGE, nonce, result);
+  }
+
+  public LogRecord writeIdAndEffects(RecordType type, long id, byte[] effects) {
+    writeHead(type, /* flags= */ 0);
+    records.writeLong(id);
+    last.id = id;
+    writeEffects(effects, effects.length);
     return last;
   }
 

@@ -82,7 +82,7 @@ public final class RecordCursor extends LogRecord {
         moduleVersion = reader.readCount();
         readEffects();
       }
-      case DECIDE_CHANGE -> {
+      case DECIDE_CHANGE, NAME_SOURCE -> {
         id = reader.readLong();
         readEffects();
       }

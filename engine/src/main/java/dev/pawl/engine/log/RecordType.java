@@ -45,7 +45,8 @@ public enum RecordType {
   /** {@code module, generation, version}: passes an instance to that version, unchanged. */
   ADOPT,
   /**
-   * {@code tenant, stream, id, value}, like all that follow. Sets the epoch of source {@code id}.
+   * {@code tenant, stream, id, value}, like all that follow. Sets the epoch of source {@code id},
+   * or with the value 0 drops its mark.
    */
   OPEN_SOURCE,
   /**
@@ -107,5 +108,9 @@ public enum RecordType {
    */
   ADD_TOTALS,
   /** {@code tenant, stream, id, value}: drops the totals of a tenant that was removed. */
-  DROP_TOTALS
+  DROP_TOTALS,
+  /**
+   * {@code id u64, effects}: keeps the effects as a source's name, on behalf of tenant {@code id}.
+   */
+  NAME_SOURCE
 }

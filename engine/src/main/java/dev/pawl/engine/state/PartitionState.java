@@ -42,6 +42,7 @@ public final class PartitionState {
   private final StoredQueues queues;
   private final Wakeups wakeups;
   private final SourceMarks marks;
+  private final SourceNames sourceNames;
   private final RetainedLog retained;
   private final Outboxes outboxes;
   private final InstanceCache instances;
@@ -80,6 +81,7 @@ public final class PartitionState {
     queues = new StoredQueues(replica, queueBudget);
     wakeups = new Wakeups(streams, queues, onStoreEvent);
     marks = new SourceMarks(hashSeed);
+    sourceNames = new SourceNames(marks);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
     outboxes = new Outboxes(queues);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
@@ -91,6 +93,7 @@ public final class PartitionState {
             retained,
             outboxes,
             wakeups,
+            sourceNames,
             marks,
             instances,
             changeResults,
@@ -248,6 +251,10 @@ public final class PartitionState {
 
   public Wakeups getWakeups() {
     return wakeups;
+  }
+
+  public SourceNames getSourceNames() {
+    return sourceNames;
   }
 
   public SourceMarks getMarks() {

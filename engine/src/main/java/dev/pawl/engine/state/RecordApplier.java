@@ -1,5 +1,6 @@
 package dev.pawl.engine.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Checkpoint;
@@ -162,10 +163,13 @@ public final class RecordApplier {
       }
       case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT ->
           instanceApplier.apply(record, entry, InstanceTable.NO_SLOT);
-      case OPEN_SOURCE ->
-          marks.setEpoch(
-              findOrAddMark(record.getTenantId(), record.getStreamId(), record.getId()),
-              record.getValue());
+      case OPEN_SOURCE -> openOrDropSource(record);
+      case NAME_SOURCE ->
+          state
+              .getSourceNames()
+              .add(
+                  (int) record.getId(),
+                  new String(record.viewEffects(entry, view).toByteArray(), UTF_8));
       case EXPIRE_SOURCES -> expireSources(record.getValue());
       case COMMIT_CURSOR ->
           editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
@@ -206,6 +210,19 @@ public final class RecordApplier {
   public void moveMark(int tenantId, int streamId, long sourceId, long sequence, int checksum) {
     marks.setMessage(
         findOrAddMark(tenantId, streamId, sourceId), sequence, checksum, state.elapsedMillis);
+  }
+
+  private void openOrDropSource(LogRecord record) {
+    int slot = findOrAddMark(record.getTenantId(), record.getStreamId(), record.getId());
+    if (record.getValue() != 0) {
+      marks.setEpoch(slot, record.getValue());
+      return;
+    }
+    marks.remove(slot);
+    editStream(record).getUsage().add(Resource.SOURCES, -1);
+    if (state.getSourceNames().find(record.getId()) != null) {
+      state.getSourceNames().dropUnused();
+    }
   }
 
   private int findOrAddMark(int tenantId, int streamId, long sourceId) {

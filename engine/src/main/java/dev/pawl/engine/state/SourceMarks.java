@@ -6,9 +6,12 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.WriteBatch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -88,6 +91,14 @@ public final class SourceMarks implements RowKind {
     return streamIds;
   }
 
+  /** Returns the id of each named source's mark in the streams that pass {@code isIncluded}. */
+  public LongStream listNamedIds(IntPredicate isIncluded) {
+    return IntStream.iterate(0, slot -> slot < slots.length, slot -> slot + SLOT_BYTES)
+        .filter(slot -> getStreamId(slot) > 0 && isIncluded.test(getStreamId(slot)))
+        .filter(slot -> Sources.isNamed(getSourceId(slot)) && getEpoch(slot) >= 0)
+        .mapToLong(this::getSourceId);
+  }
+
   int getHomeSlot(int streamId, long sourceId) {
     return (int) SplitMix.mix(SplitMix.mix(hashSeed + streamId) ^ sourceId)
         & (slots.length - SLOT_BYTES);
@@ -114,6 +125,25 @@ public final class SourceMarks implements RowKind {
     Bytes.putLong(slots, slot + SOURCE_ID_OFFSET, sourceId);
     Bytes.putLong(slots, slot + SEQUENCE_OFFSET, Sources.NO_SEQUENCE);
     return slot;
+  }
+
+  /** Removes a mark, and moves back the later ones whose search would otherwise end at the gap. */
+  void remove(int slot) {
+    int mask = slots.length - SLOT_BYTES;
+    int gap = slot;
+    for (int next = (slot + SLOT_BYTES) & mask;
+        getStreamId(next) != 0;
+        next = (next + SLOT_BYTES) & mask) {
+      int home = getHomeSlot(getStreamId(next), getSourceId(next));
+      if (((next - home) & mask) >= ((next - gap) & mask)) {
+        System.arraycopy(slots, next, slots, gap, SLOT_BYTES);
+        dirtyPages.set(gap / PAGE_BYTES);
+        gap = next;
+      }
+    }
+    Arrays.fill(slots, gap, gap + SLOT_BYTES, (byte) 0);
+    dirtyPages.set(gap / PAGE_BYTES);
+    size--;
   }
 
   void setMessage(int slot, long sequence, int checksum, long elapsedMillis) {

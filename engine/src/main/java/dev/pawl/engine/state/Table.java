@@ -15,6 +15,8 @@ enum Table {
   STREAMS('s'),
   /** By page of the table of source marks. */
   MARKS('m'),
+  /** One row: the names of named sources. */
+  SOURCE_NAMES('N'),
   /** By page of the streams' totals of messages and fuel. */
   TOTALS('t'),
   /** By module and key: an instance's fields, timers and first page. */

@@ -160,6 +160,12 @@ final class Api {
                 STREAM + "/dead-letters",
                 bindAdmin(DiagnosticEndpoints::listDeadLetters),
                 "page_token"),
+            Route.of("GET", STREAM + "/sources", bindAdmin(SourceEndpoints::listSources)),
+            Route.of(
+                "DELETE",
+                STREAM + "/sources/{source}",
+                bindAdmin(SourceEndpoints::deleteSource),
+                "by_id"),
             Route.of("GET", STREAM + "/logs", bindAdmin(DiagnosticEndpoints::readLogs)),
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),

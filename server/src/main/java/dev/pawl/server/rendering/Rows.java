@@ -3,6 +3,7 @@ package dev.pawl.server.rendering;
 import dev.pawl.client.Admin;
 import dev.pawl.client.Admin.SubscriptionStatus;
 import dev.pawl.client.RebuildSummary;
+import dev.pawl.client.SourceStatus;
 import dev.pawl.client.SubscriptionLag;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
@@ -50,6 +51,14 @@ public final class Rows {
         .add("pending_count", lag == null ? null : lag.pendingCount())
         .add("pending_bytes", lag == null ? null : lag.pendingBytes())
         .add("oldest_pending_age_millis", lag == null ? null : lag.oldestPendingAgeMillis());
+  }
+
+  public static Row describeSource(SourceStatus source) {
+    return new Row()
+        .add("name", source.name())
+        .add("id", source.id())
+        .add("mark_count", source.markCount())
+        .add("highest_sequence", source.highestSequence() < 0 ? null : source.highestSequence());
   }
 
   public static Row describeVersion(ModuleDefinition.Version version) {

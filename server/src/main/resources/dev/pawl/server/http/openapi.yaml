@@ -57,6 +57,31 @@ paths:
       responses:
         "200": { description: Success, content: { text/event-stream: { schema: { type: string, x-event-data: { $ref: "#/components/schemas/Output" } } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/sources:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: listSources
+      x-commands: [source list]
+      summary: Lists a stream's named sources.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/SourceList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/sources/{source}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: source, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: deleteSource
+      x-commands: [source delete]
+      summary: Forgets what a named source has sent. Anything that is sent under its name later applies again.
+      parameters:
+        - { name: by_id, in: query, schema: { type: boolean, default: false }, description: "Takes the path's source as a listed id." }
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/subscriptions:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }
@@ -786,6 +811,20 @@ components:
         key: { type: string }
         generation: { type: integer, format: int64 }
         payload_base64: { type: string, contentEncoding: base64 }
+    SourceList:
+      type: object
+      required: [sources]
+      properties:
+        sources:
+          type: array
+          items:
+            type: object
+            required: [name, id, mark_count, highest_sequence]
+            properties:
+              name: { type: [string, "null"] }
+              id: { type: string }
+              mark_count: { type: integer, description: The partitions in which the source counts against the quota. }
+              highest_sequence: { type: [integer, "null"], format: int64 }
     SubscriptionList:
       type: object
       required: [subscriptions]

@@ -50,7 +50,9 @@ final class ProducerLane {
     epoch = namedEpoch;
     long minSequence = log.getLastAcknowledgedSequence();
     client.callUntilSuccess(
-        partition, new OpenSource(streamId, sourceId, epoch), mark -> onOpened(mark, minSequence));
+        partition,
+        new OpenSource(streamId, sourceId, epoch, null),
+        mark -> onOpened(mark, minSequence));
   }
 
   void startEphemeral() {
