@@ -1,6 +1,9 @@
 package dev.pawl.bench;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,7 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs blocking requests on virtual threads. */
 final class Concurrently {
+  interface BlockingAction<T> {
+    void run(T item) throws IOException, InterruptedException;
+  }
+
   private Concurrently() {}
+
+  /** Like {@link #forEach}, for an action with checked exceptions. */
+  static <T> void forEachBlocking(List<T> items, int concurrency, BlockingAction<T> action) {
+    forEach(
+        items,
+        concurrency,
+        item -> {
+          try {
+            action.run(item);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          } catch (InterruptedException _) {
+            throw new CancellationException("the benchmark was interrupted");
+          }
+        });
+  }
 
   /** Runs {@code action} on every item. The first failure stops further items, and is thrown. */
   static <T> void forEach(List<T> items, int concurrency, Consumer<T> action) {

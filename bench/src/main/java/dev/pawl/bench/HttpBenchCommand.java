@@ -77,6 +77,26 @@ final class HttpBenchCommand implements Callable<Integer> {
   private boolean emitsAlways;
 
   @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Reads all tenants' outputs over HTTP, in N shards.")
+  private int workerCount;
+
+  @Option(
+      names = "--tenant-workers",
+      description =
+          "Reads each tenant's outputs as an event stream of its own, with its own token.")
+  private boolean hasTenantWorkers;
+
+  @Option(
+      names = "--kill-interval",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description =
+          "This often, each sender and worker drops its connection, and resumes as after a crash.")
+  private Duration killInterval = Duration.ZERO;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -112,6 +132,9 @@ final class HttpBenchCommand implements Callable<Integer> {
               usesSequences,
               usesTenantTokens,
               emitsAlways,
+              workerCount,
+              hasTenantWorkers,
+              killInterval,
               duration);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(commandLine, String.valueOf(e.getMessage()));

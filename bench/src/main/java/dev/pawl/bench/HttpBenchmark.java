@@ -1,15 +1,16 @@
 package dev.pawl.bench;
 
+import dev.pawl.bench.TrafficMeasurements.Window;
 import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.bench.workload.ZipfWorkload;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +39,8 @@ final class HttpBenchmark implements AutoCloseable {
 
   private static final int MAX_BATCH_SIZE = 10_000;
   private static final long BACKLOG_QUOTA_BYTES = 1L << 40;
-  private static final Duration MAX_WARM_UP = Duration.ofSeconds(15);
+  private static final Duration MAX_WARM_UP = Duration.ofSeconds(20);
+  private static final String TENANT_SUBSCRIPTION = "alerts";
 
   record Options(
       WorkloadKind workload,
@@ -51,6 +53,9 @@ final class HttpBenchmark implements AutoCloseable {
       boolean usesSequences,
       boolean usesTenantTokens,
       boolean emitsAlways,
+      int workerCount,
+      boolean hasTenantWorkers,
+      Duration killInterval,
       Duration duration) {
     Options {
       BenchmarkOptions.checkRange("rate", messagesPerSecond, UNLIMITED_RATE, Integer.MAX_VALUE);
@@ -63,7 +68,12 @@ final class HttpBenchmark implements AutoCloseable {
             "--idempotency-keys and --emit-always need the zipf workload");
       } else if (usesIdempotencyKeys && usesSequences) {
         throw new IllegalArgumentException("pass only one of --idempotency-keys and --sequences");
+      } else if (hasTenantWorkers && workerCount > 0) {
+        throw new IllegalArgumentException("pass only one of --workers and --tenant-workers");
+      } else if (killInterval.isPositive() && !usesSequences) {
+        throw new IllegalArgumentException("--kill-interval needs --sequences");
       }
+      BenchmarkOptions.checkRange("worker count", workerCount, 0, MAX_CONNECTION_COUNT);
       BenchmarkOptions.checkRange("connection count", connectionCount, 1, MAX_CONNECTION_COUNT);
       BenchmarkOptions.checkRange(
           "key count", keyCount, connectionCount, BenchmarkOptions.MAX_KEY_COUNT);
@@ -76,23 +86,33 @@ final class HttpBenchmark implements AutoCloseable {
     }
   }
 
+  /**
+   * {@code repeatedOutputCount} counts those that a worker received again after a kill or at the
+   * end.
+   */
   record Result(
       long acknowledgedPerSecond,
       double requestP50Millis,
       double requestP99Millis,
+      double outputP99Millis,
+      List<Double> windowAckP99Millis,
+      List<Double> windowOutputP99Millis,
+      boolean meetsLimits,
+      int slowWindowCount,
+      int slowTenantCount,
+      long unsentCount,
       double serverCpuMicrosPerMessage,
       long outputsPerSecond,
+      int killCount,
+      long repeatedOutputCount,
       Verification verification) {}
-
-  private interface SenderTask {
-    void run(HttpSender sender) throws IOException, InterruptedException;
-  }
 
   private final Options options;
   private final Consumer<String> progress;
   private final List<HttpNodeClient> clients = new ArrayList<>();
   private final List<HttpSender> senders = new ArrayList<>();
 
+  private final List<KillSchedule> killSchedules = new ArrayList<>();
   private long serverCpuNanos;
 
   HttpBenchmark(Options options, Consumer<String> progress) {
@@ -118,33 +138,43 @@ final class HttpBenchmark implements AutoCloseable {
       List<SendHistory> histories = divideKeys();
       createSenders(cluster, workload, histories, targets);
       progress.accept("preloading %,d keys".formatted(options.keyCount()));
-      Concurrently.forEach(
-          senders, MAX_PRELOAD_CONCURRENCY, sender -> runTask(HttpSender::preload, sender));
+      Concurrently.forEachBlocking(senders, MAX_PRELOAD_CONCURRENCY, HttpSender::preload);
 
       var checker = new Checker(workload, histories);
+      List<HttpWorker.Scope> scopes = createScopes(client.getAdmin(), tenants);
+      var outputs = new HttpOutputs(workload, checker, clients, scopes, this::createKills);
+      if (!hasOneStream) {
+        outputs.openStreams();
+      }
       progress.accept(
           "sending for %d s, after a warm-up".formatted(options.duration().toSeconds()));
-      Duration warmUp = Collections.min(List.of(options.duration().dividedBy(2), MAX_WARM_UP));
+      Duration warmUp = Collections.min(List.of(options.duration(), MAX_WARM_UP));
       var timeline = Timeline.create(Timeline.getNowNanos(), warmUp, options.duration());
+      var sendRecorder = new TrafficRecorder(timeline, workload.getTenantCount());
+      var outputRecorder = new TrafficRecorder(timeline, workload.getTenantCount());
       CompletableFuture<?> sending =
           CompletableFuture.runAsync(
-              () -> sendMessages(timeline, client, cluster), Thread::startVirtualThread);
+              () -> sendMessages(timeline, sendRecorder, client, cluster),
+              Thread::startVirtualThread);
       long readStartNanos = Timeline.getNowNanos();
-      if (hasOneStream) {
-        PawlClient.await(sending);
-        readStartNanos = Timeline.getNowNanos();
-        readEvents(targets.batchEndpoint(), workload, checker);
-      } else {
-        new OutputCollector(client, tenants, checker)
-            .collect(new TrafficRecorder(timeline, workload.getTenantCount()), sending::isDone);
-        PawlClient.await(sending);
+      if (scopes.isEmpty()) {
+        new OutputCollector(client, tenants, checker).collect(outputRecorder, sending::isDone);
+      } else if (!hasOneStream) {
+        outputs.followStreams(outputRecorder, sending::isDone);
       }
+      PawlClient.await(sending);
+      readStartNanos = hasOneStream ? Timeline.getNowNanos() : readStartNanos;
+      outputs.readRemainders();
       long readNanos = Timeline.getNowNanos() - readStartNanos;
 
       progress.accept("verifying all states and outputs");
       var placement = new KeyPlacement(workload, tenants, client.getRouting().partitioner());
+      sendRecorder.add(outputRecorder);
       return createResult(
-          new InstanceReader(client, workload, tenants, checker).verify(placement), readNanos);
+          sendRecorder,
+          new InstanceReader(client, workload, tenants, checker).verify(placement),
+          readNanos,
+          outputs.countRepeats());
     }
   }
 
@@ -165,22 +195,60 @@ final class HttpBenchmark implements AutoCloseable {
   }
 
   private HttpSender.Targets createTenantTargets(Admin admin, Tenants tenants) {
-    List<Integer> tenantIndexes = tenants.getOwnedTenants();
-    var tenantEndpoints =
-        new HttpNodeClient.Endpoint[options.usesTenantTokens() ? tenantIndexes.size() : 0];
+    return new HttpSender.Targets(
+        createClusterEndpoint(admin, Principal.Role.SEND),
+        tenants.getOwnedTenants().stream()
+            .map(index -> tenants.getName(index) + "/" + Tenants.STREAM)
+            .toList(),
+        options.usesTenantTokens()
+            ? createTenantEndpoints(admin, tenants, Principal.Role.SEND)
+            : List.of());
+  }
+
+  private static HttpNodeClient.Endpoint createClusterEndpoint(Admin admin, Principal.Role role) {
+    return new HttpNodeClient.Endpoint("/v1", admin.createToken(null, role).secret());
+  }
+
+  private static List<HttpNodeClient.Endpoint> createTenantEndpoints(
+      Admin admin, Tenants tenants, Principal.Role role) {
+    var endpoints = new HttpNodeClient.Endpoint[tenants.getOwnedTenants().size()];
     Concurrently.forEach(
-        tenantIndexes.subList(0, tenantEndpoints.length),
+        tenants.getOwnedTenants(),
         CATALOG_CONCURRENCY,
         index -> {
           String tenant = tenants.getName(index);
-          tenantEndpoints[index] =
-              HttpNodeClient.Endpoint.ofStream(
-                  tenant, admin.createToken(tenant, Principal.Role.SEND).secret());
+          endpoints[index] =
+              HttpNodeClient.Endpoint.ofStream(tenant, admin.createToken(tenant, role).secret());
         });
-    return new HttpSender.Targets(
-        new HttpNodeClient.Endpoint("/v1", admin.createToken(null, Principal.Role.SEND).secret()),
-        tenantIndexes.stream().map(index -> tenants.getName(index) + "/" + Tenants.STREAM).toList(),
-        List.of(tenantEndpoints));
+    return List.of(endpoints);
+  }
+
+  /** Returns what each HTTP worker reads. Without any, the Java client reads the outputs. */
+  private List<HttpWorker.Scope> createScopes(Admin admin, Tenants tenants) {
+    String subscription = tenants.getSubscriptionName();
+    if (options.hasTenantWorkers()) {
+      Concurrently.forEach(
+          tenants.getOwnedTenants(),
+          CATALOG_CONCURRENCY,
+          index ->
+              admin.createSubscription(
+                  tenants.getStreamId(index), TENANT_SUBSCRIPTION, /* replacesDefault= */ false));
+      admin.deleteSubscription(
+          PartitionRequest.ALL_STREAMS, subscription, /* discardsUnread= */ false);
+      return createTenantEndpoints(admin, tenants, Principal.Role.CONSUME).stream()
+          .map(endpoint -> new HttpWorker.Scope(endpoint, TENANT_SUBSCRIPTION, "0/1"))
+          .toList();
+    }
+    int count = Math.max(options.workerCount(), options.workload() == WorkloadKind.ZIPF ? 1 : 0);
+    HttpNodeClient.Endpoint endpoint = createClusterEndpoint(admin, Principal.Role.CONSUME);
+    return IntStream.range(0, count)
+        .mapToObj(index -> new HttpWorker.Scope(endpoint, subscription, index + "/" + count))
+        .toList();
+  }
+
+  private KillSchedule createKills() {
+    killSchedules.add(new KillSchedule(options.killInterval()));
+    return killSchedules.getLast();
   }
 
   /**
@@ -215,18 +283,17 @@ final class HttpBenchmark implements AutoCloseable {
     for (SendHistory history : histories) {
       senders.add(
           new HttpSender(
-              workload, history, clients.get(senders.size() % clientCount), targets, options));
+              workload, history, clients, senders.size(), targets, options, createKills()));
     }
   }
 
-  private void sendMessages(Timeline timeline, PawlClient client, LocalCluster cluster) {
+  private void sendMessages(
+      Timeline timeline, TrafficRecorder recorder, PawlClient client, LocalCluster cluster) {
     CompletableFuture<?> sending =
         CompletableFuture.runAsync(
             () ->
-                Concurrently.forEach(
-                    senders,
-                    senders.size(),
-                    sender -> runTask(next -> next.send(timeline), sender)),
+                Concurrently.forEachBlocking(
+                    senders, senders.size(), sender -> sender.send(timeline, recorder)),
             Thread::startVirtualThread);
     try {
       Timeline.sleepUntil(timeline.startNanos());
@@ -240,39 +307,29 @@ final class HttpBenchmark implements AutoCloseable {
     PawlClient.await(sending);
   }
 
-  private void readEvents(HttpNodeClient.Endpoint endpoint, Workload workload, Checker checker)
-      throws IOException, InterruptedException {
-    progress.accept("reading the outputs");
-    List<String> moduleNames = workload.getModuleNames();
-    clients
-        .getFirst()
-        .readOutputs(
-            endpoint,
-            event ->
-                checker.addOutput(
-                    moduleNames.indexOf(event.module()), event.key(), event.payloadBase64()));
-  }
-
-  private static void runTask(SenderTask task, HttpSender sender) {
-    try {
-      task.run(sender);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    } catch (InterruptedException _) {
-      throw new CancellationException("the benchmark was interrupted");
-    }
-  }
-
-  private Result createResult(Verification verification, long readNanos) {
-    var latencies = new Latencies();
-    senders.forEach(sender -> latencies.add(sender.getLatencies()));
-    long acknowledgedCount = senders.stream().mapToLong(HttpSender::getAcknowledgedCount).sum();
+  private Result createResult(
+      TrafficRecorder recorder,
+      Verification verification,
+      long readNanos,
+      long repeatedOutputCount) {
+    TrafficMeasurements traffic =
+        recorder.createMeasurements(senders.stream().mapToLong(HttpSender::getUnsentCount).sum());
+    Window all = traffic.mergeWindows();
     return new Result(
-        Math.round(acknowledgedCount * 1e9 / options.duration().toNanos()),
-        latencies.getPercentileMillis(50),
-        latencies.getPercentileMillis(99),
-        Math.round(serverCpuNanos / 10.0 / Math.max(acknowledgedCount, 1)) / 100.0,
+        traffic.getAcknowledgedPerSecond(),
+        all.acks().getPercentileMillis(50),
+        all.acks().getPercentileMillis(99),
+        all.outputs().getPercentileMillis(99),
+        traffic.listPercentilesMillis(Window::acks, 99),
+        traffic.listPercentilesMillis(Window::outputs, 99),
+        traffic.meetsLimits(),
+        traffic.countSlowWindows(),
+        traffic.slowTenantCount(),
+        traffic.unsentCount(),
+        traffic.getMicrosPerMessage(serverCpuNanos),
         Math.round(verification.outputCount() * 1e9 / readNanos),
+        killSchedules.stream().mapToInt(KillSchedule::getKillCount).sum(),
+        repeatedOutputCount,
         verification);
   }
 }

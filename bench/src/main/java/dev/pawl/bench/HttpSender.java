@@ -6,11 +6,11 @@ import dev.pawl.bench.workload.Keys;
 import dev.pawl.bench.workload.Workload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sends the messages of some keys over one connection, each request after the previous response.
@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  */
 final class HttpSender {
   private static final int PRELOAD_BATCH_SIZE = 1_000;
+  private static final long MAX_OVERTIME_NANOS = 1_000_000_000;
+  private static final double MIN_RATE_FRACTION = 0.1;
 
   /**
    * Where a run's messages go.
@@ -31,26 +33,34 @@ final class HttpSender {
       List<String> streamPaths,
       List<HttpNodeClient.Endpoint> tenantEndpoints) {}
 
+  /** Identifies a message by its key, and its position among those of the key. */
+  private record MessageId(int key, int ordinal) {}
+
   private final Workload workload;
   private final SendHistory history;
-  private final HttpNodeClient client;
+  private final List<HttpNodeClient> clients;
   private final Targets targets;
   private final HttpBenchmark.Options options;
+  private final KillSchedule kills;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-  private final Latencies latencies = new Latencies();
-  private long acknowledgedCount;
+  private HttpNodeClient client;
+  private long unsentCount;
 
   HttpSender(
       Workload workload,
       SendHistory history,
-      HttpNodeClient client,
+      List<HttpNodeClient> clients,
+      int index,
       Targets targets,
-      HttpBenchmark.Options options) {
+      HttpBenchmark.Options options,
+      KillSchedule kills) {
     this.workload = workload;
     this.history = history;
-    this.client = client;
+    this.clients = clients;
     this.targets = targets;
     this.options = options;
+    this.kills = kills;
+    client = clients.get(index % clients.size());
   }
 
   /** Creates every instance. */
@@ -58,15 +68,17 @@ final class HttpSender {
     for (int start = 0; start < history.getKeyCount(); start += PRELOAD_BATCH_SIZE) {
       int endIndex = Math.min(start + PRELOAD_BATCH_SIZE, history.getKeyCount());
       client.sendMessages(
-          targets.batchEndpoint(), encodeBatch(IntStream.range(start, endIndex).toArray()), null);
+          targets.batchEndpoint(),
+          encodeBatch(takeMessages(IntStream.range(start, endIndex)), Timeline.UNTIMED),
+          null);
     }
   }
 
   /**
-   * Sends until the timeline's end, and counts the responses in its timed part. At a fixed rate, a
-   * latency counts from the time at which its request was due.
+   * Sends until the timeline's end. At a fixed rate, a latency counts from the time at which its
+   * request was due. All senders share {@code recorder}, under its monitor.
    */
-  void send(Timeline timeline) throws IOException, InterruptedException {
+  void send(Timeline timeline, TrafficRecorder recorder) throws IOException, InterruptedException {
     KeySelector selector = workload.createKeySelector(history.getKeys());
     boolean isPaced = options.messagesPerSecond() != HttpBenchmark.UNLIMITED_RATE;
     long intervalNanos =
@@ -79,49 +91,85 @@ final class HttpSender {
             : 0;
     long dueNanos =
         timeline.warmUpStartNanos() + ThreadLocalRandom.current().nextLong(intervalNanos + 1);
-    int[] indexes = new int[options.batchSize()];
-    for (;
-        Math.max(dueNanos, Timeline.getNowNanos()) < timeline.endNanos();
-        dueNanos += intervalNanos) {
-      Arrays.setAll(indexes, _ -> selector.selectIndex());
-      byte[] batch = encodeBatch(indexes);
-      if (Timeline.getNowNanos() < timeline.startNanos()) {
-        // A cold start must not leave overdue requests for the timed part.
-        dueNanos = Math.max(dueNanos, Timeline.getNowNanos() - intervalNanos);
+    kills.start();
+    List<MessageId> previous = List.of();
+    while (dueNanos < timeline.endNanos()) {
+      if (isPaced && Timeline.getNowNanos() > timeline.endNanos() + MAX_OVERTIME_NANOS) {
+        unsentCount =
+            Math.ceilDiv(timeline.endNanos() - dueNanos, intervalNanos) * options.batchSize();
+        return;
       }
-      Timeline.sleepUntil(dueNanos);
-      long startNanos = isPaced ? dueNanos : Timeline.getNowNanos();
-      client.sendMessages(
-          options.usesTenantTokens()
-              ? targets.tenantEndpoints().get(workload.getTenant(history.getKey(indexes[0])))
-              : targets.batchEndpoint(),
-          batch,
-          options.usesIdempotencyKeys() ? UUID.randomUUID().toString() : null);
+      List<MessageId> messages =
+          takeMessages(IntStream.generate(selector::selectIndex).limit(options.batchSize()));
+      sendBatch(previous, messages, dueNanos);
       long nowNanos = Timeline.getNowNanos();
-      if (timeline.isTimed(nowNanos)) {
-        acknowledgedCount += options.batchSize();
-        latencies.recordNanos(nowNanos - startNanos);
+      synchronized (recorder) {
+        for (MessageId message : messages) {
+          recorder.recordCompletion(
+              workload.getTenant(message.key()), dueNanos, /* isAcknowledged= */ true, nowNanos);
+        }
       }
+      // A request with a tenant's token cannot repeat another tenant's message.
+      previous = options.usesTenantTokens() ? List.of() : messages;
+      dueNanos =
+          isPaced
+              ? dueNanos + (long) (intervalNanos / getRateFraction(timeline, dueNanos))
+              : nowNanos;
     }
   }
 
-  long getAcknowledgedCount() {
-    return acknowledgedCount;
+  /** Returns the number of timed messages that were still overdue a second after the end. */
+  long getUnsentCount() {
+    return unsentCount;
   }
 
-  Latencies getLatencies() {
-    return latencies;
+  /** The rate rises during the first half of the warm-up, while the JIT compilers start. */
+  private static double getRateFraction(Timeline timeline, long timeNanos) {
+    return Math.clamp(
+        2.0
+            * (timeNanos - timeline.warmUpStartNanos())
+            / (timeline.startNanos() - timeline.warmUpStartNanos()),
+        MIN_RATE_FRACTION,
+        1);
   }
 
-  private byte[] encodeBatch(int[] indexes) throws IOException {
+  /** After a kill, a broker delivers the unconfirmed messages again, in other batches. */
+  private void sendBatch(List<MessageId> previous, List<MessageId> messages, long dueNanos)
+      throws IOException, InterruptedException {
+    HttpNodeClient.Endpoint endpoint =
+        options.usesTenantTokens()
+            ? targets.tenantEndpoints().get(workload.getTenant(messages.getFirst().key()))
+            : targets.batchEndpoint();
+    byte[] batch = encodeBatch(messages, dueNanos);
+    Timeline.sleepUntil(dueNanos);
+    if (kills.pollKill()) {
+      client.abandonSend(endpoint, batch);
+      client = HttpNodeClient.chooseAny(clients);
+      batch =
+          encodeBatch(
+              Stream.concat(previous.stream().skip(previous.size() / 2), messages.stream())
+                  .toList(),
+              dueNanos);
+    }
+    client.sendMessages(
+        endpoint, batch, options.usesIdempotencyKeys() ? UUID.randomUUID().toString() : null);
+  }
+
+  private List<MessageId> takeMessages(IntStream keyIndexes) {
+    return keyIndexes
+        .mapToObj(index -> new MessageId(history.getKey(index), history.takeOrdinal(index)))
+        .toList();
+  }
+
+  private byte[] encodeBatch(List<MessageId> messages, long sendTimeNanos) throws IOException {
     byte[] payload = new byte[workload.getPayloadSize()];
     body.reset();
     try (JsonGenerator json = ResultFormat.JSON.createGenerator(body)) {
       json.writeStartArray();
-      for (int index : indexes) {
-        int key = history.getKey(index);
-        int ordinal = history.takeOrdinal(index);
-        workload.writePayload(key, ordinal, Timeline.UNTIMED, payload);
+      for (MessageId message : messages) {
+        int key = message.key();
+        int ordinal = message.ordinal();
+        workload.writePayload(key, ordinal, sendTimeNanos, payload);
         json.writeStartObject();
         if (!targets.streamPaths().isEmpty()) {
           json.writeStringField("stream", targets.streamPaths().get(workload.getTenant(key)));

@@ -128,7 +128,34 @@ public final class ResultFormat {
         "p50 %.2f ms, p99 %.2f ms",
         result.requestP50Millis(),
         result.requestP99Millis());
-    addRow(rows, "event stream", "%,d outputs/s", result.outputsPerSecond());
+    addRow(
+        rows,
+        "outputs",
+        "%,d/s, p99 %.2f ms after the send",
+        result.outputsPerSecond(),
+        result.outputP99Millis());
+    addRow(rows, "CPU per message", "%.2f us on servers", result.serverCpuMicrosPerMessage());
+    addRow(
+        rows,
+        "kills",
+        "%,d, with %,d repeated outputs",
+        result.killCount(),
+        result.repeatedOutputCount());
+    addRow(
+        rows,
+        "limits",
+        "%s: %,d unsent, %d of %d windows and %d tenants slow",
+        result.meetsLimits() ? "met" : "NOT MET",
+        result.unsentCount(),
+        result.slowWindowCount(),
+        result.windowAckP99Millis().size(),
+        result.slowTenantCount());
+    addRow(
+        rows,
+        "slowest windows",
+        "request p99 %.1f ms, output p99 %.1f ms",
+        Collections.max(result.windowAckP99Millis()),
+        Collections.max(result.windowOutputP99Millis()));
     addVerification(rows, result.verification().mismatchCount() == 0, result.verification());
     return String.join("\n", rows);
   }

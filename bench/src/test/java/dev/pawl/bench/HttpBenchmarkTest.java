@@ -37,14 +37,19 @@ class HttpBenchmarkTest {
             usesSequences,
             usesTenantTokens,
             emitsAlways,
+            usesSequences ? 2 : 0,
+            usesTenantTokens,
+            Duration.ofMillis(usesSequences ? 500 : 0),
             Duration.ofSeconds(1));
     try (var cluster =
             LocalCluster.startTemporary(
                 LocalClusterSpec.ofNodes(1).withPartitionCount(4).withSmallFootprint());
         var benchmark = new HttpBenchmark(options, _ -> {})) {
-      Verification verification = benchmark.run(cluster).verification();
+      HttpBenchmark.Result result = benchmark.run(cluster);
+      Verification verification = result.verification();
 
       assertThat(verification.mismatches()).isEmpty();
+      assertThat(result.killCount() > 0).isEqualTo(usesSequences);
       assertThat(verification.instanceCount()).isEqualTo(500);
       assertThat(verification.outputCount()).isGreaterThanOrEqualTo(emitsAlways ? 501 : 0);
     }
