@@ -5,6 +5,7 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.input.InstanceStateReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
@@ -88,12 +89,8 @@ final class InstanceCommand {
 
     @Override
     void run(PawlClient client, Printer printer) {
-      int currentVersion =
-          client
-              .getAdmin()
-              .getModule(name.tenant(), name.stream(), name.module())
-              .getCurrentVersion()
-              .number();
+      ModuleDefinition module =
+          client.getAdmin().getModule(name.tenant(), name.stream(), name.module());
       AtomicLong listedCount = new AtomicLong();
       try (var _ =
           Progress.startBesideRows(
@@ -105,7 +102,8 @@ final class InstanceCommand {
                 name.stream(),
                 name.module(),
                 instance -> {
-                  if (!listsOnlyOutdated || instance.moduleVersion() != currentVersion) {
+                  if (!listsOnlyOutdated
+                      || instance.moduleVersion() != module.getTargetVersion(instance.key())) {
                     printer.printRow(Rows.describeInstance(instance));
                   }
                   listedCount.incrementAndGet();

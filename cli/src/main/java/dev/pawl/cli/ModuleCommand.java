@@ -2,8 +2,10 @@ package dev.pawl.cli;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
@@ -23,6 +25,9 @@ import picocli.CommandLine.Parameters;
       ModuleNewCommand.class,
       ModuleRunCommand.class,
       ModuleCommand.Deploy.class,
+      RolloutCommands.Promote.class,
+      RolloutCommands.Abort.class,
+      RolloutCommands.Stats.class,
       ModuleConfigCommand.class,
       ModuleCommand.ListAll.class,
       ModuleCommand.ListVersions.class,
@@ -33,7 +38,7 @@ import picocli.CommandLine.Parameters;
 final class ModuleCommand {
   private ModuleCommand() {}
 
-  private static Row createRow(ModuleName name) {
+  static Row createRow(ModuleName name) {
     return new Row()
         .add("tenant", name.tenant())
         .add("stream", name.stream())
@@ -57,7 +62,13 @@ final class ModuleCommand {
               ? summary
               : "Nothing changed: %s already runs that binary and configuration as version %d%s."
                   .formatted(name, version.number(), origin),
-          createRow(name, version).add("changed", deployment.isChanged()));
+          describeDeployment(deployment));
+    }
+
+    Row describeDeployment(Deployment deployment) {
+      return createRow(name)
+          .addAll(Rows.describeCurrentVersion(deployment.module()))
+          .add("changed", deployment.isChanged());
     }
 
     /** Says what stays behind, if a deploy or rollback has returned to an earlier layout. */
@@ -99,6 +110,13 @@ final class ModuleCommand {
         description = "Messages that run once before the module's image is taken, with no effect.")
     private @Nullable Path warmUpFile;
 
+    @Option(
+        names = "--percent",
+        paramLabel = "N",
+        description =
+            "Starts a rollout, in which only this share of the keys gets the new version.")
+    private @Nullable Integer percent;
+
     @Mixin private InputOptions inputOptions;
 
     @Override
@@ -108,19 +126,27 @@ final class ModuleCommand {
           client
               .getAdmin()
               .deployVersion(
-                  name.tenant(),
-                  name.stream(),
-                  name.module(),
-                  wasm,
-                  resetsState,
-                  configFile == null ? null : ModuleFiles.readConfig(configFile));
+                  new DeployModule(
+                      name.tenant(),
+                      name.stream(),
+                      name.module(),
+                      wasm,
+                      resetsState,
+                      configFile == null ? null : ModuleFiles.readConfig(configFile),
+                      percent));
       ModuleDefinition module = deployment.module();
+      Rollout rollout = module.findRunningRollout();
+      String details =
+          rollout == null
+              ? describeConvertedInstances(module)
+              : (" It runs on %d%% of the keys. Compare the versions with 'pawl module stats %s', and then run"
+                      + " 'pawl module promote' or 'pawl module abort'.")
+                  .formatted(rollout.percent(), name);
       printDeployment(
           printer,
           deployment,
           "Deployed %s as version %d.%s"
-              .formatted(
-                  name, module.getCurrentVersion().number(), describeConvertedInstances(module)));
+              .formatted(name, module.getCurrentVersion().number(), details));
     }
   }
 
@@ -134,7 +160,7 @@ final class ModuleCommand {
       for (StreamDefinition stream : findStreams(client.getAdmin())) {
         for (ModuleDefinition module : stream.modules()) {
           ModuleName name = new ModuleName(stream.tenant(), stream.name(), module.name());
-          printer.printRow(createRow(name, module.getCurrentVersion()));
+          printer.printRow(createRow(name).addAll(Rows.describeCurrentVersion(module)));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.pawl.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
@@ -17,6 +18,7 @@ import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleConfig;
+import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
@@ -35,11 +37,13 @@ import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.LogLine;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
@@ -186,6 +190,38 @@ public final class Admin {
       boolean resetState,
       byte @Nullable [] config) {
     return callCatalog(new DeployModule(tenant, stream, module, wasm, resetState, config));
+  }
+
+  /** Deploys with any combination of the request's options. */
+  public Deployment deployVersion(DeployModule request) {
+    return callCatalog(request);
+  }
+
+  /** Deploys a version for {@code percent} of the keys, and keeps the module's configuration. */
+  public Deployment startRollout(
+      String tenant, String stream, String module, byte[] wasm, int percent) {
+    return deployVersion(new DeployModule(tenant, stream, module, wasm, false, null, percent));
+  }
+
+  /** See {@link PromoteRollout}. */
+  public Deployment promoteRollout(String tenant, String stream, String module, int percent) {
+    return callCatalog(new PromoteRollout(tenant, stream, module, percent));
+  }
+
+  /** See {@link AbortRollout}. */
+  public Deployment abortRollout(String tenant, String stream, String module, boolean isForced) {
+    return callCatalog(new AbortRollout(tenant, stream, module, isForced));
+  }
+
+  public ModuleStats getModuleStats(String tenant, String stream, String module) {
+    ModuleDefinition definition = getModule(tenant, stream, module);
+    var request =
+        new GetModuleUsage(List.of(new ModuleId(findStreamId(tenant, stream), definition.id())));
+    return ModuleStats.sumPartitions(
+        definition,
+        PawlClient.await(client.callPartitions(request)).stream()
+            .flatMap(reply -> reply.modules().stream())
+            .toList());
   }
 
   /** See {@link SetModuleConfig}. */

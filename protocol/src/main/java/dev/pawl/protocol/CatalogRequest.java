@@ -121,6 +121,7 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * current binary and configuration changes nothing.
    *
    * @param config the new version's configuration, or null to keep the module's
+   * @param percent the share of keys that get the new version in a {@link Rollout}, or null for all
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record DeployModule(
@@ -129,13 +130,24 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       String module,
       byte[] wasm,
       boolean resetState,
-      byte @Nullable [] config)
+      byte @Nullable [] config,
+      @Nullable Integer percent)
       implements CatalogRequest<Deployment>, ModuleChange {
     private static final int BYTES_PER_CHANGE = 128 << 10;
 
     public DeployModule(
         String tenant, String stream, String module, byte[] wasm, boolean resetState) {
       this(tenant, stream, module, wasm, resetState, null);
+    }
+
+    public DeployModule(
+        String tenant,
+        String stream,
+        String module,
+        byte[] wasm,
+        boolean resetState,
+        byte @Nullable [] config) {
+      this(tenant, stream, module, wasm, resetState, config, null);
     }
 
     /** Every node compiles the module, so a large one costs more. */
@@ -179,7 +191,22 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record RollBackModule(String tenant, String stream, String module, int version, boolean isForced)
       implements CatalogRequest<Deployment>, ModuleChange {}
 
-  /** A module after a deploy or rollback. Unless {@code isChanged}, it has no new version. */
+  /** Raises the share of a running {@link Rollout}; 100 completes it. A repeat changes nothing. */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record PromoteRollout(String tenant, String stream, String module, int percent)
+      implements CatalogRequest<Deployment>, ModuleChange {}
+
+  /**
+   * Ends a running {@link Rollout} with a rollback to its previous version. A repeat changes
+   * nothing.
+   *
+   * @param isForced as in {@link RollBackModule}
+   */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record AbortRollout(String tenant, String stream, String module, boolean isForced)
+      implements CatalogRequest<Deployment>, ModuleChange {}
+
+  /** A module after a request to change it. Unless {@code isChanged}, it is as it was. */
   record Deployment(ModuleDefinition module, boolean isChanged) {}
 
   @Operation(roles = ADMIN, effect = CHANGE)

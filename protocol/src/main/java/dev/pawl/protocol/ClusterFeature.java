@@ -13,6 +13,8 @@ import java.util.Arrays;
 public enum ClusterFeature {
   /** Memberships list demoted replicas. */
   DEMOTION(2),
+  /** A module's newest version may apply to only some keys. */
+  ROLLOUTS(2),
   /** Nodes send their disks' marks to witnesses. */
   DISK_MARKS(2);
 

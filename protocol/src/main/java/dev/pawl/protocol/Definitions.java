@@ -14,6 +14,16 @@ public interface Definitions {
 
   @Nullable StreamDefinition findStream(String tenant, String name);
 
+  default @Nullable ModuleDefinition findModule(PartitionRequest.ModuleId id) {
+    StreamDefinition stream = findStream(id.streamId());
+    return stream == null
+        ? null
+        : stream.modules().stream()
+            .filter(module -> module.id() == id.moduleId())
+            .findAny()
+            .orElse(null);
+  }
+
   /** Returns the highest stream id ever assigned; a missing stream at or below it was removed. */
   int getLastStreamId();
 

@@ -2,6 +2,7 @@ package dev.pawl.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A module on a stream.
@@ -9,8 +10,10 @@ import java.util.Optional;
  * @param id names its set of instances: a deploy that resets state assigns a new id, and partitions
  *     drop the instances of an id that the catalog no longer has
  * @param versions ascending by number, and ending with the current one
+ * @param lastRollout the latest rollout since the module's state was reset, or null
  */
-public record ModuleDefinition(int id, String name, List<Version> versions) {
+public record ModuleDefinition(
+    int id, String name, List<Version> versions, @Nullable Rollout lastRollout) {
   /**
    * One deploy, change of configuration or rollback.
    *
@@ -109,8 +112,51 @@ public record ModuleDefinition(int id, String name, List<Version> versions) {
     }
   }
 
+  /** Creates a module that has had no rollout. */
+  public ModuleDefinition(int id, String name, List<Version> versions) {
+    this(id, name, versions, null);
+  }
+
+  public ModuleDefinition withVersions(List<Version> newVersions) {
+    return new ModuleDefinition(id, name, newVersions, lastRollout);
+  }
+
+  public ModuleDefinition withRollout(Rollout rollout) {
+    return new ModuleDefinition(id, name, versions, rollout);
+  }
+
+  /** Returns the newest version, which during a rollout only some keys run. */
   public Version getCurrentVersion() {
     return versions.get(versions.size() - 1);
+  }
+
+  public @Nullable Rollout findRunningRollout() {
+    return lastRollout != null && lastRollout.isRunning() ? lastRollout : null;
+  }
+
+  /** Returns the last rollout, unless another change has replaced the version that it left. */
+  public @Nullable Rollout findCurrentRollout() {
+    if (lastRollout == null) {
+      return null;
+    }
+    boolean isCurrent =
+        lastRollout.isRolledBack()
+            ? getCurrentVersion().restoredNumber() == lastRollout.previousVersion()
+            : getCurrentVersion().number() == lastRollout.version();
+    return isCurrent ? lastRollout : null;
+  }
+
+  /** Returns the number of the version that a key runs, unless its instance is left behind. */
+  public int getTargetVersion(String key) {
+    byte[] bytes = Utf8.encode(key, "the key");
+    return getTargetVersion(bytes, 0, bytes.length);
+  }
+
+  public int getTargetVersion(byte[] key, int offset, int length) {
+    Rollout rollout = findRunningRollout();
+    return rollout != null && Rollout.computeKeyPercent(key, offset, length) > rollout.percent()
+        ? rollout.previousVersion()
+        : getCurrentVersion().number();
   }
 
   public Optional<Version> findVersion(int number) {

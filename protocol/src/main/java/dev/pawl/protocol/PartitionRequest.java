@@ -391,6 +391,31 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long deadLetterCount,
       long failedUpgradeCount) {}
 
+  /** Reports on the versions of some modules. It omits those that the token does not reach. */
+  @Operation(roles = READ, effect = NONE)
+  record GetModuleUsage(List<ModuleId> modules) implements PartitionRequest<ModuleUsages> {
+    public static final int MAX_COUNT = 128;
+  }
+
+  record ModuleId(int streamId, int moduleId) {}
+
+  record ModuleUsages(List<ModuleUsage> modules) {}
+
+  /**
+   * One module in one partition.
+   *
+   * @param rolloutCounts of the last rollout that has had a callback here
+   * @param areDeadLettersExcessive whether the partition refuses the messages of that rollout's new
+   *     version, so that its dead letters leave room for the tenant's other keys
+   */
+  record ModuleUsage(
+      int moduleId,
+      List<VersionUsage> versions,
+      RolloutCounts rolloutCounts,
+      boolean areDeadLettersExcessive) {}
+
+  record VersionUsage(int version, long instanceCount) {}
+
   /**
    * Moves a page of idle instances off the versions before {@code firstKept}, for the catalog's
    * leader. It runs no {@code on_upgrade} from that version on, since a rollback may still undo it.

@@ -2,6 +2,7 @@ package dev.pawl.control.catalog;
 
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
@@ -10,6 +11,10 @@ import java.util.function.Function;
 
 /** The right to change the catalog during one term of leadership, on the control loop. */
 public final class CatalogWriter {
+  /** The failure of a request that has had no effect when the term ends. */
+  public static final Failure NOT_LEADER =
+      Failure.of(ErrorCode.NOT_LEADER, "this node no longer leads the catalog");
+
   private final CatalogMachine machine;
   private final Replica replica;
   private boolean isOpen = true;
@@ -77,7 +82,7 @@ public final class CatalogWriter {
 
   /** Fails a request that has had no effect. */
   public static void failAsNotLeader(Responder responder) {
-    responder.fail(ErrorCode.NOT_LEADER, "this node no longer leads the catalog");
+    responder.fail(NOT_LEADER);
   }
 
   /** Proposes a transaction that began with {@link #getCatalog}, with no other since. */

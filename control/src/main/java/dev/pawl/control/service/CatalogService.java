@@ -14,6 +14,7 @@ import dev.pawl.control.service.ChangeExecutor.Attempt;
 import dev.pawl.control.service.ModuleValidator.Source;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
 import dev.pawl.protocol.CatalogRequest.CatalogVersion;
@@ -33,6 +34,7 @@ import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.CatalogRequest.ListTokens;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
+import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
@@ -99,12 +101,14 @@ public final class CatalogService {
     this.validator = validator;
     this.nodeProbe = nodeProbe;
     preloader = new ModulePreloader(writer, peers);
-    RevisionBarrier barrier = new RevisionBarrier(writer, timers, peers);
+    PartitionPoller poller = new PartitionPoller(writer, timers, peers);
+    RevisionBarrier barrier = new RevisionBarrier(poller);
     rounds = new RevisionRounds(writer, barrier);
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
     limiter = new ChangeLimiter(clock);
     new VersionCollector(writer, clock, timers, peers).start();
+    new RolloutMonitor(writer, clock, timers, poller, rounds).start();
   }
 
   /** Serves an authorized request. Only a change has a {@code changeId}. */
@@ -142,6 +146,8 @@ public final class CatalogService {
       case DeployModule deploy -> deployModule(attempt, deploy);
       case SetModuleConfig set -> setModuleConfig(attempt, set);
       case RollBackModule rollBack -> changeModule(attempt, rollBack, command);
+      case PromoteRollout promote -> changeModule(attempt, promote, command);
+      case AbortRollout abort -> changeModule(attempt, abort, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
       default -> changes.execute(attempt, command);
@@ -167,6 +173,8 @@ public final class CatalogService {
           throw new IllegalArgumentException("the module is not validated");
       case GetModuleConfig get -> modules.getConfig(get);
       case RollBackModule rollBack -> modules.rollBack(rollBack, clock.getEpochMillis());
+      case PromoteRollout promote -> modules.promoteRollout(promote);
+      case AbortRollout abort -> modules.abortRollout(abort, null, clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
       case RemoveStream(String tenant, String stream) -> modules.removeStream(tenant, stream);
       case DescribeStream(String tenant, String stream) -> modules.describeStream(tenant, stream);
@@ -277,7 +285,9 @@ public final class CatalogService {
             return result;
           };
       rounds.changeWhileHeld(
-          streamId, attempt.responder(), () -> changes.executeWhileHeld(attempt, heldCommand));
+          streamId,
+          attempt.responder()::fail,
+          () -> changes.executeWhileHeld(attempt, heldCommand));
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.pawl.control.service;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.RolloutRules;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
@@ -12,15 +14,18 @@ import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.service.ModuleValidator.Source;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.CatalogRequest.ModuleConfig;
+import dev.pawl.protocol.CatalogRequest.PromoteRollout;
 import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
@@ -28,6 +33,7 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.sandbox.ExecutionLevel;
@@ -45,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 final class ModuleCommands {
   private static final int MAX_STREAMS_PER_TENANT = 1_000;
   private static final int MAX_VERSIONS_PER_MODULE = 1_000;
+
+  /** Every running rollout takes a turn of the {@link RolloutMonitor}. */
+  private static final int MAX_ROLLOUTS_PER_TENANT = 64;
 
   private final Transaction transaction;
   private final Catalog catalog;
@@ -95,7 +104,81 @@ final class ModuleCommands {
   Deployment deploy(DeployModule request, ValidModule valid, long nowMillis) {
     authorize(request);
     requireUnchanged(valid.source(), getSource(request));
-    return addCode(request, valid, request.resetState(), nowMillis);
+    int percent = requireNonNullElse(request.percent(), Rollout.FULL_PERCENT);
+    RolloutRules.requireValidPercent(percent);
+    StreamRow stream = catalog.findStreamRow(request.tenant(), request.stream());
+    ModuleDefinition previous =
+        stream == null || request.resetState() ? null : findModule(stream, request.module());
+    if (previous != null
+        && previous.findRunningRollout() != null
+        && VersionRules.isCurrent(previous, valid.code())) {
+      return setRollout(request, RolloutRules.promoteRollout(previous, percent));
+    }
+    Deployment deployment = addCode(request, valid, request.resetState(), nowMillis);
+    return percent == Rollout.FULL_PERCENT || !deployment.isChanged()
+        ? deployment
+        : startRollout(request, deployment.module().versions(), percent);
+  }
+
+  /** Limits the last of {@code versions}, which this transaction has added, to a share of keys. */
+  private Deployment startRollout(
+      ModuleChange target, List<ModuleDefinition.Version> versions, int percent) {
+    if (versions.size() == 1) {
+      throw RolloutRules.createRefusal(
+          "percent is %d, but a module's first deploy, or one that resets its state, applies to all keys"
+              .formatted(percent));
+    }
+    ModuleDefinition.Version previous = versions.get(versions.size() - 2);
+    ModuleDefinition.Version next = versions.getLast();
+    if (next.layout() < previous.layout()) {
+      throw RolloutRules.createRefusal(
+          "the binary has layout %d, so it cannot take over keys of layout %d; use 'pawl module rollback'"
+              .formatted(next.layout(), previous.layout()));
+    } else if (!catalog.isEnabled(ClusterFeature.ROLLOUTS)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "a rollout needs a release after 0.1.0 on every node");
+    }
+    // An abort adds a version too.
+    Checks.requireRoom(versions.size(), MAX_VERSIONS_PER_MODULE, "retained versions per module");
+    long runningCount =
+        catalog.getStreams(authorize(target)).stream()
+            .flatMap(stream -> stream.definition().modules().stream())
+            .filter(module -> module.findRunningRollout() != null)
+            .count();
+    Checks.requireRoom((int) runningCount, MAX_ROLLOUTS_PER_TENANT, "running rollouts per tenant");
+    return setRollout(
+        target,
+        new Rollout(next.number(), previous.number(), percent, Rollout.State.RUNNING, null));
+  }
+
+  Deployment promoteRollout(PromoteRollout request) {
+    ModuleDefinition module = getModule(getStream(request), request.module());
+    return setRollout(request, RolloutRules.promoteRollout(module, request.percent()));
+  }
+
+  /** {@code stopReason} is null unless the cluster itself ends the rollout. */
+  Deployment abortRollout(AbortRollout request, @Nullable String stopReason, long nowMillis) {
+    StreamRow stream = getStream(request);
+    ModuleDefinition module = getModule(stream, request.module());
+    int targetNumber = RolloutRules.getAbortTarget(module);
+    Rollout running = module.findRunningRollout();
+    if (running != null) {
+      module = module.withRollout(running.toRolledBack(stopReason));
+    }
+    return restoreVersion(stream, module, targetNumber, request.isForced(), nowMillis);
+  }
+
+  private Deployment setRollout(ModuleChange target, Rollout rollout) {
+    StreamRow stream = getStream(target);
+    ModuleDefinition module = getModule(stream, target.module());
+    return rollout.equals(module.lastRollout())
+        ? new Deployment(module, false)
+        : putModule(stream, module.withRollout(rollout));
+  }
+
+  /** Returns a stream with this transaction's changes. */
+  private StreamRow getStream(ModuleChange target) {
+    return Checks.getStream(transaction.getCatalog(), principal, target.tenant(), target.stream());
   }
 
   Deployment setConfig(SetModuleConfig request, ValidModule valid, long nowMillis) {
@@ -130,6 +213,7 @@ final class ModuleCommands {
         previous == null || resetState
             ? new ModuleDefinition(transaction.allocateObjectId(), target.module(), List.of())
             : previous;
+    RolloutRules.requireNoneRunning(base);
     CodeId code = valid.code().id();
     putBinary(code.sha256(), valid.source().wasm());
     if (code.hasConfig()) {
@@ -152,12 +236,26 @@ final class ModuleCommands {
 
   /** Adds no binary, so a tenant that is over its quota can still roll back. */
   Deployment rollBack(RollBackModule request, long nowMillis) {
-    authorize(request);
-    StreamRow stream = Checks.getStream(catalog, principal, request.tenant(), request.stream());
+    StreamRow stream = getStream(request);
     ModuleDefinition module = getModule(stream, request.module());
+    Rollout running = module.findRunningRollout();
+    if (running != null
+        && (request.version() == 0 || request.version() == running.previousVersion())) {
+      module = module.withRollout(running.toRolledBack(null));
+    }
+    return restoreVersion(stream, module, request.version(), request.isForced(), nowMillis);
+  }
+
+  private Deployment restoreVersion(
+      StreamRow stream,
+      ModuleDefinition module,
+      int targetNumber,
+      boolean isForced,
+      long nowMillis) {
+    RolloutRules.requireNoneRunning(module);
     Optional<ModuleDefinition.Version> version =
         VersionRules.createRollback(
-            module, getNextVersionNumber(module), request.version(), request.isForced(), nowMillis);
+            module, getNextVersionNumber(module), targetNumber, isForced, nowMillis);
     return version.isEmpty()
         ? new Deployment(module, false)
         : addVersion(stream, module, version.get());
@@ -167,14 +265,16 @@ final class ModuleCommands {
     return transaction.allocateVersionNumber(module.id(), module.getCurrentVersion().number());
   }
 
-  /** Puts {@code base} with one more version into the stream, replacing the module of that name. */
   private Deployment addVersion(
       StreamRow stream, ModuleDefinition base, ModuleDefinition.Version version) {
     Checks.requireRoom(
         base.versions().size(), MAX_VERSIONS_PER_MODULE, "retained versions per module");
-    ModuleDefinition module =
-        new ModuleDefinition(
-            base.id(), base.name(), VersionRules.expireConfigs(append(base.versions(), version)));
+    return putModule(
+        stream, base.withVersions(VersionRules.expireConfigs(append(base.versions(), version))));
+  }
+
+  /** Puts {@code module} into the stream, replacing the module of that name. */
+  private Deployment putModule(StreamRow stream, ModuleDefinition module) {
     List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
     ModuleDefinition previous = findModule(stream, module.name());
     if (previous == null) {

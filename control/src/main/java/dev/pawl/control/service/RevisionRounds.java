@@ -3,11 +3,12 @@ package dev.pawl.control.service;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Transaction;
-import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The changes are only in this leader's memory, so the next leader aborts by releasing.
  */
 final class RevisionRounds {
-  private record HeldChange(int streamId, Responder responder, Runnable onHeld) {}
+  private record HeldChange(int streamId, Consumer<Failure> onFailure, Runnable onHeld) {}
 
   private final CatalogWriter writer;
   private final RevisionBarrier barrier;
@@ -38,9 +39,9 @@ final class RevisionRounds {
         false);
   }
 
-  /** Runs {@code onHeld} while no partition can work on the stream, or else fails the request. */
-  void changeWhileHeld(int streamId, Responder responder, Runnable onHeld) {
-    next.add(new HeldChange(streamId, responder, onHeld));
+  /** Runs {@code onHeld} while no partition can work on the stream, or else {@code onFailure}. */
+  void changeWhileHeld(int streamId, Consumer<Failure> onFailure, Runnable onHeld) {
+    next.add(new HeldChange(streamId, onFailure, onHeld));
     startRound();
   }
 
@@ -49,7 +50,7 @@ final class RevisionRounds {
     if (running != null) {
       next.addAll(running);
     }
-    next.forEach(change -> CatalogWriter.failAsNotLeader(change.responder()));
+    next.forEach(change -> change.onFailure().accept(CatalogWriter.NOT_LEADER));
   }
 
   private void startRound() {
@@ -69,7 +70,7 @@ final class RevisionRounds {
       round.forEach(change -> change.onHeld().run());
     } else {
       String reason = "nothing was changed: " + RevisionBarrier.describeLag(laggingPartitions);
-      round.forEach(change -> change.responder().fail(ErrorCode.UNAVAILABLE, reason));
+      round.forEach(change -> change.onFailure().accept(Failure.of(ErrorCode.UNAVAILABLE, reason)));
     }
     setHold(getStreamIds(round), false);
     // The next round waits for the release to commit, so that partitions see it.

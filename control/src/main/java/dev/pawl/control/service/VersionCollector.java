@@ -66,7 +66,8 @@ final class VersionCollector {
     firstKeptByModuleId = new HashMap<>();
     for (StreamRow stream : catalog.getStreams()) {
       for (ModuleDefinition module : stream.definition().modules()) {
-        if (module.versions().size() > VersionRules.RECENT_VERSION_COUNT) {
+        if (module.versions().size() > VersionRules.RECENT_VERSION_COUNT
+            && module.findRunningRollout() == null) {
           int lastKept = collected.getOrDefault(module.id(), module.versions().getFirst().number());
           int firstKept =
               VersionRetention.getFirstKept(
@@ -150,10 +151,7 @@ final class VersionCollector {
         List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
         modules.set(
             index,
-            new ModuleDefinition(
-                module.id(),
-                module.name(),
-                VersionRetention.dropUnused(module, firstKept, usedNumbers)));
+            module.withVersions(VersionRetention.dropUnused(module, firstKept, usedNumbers)));
         if (!modules.get(index).equals(module)) {
           transaction.put(stream.withModules(modules));
         }

@@ -194,6 +194,11 @@ public final class CallbackContext implements GuestHost {
         < Timers.getEarliestMillis(oldTimers.getArray(), oldTimers.getOffset());
   }
 
+  /** Returns the number of the last callback's outputs and sends, or 1 for its trap. */
+  public int getTypedEffectCount() {
+    return typedEffectCount;
+  }
+
   public long getFuelLimit() {
     return fuelLimit;
   }

@@ -2,8 +2,11 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.guest.LostModule;
+import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.sandbox.GuestModule;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +17,12 @@ final class ActiveModule {
   private final int id;
   private final String name;
   private final int currentVersion;
+  private final boolean isRollingOut;
+  private final @Nullable Rollout countedRollout;
   private @Nullable GuestModule currentCode;
   private @Nullable Int2ObjectHashMap<GuestModule> earlierCodeByVersion;
   private @Nullable UpgradePlan upgradePlan;
+  private @Nullable UpgradePlan previousUpgradePlan;
 
   ActiveModule(ModuleProvider provider, ModuleDefinition definition) {
     this.provider = provider;
@@ -24,6 +30,8 @@ final class ActiveModule {
     id = definition.id();
     name = definition.name();
     currentVersion = definition.getCurrentVersion().number();
+    isRollingOut = definition.findRunningRollout() != null;
+    countedRollout = selectCountedRollout(definition);
   }
 
   /**
@@ -72,6 +80,44 @@ final class ActiveModule {
       upgradePlan = new UpgradePlan(definition);
     }
     return upgradePlan;
+  }
+
+  /** Returns the plan for a result of {@link #getTargetVersion}. */
+  UpgradePlan getUpgradePlan(int targetVersion) {
+    if (targetVersion == currentVersion) {
+      return getUpgradePlan();
+    } else if (previousUpgradePlan == null) {
+      List<ModuleDefinition.Version> versions = definition.versions();
+      previousUpgradePlan =
+          new UpgradePlan(new ModuleDefinition(id, name, versions.subList(0, versions.size() - 1)));
+    }
+    return previousUpgradePlan;
+  }
+
+  /** Returns the current version or, for a key outside a running rollout, the one before it. */
+  int getTargetVersion(Slice key) {
+    return isRollingOut
+        ? definition.getTargetVersion(key.getArray(), key.getOffset(), key.getLength())
+        : currentVersion;
+  }
+
+  /**
+   * Returns the rollout whose callbacks are counted: one that is running, or one whose rollback may
+   * have left instances on its version.
+   */
+  @Nullable Rollout findCountedRollout() {
+    return countedRollout;
+  }
+
+  private static @Nullable Rollout selectCountedRollout(ModuleDefinition module) {
+    Rollout last = module.lastRollout();
+    if (last == null || !last.isRolledBack()) {
+      return module.findRunningRollout();
+    }
+    int layout = module.getCurrentVersion().layout();
+    return module.findVersion(last.version()).filter(next -> next.layout() != layout).isPresent()
+        ? last
+        : null;
   }
 
   /**

@@ -6,9 +6,18 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
 import org.jspecify.annotations.Nullable;
 
-/** A stream of one catalog revision, as an event loop uses it. */
+/**
+ * A stream of one catalog revision, as an event loop uses it.
+ *
+ * @param hasRollout whether {@link ActiveModule#findCountedRollout} finds one in any module
+ */
 record ActiveStream(
-    int id, boolean isHeld, Tenant tenant, ActiveModule[] modules, StreamDefinition definition) {
+    int id,
+    boolean isHeld,
+    boolean hasRollout,
+    Tenant tenant,
+    ActiveModule[] modules,
+    StreamDefinition definition) {
   static final int TOUCH_DEPTH = 3;
 
   /**

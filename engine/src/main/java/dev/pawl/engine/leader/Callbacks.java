@@ -56,8 +56,9 @@ final class Callbacks {
     if (instance == null) {
       return Task.Progress.BLOCKED;
     }
-    int version = getVersion(module, instance);
-    if (version == module.getCurrentVersion()) {
+    int version = getVersion(module, key, instance);
+    int targetVersion = module.getTargetVersion(key);
+    if (version == targetVersion) {
       return awaitCode(module, version);
     }
     if (Instances.isEmpty(instance)) {
@@ -66,7 +67,7 @@ final class Callbacks {
       return prepareBefore(stream, module, key, layoutLimit);
     }
     switch (module
-        .getUpgradePlan()
+        .getUpgradePlan(targetVersion)
         .getNextStep(version, Instances.getAttemptedVersion(instance), layoutLimit)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
@@ -100,9 +101,12 @@ final class Callbacks {
         progress == Task.Progress.DONE ? quotas.checkConversion(stream.tenant()) : null;
     if (refusal != null) {
       byte[] instance = getPrepared(module, key);
-      int version = getVersion(module, instance);
-      if (version != module.getCurrentVersion()
-          && module.getUpgradePlan().getNextStep(version, Instances.getAttemptedVersion(instance))
+      int version = getVersion(module, key, instance);
+      int targetVersion = module.getTargetVersion(key);
+      if (version != targetVersion
+          && module
+                  .getUpgradePlan(targetVersion)
+                  .getNextStep(version, Instances.getAttemptedVersion(instance))
               instanceof UpgradePlan.Convert) {
         throw refusal.toException();
       }
@@ -132,7 +136,7 @@ final class Callbacks {
         return false;
       }
       byte[] instance = instances.get(slot);
-      int version = module.getCurrentVersion();
+      int version = module.getTargetVersion(key);
       if (!Instances.exists(instance)
           || Instances.getModuleVersion(instance) != version
           || module.findCode(version) == null) {
@@ -151,11 +155,12 @@ final class Callbacks {
       ActiveModule module = modules[index];
       int slot = instances.findSlot(keyHash, module.getId(), key);
       preparedSlots[index] = slot;
+      int targetVersion = module.getTargetVersion(key);
       boolean isCurrent =
           slot != InstanceCache.NOT_LOADED
-              && getVersion(module, instances.get(slot)) == module.getCurrentVersion();
+              && getVersion(module, key, instances.get(slot)) == targetVersion;
       Task.Progress progress =
-          isCurrent ? awaitCode(module, module.getCurrentVersion()) : prepare(stream, module, key);
+          isCurrent ? awaitCode(module, targetVersion) : prepare(stream, module, key);
       if (progress != Task.Progress.DONE) {
         return progress;
       }
@@ -176,7 +181,7 @@ final class Callbacks {
     execution.getInvocation().setMessage(key, payload);
     for (int index = 0; index < stream.modules().length; index++) {
       int slot = preparedSlots[index];
-      execution.addStep(index, getVersion(stream.modules()[index], instances.get(slot)), slot);
+      execution.addStep(index, getVersion(stream.modules()[index], key, instances.get(slot)), slot);
     }
     runner.runSlice(stream, execution);
     return execution;
@@ -196,7 +201,7 @@ final class Callbacks {
       ActiveModule module,
       Invocation invocation,
       Consumer<Execution> onFinished) {
-    int version = getVersion(module, getPrepared(module, invocation.getKey()));
+    int version = getVersion(module, invocation.getKey(), getPrepared(module, invocation.getKey()));
     run(stream, module, version, invocation, onFinished);
   }
 
@@ -244,7 +249,7 @@ final class Callbacks {
   /** Logs an administrative or housekeeping change of an existing instance. */
   void change(
       RecordType type, ActiveStream stream, ActiveModule module, Slice key, byte[] instance) {
-    change(type, stream, module, key, instance, module.getCurrentVersion());
+    change(type, stream, module, key, instance, module.getTargetVersion(key));
   }
 
   private void change(
@@ -258,9 +263,10 @@ final class Callbacks {
     leader.log().appendInstanceChange(type, stream, module.getId(), key, generation, version);
   }
 
-  private static int getVersion(ActiveModule module, byte[] instance) {
+  /** Returns the version that a key's instance is on, or would be created on. */
+  static int getVersion(ActiveModule module, Slice key, byte[] instance) {
     return Instances.exists(instance)
         ? Instances.getModuleVersion(instance)
-        : module.getCurrentVersion();
+        : module.getTargetVersion(key);
   }
 }

@@ -29,6 +29,10 @@ final class Execution {
     byte @Nullable [] retainedInstance;
 
     boolean isStarted;
+
+    // Set when the callback has finished.
+    long fuelUsed;
+    int effectCount;
   }
 
   private final Step[] steps = new Step[CAPACITY];
@@ -103,8 +107,11 @@ final class Execution {
   }
 
   void finishStep() {
-    fuelUsed += context.getFuelUsed();
-    stateOnlyCount += checkpoints[finishedCount++].isStateOnly() ? 1 : 0;
+    Step step = steps[finishedCount++];
+    step.fuelUsed = context.getFuelUsed();
+    step.effectCount = context.getTypedEffectCount();
+    fuelUsed += step.fuelUsed;
+    stateOnlyCount += step.checkpoint.isStateOnly() ? 1 : 0;
   }
 
   /** Returns whether all steps have finished, and {@link Checkpoint#isStateOnly} holds for each. */

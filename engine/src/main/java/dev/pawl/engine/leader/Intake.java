@@ -283,6 +283,9 @@ final class Intake {
               ? checkForwardedQuotas(stream)
               : quotas.checkMessage(tenant, stream.modules(), key);
     }
+    if (rejection == null && stream.hasRollout()) {
+      rejection = quotas.checkRollouts(stream, key);
+    }
     if (rejection != null) {
       reject(tenant, batch, ordinal, rejection);
       return Task.Progress.DONE;
@@ -368,7 +371,8 @@ final class Intake {
           .log()
           .appendMark(stream, message.getSourceId(), message.getSequence(), message.getChecksum());
       leader.log().appendMessage(stream, keyHash, execution);
-      isAdmissionValid = execution.isStateOnly();
+      // In a rollout, admission depends on the key.
+      isAdmissionValid = execution.isStateOnly() && !stream.hasRollout();
     } else {
       boolean isFirst = !Instances.exists(sequenceRow);
       leader

@@ -13,6 +13,9 @@ import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
 import java.util.ArrayList;
@@ -34,6 +37,8 @@ final class LeaderLog {
   private final LoopServices loop;
   private final EntryWriter entry = new EntryWriter();
   private final EntryUsage usage = new EntryUsage(this::appendTotals);
+  private final EntryRolloutCounts rolloutCounts =
+      new EntryRolloutCounts(this::appendRolloutCounts);
   private final List<GatedAction> awaitingCommit = new ArrayList<>();
   private final List<GatedAction> awaitingConfirmation = new ArrayList<>();
 
@@ -195,7 +200,7 @@ final class LeaderLog {
             .writePut(
                 module.getId(),
                 Instances.getGeneration(instance),
-                module.getCurrentVersion(),
+                module.getTargetVersion(key),
                 newState,
                 Instances.viewTimers(instance, new Slice()),
                 /* isRebuild= */ false));
@@ -259,6 +264,15 @@ final class LeaderLog {
     Invocation invocation = execution.getInvocation();
     boolean isMessage = invocation.isMessage() && !invocation.isResubmitted();
     usage.add(stream.tenant().getId(), stream.id(), isMessage ? 1 : 0, execution.getFuelUsed());
+    if (stream.hasRollout()) {
+      rolloutCounts.add(stream, execution);
+    }
+  }
+
+  private void appendRolloutCounts(ModuleId module, RolloutCounts counts) {
+    byte[] encoded = RecordCodec.encode(RolloutCounts.class, counts);
+    apply(entry.writeIdAndEffects(RecordType.ADD_ROLLOUT_COUNTS, module.moduleId(), encoded));
+    loop.metrics().getRollouts().add(module, counts);
   }
 
   private void appendTotals(int tenantId, int streamId, long messageCount, long fuel) {
@@ -300,6 +314,7 @@ final class LeaderLog {
   void propose() {
     if (entry.isOpen()) {
       usage.drain();
+      rolloutCounts.drain();
       byte[] payload = entry.close();
       proposalListener.accept(payload, replica.propose(payload));
     }

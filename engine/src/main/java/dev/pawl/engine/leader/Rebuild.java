@@ -159,6 +159,9 @@ final class Rebuild {
     if (!Instances.exists(instance)) {
       return Failure.of(
           ErrorCode.GENERATION_MISMATCH, "the instance was deleted during the rebuild");
+    } else if (!copy.hasTargetVersion(stream.getModule(request.module()))) {
+      return Failure.of(
+          ErrorCode.GENERATION_MISMATCH, "a rollout reached the key during the rebuild");
     }
     Failure failure = batch.findFailure(copy);
     if (failure != null) {

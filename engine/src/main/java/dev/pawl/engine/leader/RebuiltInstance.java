@@ -38,8 +38,13 @@ final class RebuiltInstance {
     version = getTargetVersion(module);
   }
 
+  /** Returns false if a rollout has reached the key since this copy began. */
+  boolean hasTargetVersion(ActiveModule module) {
+    return version == getTargetVersion(module);
+  }
+
   private int getTargetVersion(ActiveModule module) {
-    return module.getCurrentVersion();
+    return module.getTargetVersion(encodeKey());
   }
 
   /** Takes the instance's next event, and returns the callbacks to run on {@link #getInstance}. */
@@ -69,7 +74,7 @@ final class RebuiltInstance {
     for (int reached = put.moduleVersion(); reached != version; ) {
       UpgradePlan.Step step =
           module.hasVersion(reached)
-              ? module.getUpgradePlan().getNextStep(reached, reached)
+              ? module.getUpgradePlan(version).getNextStep(reached, reached)
               : new UpgradePlan.Stay();
       switch (step) {
         case UpgradePlan.Stay _ -> {

@@ -16,6 +16,7 @@ import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.GetTotals;
@@ -77,7 +78,7 @@ final class RequestRouter {
     this.housekeeping = housekeeping;
     sources = new SourceRequests(leader, quotas);
     changes = new Changes(leader);
-    usage = new UsageRequests(leader, housekeeping);
+    usage = new UsageRequests(leader, housekeeping, quotas);
     instances = new InstanceRequests(leader, callbacks);
     puts = new PutRequests(leader, instances, quotas);
     replays = new ReplayRequests(leader, instances);
@@ -180,6 +181,7 @@ final class RequestRouter {
         authorizeScope(call, request.streamId());
         usage.getUsage(call, request.streamId());
       }
+      case GetModuleUsage request -> usage.getModuleUsage(call, request.modules());
       case GetTotals request -> usage.getTotals(call, request.tenantId());
       case EvictInstances request ->
           RequestTask.submit(

@@ -12,6 +12,8 @@ import dev.pawl.engine.state.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.Sources;
 import java.time.Duration;
 import java.util.Arrays;
@@ -179,6 +181,43 @@ final class StorageQuotas {
             tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2))
         ? describeShare("state-bytes", quotas.stateBytes(), advice)
         : null;
+  }
+
+  /**
+   * Returns why a message may not run the new version of a rollout, or null. Its instances are
+   * prepared.
+   */
+  @Nullable Failure checkRollouts(ActiveStream stream, Slice key) {
+    for (ActiveModule module : stream.modules()) {
+      Rollout rollout = module.findCountedRollout();
+      if (rollout != null && areDeadLettersExcessive(stream.tenant(), module)) {
+        byte[] instance = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+        if (Callbacks.getVersion(module, key, instance) == rollout.version()) {
+          return Failure.of(
+              ErrorCode.QUOTA_EXCEEDED,
+              ("the key runs version %d of module %s, whose dead letters in partition %d have taken"
+                      + " half of what backlog-bytes left free; resubmit or discard them")
+                  .formatted(rollout.version(), module.getName(), leader.partitionId()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A rollout's new version may hold no more of the dead letters' allowance than it leaves free.
+   */
+  boolean areDeadLettersExcessive(Tenant tenant, ActiveModule module) {
+    Rollout rollout = module.findCountedRollout();
+    RolloutCounts counts = leader.state().getRolloutTotals().getCounts(module.getId());
+    if (rollout == null
+        || counts.version() != rollout.version()
+        || counts.next().trapCount() == 0) {
+      return false;
+    }
+    long usedBytes = streams.getTenantUsage(tenant.getId()).get(Resource.DEAD_LETTER_BYTES);
+    long ownBytes = Math.min(usedBytes, counts.next().deadLetterBytes());
+    return (usedBytes + ownBytes) * getPartitionCount() >= tenant.getQuotas().backlogBytes();
   }
 
   /** Failed upgrades may fill half of the dead letters' allowance. */

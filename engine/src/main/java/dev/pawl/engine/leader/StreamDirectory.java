@@ -9,6 +9,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -42,6 +43,7 @@ public final class StreamDirectory {
       revision = definitions.getRevision();
       streamsById.clear();
       streamsByName.clear();
+      metrics.getRollouts().dropOutdated(definitions);
       // A throttled tenant runs nothing that would look its quotas up.
       tenantsById.values().forEach(this::updateQuotas);
     }
@@ -77,7 +79,10 @@ public final class StreamDirectory {
         definition.modules().stream()
             .map(module -> new ActiveModule(provider, module))
             .toArray(ActiveModule[]::new);
-    stream = new ActiveStream(streamId, definition.isHeld(), tenant, modules, definition);
+    boolean hasRollout =
+        Arrays.stream(modules).anyMatch(module -> module.findCountedRollout() != null);
+    stream =
+        new ActiveStream(streamId, definition.isHeld(), hasRollout, tenant, modules, definition);
     streamsById.put(streamId, stream);
     return stream;
   }

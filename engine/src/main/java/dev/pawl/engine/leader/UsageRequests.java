@@ -5,23 +5,34 @@ import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.VersionCounts;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.ModuleUsage;
+import dev.pawl.protocol.PartitionRequest.ModuleUsages;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Totals;
 import dev.pawl.protocol.PartitionRequest.Usage;
+import dev.pawl.protocol.PartitionRequest.VersionUsage;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reports what a partition holds for its streams. */
 final class UsageRequests {
   private static final int TOTALS_BYTES = 40;
+  private static final int MODULE_USAGE_BYTES = 256;
 
   private final LeaderContext leader;
   private final Housekeeping housekeeping;
+  private final StorageQuotas quotas;
 
-  UsageRequests(LeaderContext leader, Housekeeping housekeeping) {
+  UsageRequests(LeaderContext leader, Housekeeping housekeeping, StorageQuotas quotas) {
     this.leader = leader;
     this.housekeeping = housekeeping;
+    this.quotas = quotas;
   }
 
   /** The instances of a module that was just reset do not count. No output is dropped. */
@@ -37,6 +48,37 @@ final class UsageRequests {
     List<StreamTotals> totals = leader.state().getTotals().list(id -> id == tenantId);
     call.reserveReply((long) TOTALS_BYTES * totals.size());
     call.replyAfterConfirmation(new Totals(totals));
+  }
+
+  void getModuleUsage(Call call, List<ModuleId> ids) {
+    if (ids.size() > GetModuleUsage.MAX_COUNT) {
+      throw new PawlException(
+          ErrorCode.TOO_LARGE,
+          "the request names %d modules, but the limit is %d"
+              .formatted(ids.size(), GetModuleUsage.MAX_COUNT));
+    }
+    call.reserveReply((long) MODULE_USAGE_BYTES * ids.size());
+    List<ModuleUsage> usages = new ArrayList<>();
+    for (ModuleId id : ids) {
+      ActiveStream stream = leader.loop().directory().find(id.streamId());
+      if (stream != null && call.getPrincipal().canReach(stream.tenant().getId())) {
+        ActiveModule module = stream.findModule(id.moduleId());
+        if (module != null) {
+          usages.add(describeModule(stream, module));
+        }
+      }
+    }
+    call.replyAfterConfirmation(new ModuleUsages(usages));
+  }
+
+  private ModuleUsage describeModule(ActiveStream stream, ActiveModule module) {
+    return new ModuleUsage(
+        module.getId(),
+        leader.state().getVersionCounts().listCounts(module.getId()).stream()
+            .map(count -> new VersionUsage(count.getVersion(), count.getInstanceCount()))
+            .toList(),
+        leader.state().getRolloutTotals().getCounts(module.getId()),
+        quotas.areDeadLettersExcessive(stream.tenant(), module));
   }
 
   private StreamUsage describeUsage(StreamState stream) {

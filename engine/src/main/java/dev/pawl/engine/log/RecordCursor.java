@@ -82,7 +82,7 @@ public final class RecordCursor extends LogRecord {
         moduleVersion = reader.readCount();
         readEffects();
       }
-      case DECIDE_CHANGE, NAME_SOURCE -> {
+      case DECIDE_CHANGE, NAME_SOURCE, ADD_ROLLOUT_COUNTS -> {
         id = reader.readLong();
         readEffects();
       }

@@ -107,6 +107,8 @@ public enum RecordType {
    * totals.
    */
   ADD_TOTALS,
+  /** {@code id u64, effects}: adds encoded {@code RolloutCounts} to those of module {@code id}. */
+  ADD_ROLLOUT_COUNTS,
   /** {@code tenant, stream, id, value}: drops the totals of a tenant that was removed. */
   DROP_TOTALS,
   /**

@@ -32,6 +32,7 @@ public final class EngineMetrics {
   private final Counter ackLatencySumMicros = new Counter();
   private final Counter instanceMemoryBytes = new Counter();
   private final Counter queuedBytes = new Counter();
+  private final RolloutMetrics rollouts = new RolloutMetrics();
 
   public TenantMetrics getOrCreateTenant(int tenantId) {
     return metricsByTenantId.computeIfAbsent(tenantId, _ -> new TenantMetrics());
@@ -77,6 +78,10 @@ public final class EngineMetrics {
 
   public Counter getInstanceMemoryBytes() {
     return instanceMemoryBytes;
+  }
+
+  public RolloutMetrics getRollouts() {
+    return rollouts;
   }
 
   public Counter getQueuedBytes() {

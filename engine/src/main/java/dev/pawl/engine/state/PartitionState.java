@@ -48,6 +48,7 @@ public final class PartitionState {
   private final InstanceCache instances;
   private final UsageTotals totals = new UsageTotals();
   private final VersionCounts versionCounts = new VersionCounts();
+  private final RolloutTotals rolloutTotals = new RolloutTotals();
 
   /** In order of loading. Rows are dropped in the reverse order. */
   private final List<RowKind> rowKinds;
@@ -89,6 +90,7 @@ public final class PartitionState {
         List.of(
             streams,
             totals,
+            rolloutTotals,
             queues,
             retained,
             outboxes,
@@ -276,6 +278,10 @@ public final class PartitionState {
   /** Returns whether outputs, dead letters and timers must be stored before more are added. */
   public boolean awaitsFlush() {
     return queues.awaitsFlush();
+  }
+
+  public RolloutTotals getRolloutTotals() {
+    return rolloutTotals;
   }
 
   public UsageTotals getTotals() {

@@ -188,6 +188,10 @@ public final class RecordApplier {
           state
               .getTotals()
               .add(record.getTenantId(), record.getStreamId(), record.getId(), record.getValue());
+      case ADD_ROLLOUT_COUNTS ->
+          state
+              .getRolloutTotals()
+              .add((int) record.getId(), record.viewEffects(entry, view).toByteArray());
       case DROP_TOTALS -> state.getTotals().dropTenant(record.getTenantId());
       case DROP_STREAM -> state.dropStream(editStream(record));
       case START_TERM -> state.startTerm(record.getId(), record.getValue());

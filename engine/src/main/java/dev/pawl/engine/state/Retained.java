@@ -8,7 +8,7 @@ public final class Retained implements Comparable<Retained> {
   public static final int UNKNOWN_MODULE_ID = 0;
 
   /** What an entry costs in memory and in the store besides its body. */
-  static final int OVERHEAD_BYTES = 96;
+  public static final int OVERHEAD_BYTES = 96;
 
   final long sequence;
   final int streamId;

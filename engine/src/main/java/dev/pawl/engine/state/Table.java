@@ -23,6 +23,8 @@ enum Table {
   INSTANCES('i'),
   /** By module: the number of its instances on each version. */
   VERSION_COUNTS('v'),
+  /** By module: the callbacks of both versions of its last rollout. */
+  ROLLOUT_TOTALS('g'),
   /** By module, key length, key and page index: the further pages of a state. */
   PAGES('p'),
   /** By module, time and key: the stream of an instance that has timers. */

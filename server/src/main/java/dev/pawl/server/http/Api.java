@@ -193,6 +193,7 @@ final class Api {
                     MODULE,
                     bindAdmin(CatalogEndpoints::deployModule),
                     "reset_state",
+                    "percent",
                     "warm_up")
                 .withInputs(BODY)
                 .allowRepeatIf(
@@ -204,6 +205,15 @@ final class Api {
                     "version",
                     "force")
                 .allowRepeatIf(hasParameter("version")),
+            Route.of(
+                    "POST",
+                    MODULE + "/promote",
+                    bindAdmin(CatalogEndpoints::promoteRollout),
+                    "percent")
+                .allowRepeat(),
+            Route.of("POST", MODULE + "/abort", bindAdmin(CatalogEndpoints::abortRollout), "force")
+                .allowRepeat(),
+            Route.of("GET", MODULE + "/stats", bindAdmin(CatalogEndpoints::getModuleStats)),
             Route.of("GET", MODULE + "/config", bindAdmin(CatalogEndpoints::getModuleConfig)),
             Route.of("PUT", MODULE + "/config", bindAdmin(CatalogEndpoints::setModuleConfig))
                 .withInputs(BODY)

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.WarmUp;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.IssuedToken;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.server.rendering.Row;
 import dev.pawl.server.rendering.Rows;
@@ -111,13 +113,37 @@ final class CatalogEndpoints {
   static FullHttpResponse deployModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     boolean resetsState = exchange.getBooleanParameter("reset_state", false);
+    int percent = getPositiveParameter(exchange, "percent", Rollout.FULL_PERCENT);
     String warmUpPayload = exchange.findQueryParameter("warm_up");
     byte[] wasm = exchange.readBody();
     if (warmUpPayload != null) {
       wasm = WarmUp.appendMessage(wasm, "warm-up", warmUpPayload.getBytes(UTF_8));
     }
     return describeDeployment(
-        admin.deployVersion(path.tenant(), path.stream(), path.module(), wasm, resetsState));
+        admin.deployVersion(
+            new DeployModule(
+                path.tenant(), path.stream(), path.module(), wasm, resetsState, null, percent)));
+  }
+
+  static FullHttpResponse promoteRollout(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    int percent = getPositiveParameter(exchange, "percent", Rollout.FULL_PERCENT);
+    return describeDeployment(
+        admin.promoteRollout(path.tenant(), path.stream(), path.module(), percent));
+  }
+
+  static FullHttpResponse abortRollout(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    boolean isForced = exchange.getBooleanParameter("force", false);
+    return describeDeployment(
+        admin.abortRollout(path.tenant(), path.stream(), path.module(), isForced));
+  }
+
+  static FullHttpResponse getModuleStats(Exchange exchange, Admin admin) throws IOException {
+    ModulePath path = ModulePath.of(exchange);
+    return Responses.createJson(
+        Rows.describeModuleStats(
+            admin.getModuleStats(path.tenant(), path.stream(), path.module())));
   }
 
   static FullHttpResponse setModuleConfig(Exchange exchange, Admin admin) throws IOException {
@@ -134,18 +160,22 @@ final class CatalogEndpoints {
 
   static FullHttpResponse rollBackModule(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
-    String version = exchange.findQueryParameter("version");
-    if (version != null && !version.matches("[1-9][0-9]{0,8}")) {
-      throw Problems.createInvalidArgument(
-          "version is '" + version + "', but must be a positive integer");
-    }
     return describeDeployment(
         admin.restoreVersion(
             path.tenant(),
             path.stream(),
             path.module(),
-            version == null ? 0 : Integer.parseInt(version),
+            getPositiveParameter(exchange, "version", 0),
             exchange.getBooleanParameter("force", false)));
+  }
+
+  private static int getPositiveParameter(Exchange exchange, String name, int defaultValue) {
+    String value = exchange.findQueryParameter(name);
+    if (value != null && !value.matches("[1-9][0-9]{0,8}")) {
+      throw Problems.createInvalidArgument(
+          name + " is '" + value + "', but must be a positive integer");
+    }
+    return value == null ? defaultValue : Integer.parseInt(value);
   }
 
   private static FullHttpResponse describeDeployment(Deployment deployment) throws IOException {
@@ -170,7 +200,7 @@ final class CatalogEndpoints {
   }
 
   private static Row describeModule(ModuleDefinition module) {
-    return describeVersion(module, module.getCurrentVersion());
+    return new Row().add("name", module.name()).addAll(Rows.describeCurrentVersion(module));
   }
 
   private static Row describeVersion(ModuleDefinition module, ModuleDefinition.Version version) {

@@ -85,6 +85,7 @@ final class Metrics {
         TenantMetrics::retries);
     writeTenantCounter(text, "traps", "Callbacks that trapped", TenantMetrics::traps);
     writeTenantCounter(text, "fuel", "Fuel that callbacks used", TenantMetrics::fuel);
+    RolloutSeries.write(text, engines, node.findDefinitions());
     writeAckLatency(text);
     writeStages(text);
     writeMetric(
@@ -296,11 +297,11 @@ final class Metrics {
     writeValue(text, name, value);
   }
 
-  private static void writeHeader(StringBuilder text, String name, String type, String help) {
+  static void writeHeader(StringBuilder text, String name, String type, String help) {
     text.append("# HELP pawl_%s %s.\n# TYPE pawl_%s %s\n".formatted(name, help, name, type));
   }
 
-  private static void writeValue(StringBuilder text, String series, Number value) {
+  static void writeValue(StringBuilder text, String series, Number value) {
     text.append("pawl_").append(series).append(' ').append(value).append('\n');
   }
 }

@@ -2,9 +2,11 @@ package dev.pawl.server.rendering;
 
 import dev.pawl.client.Admin;
 import dev.pawl.client.Admin.SubscriptionStatus;
+import dev.pawl.client.ModuleStats;
 import dev.pawl.client.RebuildSummary;
 import dev.pawl.client.SourceStatus;
 import dev.pawl.client.SubscriptionLag;
+import dev.pawl.protocol.CallbackCounts;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition;
@@ -17,6 +19,7 @@ import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +73,43 @@ public final class Rows {
         .add("rollback_to", version.isRollback() ? version.restoredNumber() : null)
         .add("config_bytes", version.isExpired() ? null : version.configBytes())
         .add("sha256", version.sha256());
+  }
+
+  /** Describes the newest version, with the rollout that has deployed or restored it. */
+  public static Row describeCurrentVersion(ModuleDefinition module) {
+    Rollout rollout = module.findCurrentRollout();
+    return describeVersion(module.getCurrentVersion())
+        .add("rollout", rollout == null ? null : describeRollout(rollout));
+  }
+
+  public static Row describeRollout(Rollout rollout) {
+    return new Row()
+        .add("state", rollout.state().name().toLowerCase(Locale.ROOT))
+        .add("percent", rollout.percent())
+        .add("version", rollout.version())
+        .add("previous_version", rollout.previousVersion())
+        .add("stop_reason", rollout.stopReason());
+  }
+
+  public static Row describeModuleStats(ModuleStats stats) {
+    Rollout rollout = stats.module().lastRollout();
+    return new Row()
+        .add("rollout", rollout == null ? null : describeRollout(rollout))
+        .add("versions", stats.versions().stream().map(Rows::describeVersionStats).toList());
+  }
+
+  public static Row describeVersionStats(ModuleStats.VersionStats stats) {
+    CallbackCounts counts = stats.callbacks();
+    return new Row()
+        .add("version", stats.version())
+        .add("instance_count", stats.instanceCount())
+        .add("callback_count", counts == null ? null : counts.callbackCount())
+        .add("trap_count", counts == null ? null : counts.trapCount())
+        .add("output_count", counts == null ? null : counts.outputCount())
+        .add("fuel_used", counts == null ? null : counts.fuelUsed())
+        .add(
+            "fuel_per_callback",
+            counts == null ? null : counts.fuelUsed() / Math.max(1, counts.callbackCount()));
   }
 
   public static Row describeInstance(Instance instance) {

@@ -3,6 +3,7 @@
 import { getJson } from "./api.js";
 import { loadDeadLetters, loadInstance, loadLogs } from "./details.js";
 import { getElement, loadContent, setText } from "./dom.js";
+import { loadRollouts } from "./rollouts.js";
 import { createModuleTable, loadQuotaUse, loadSubscriptions } from "./summary.js";
 
 const tenantSelect = getElement("tenant");
@@ -79,6 +80,7 @@ function showStream(stream) {
   getElement("stream-details").hidden = false;
   setOptions(moduleSelect, stream.modules, moduleSelect.value);
   getElement("modules").replaceChildren(createModuleTable(stream.modules));
+  loadContent(getElement("rollouts"), () => loadRollouts(path, stream.modules));
   loadContent(getElement("subscriptions"), () => loadSubscriptions(path));
   loadContent(getElement("quota-use"), () => loadQuotaUse(tenantSelect.value, stream.name));
   loadContent(getElement("instance"), async () => []);

@@ -417,6 +417,7 @@ paths:
       summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
+        - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "Below 100, starts a rollout to this share of the keys." }
         - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
       requestBody:
         required: true
@@ -485,6 +486,49 @@ paths:
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/promote:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: promoteRollout
+      x-commands: [module promote]
+      summary: Raises the share of keys that run a rollout's new version. A repeat changes nothing.
+      description: It fails with the reason if the rollout was aborted or stopped.
+      parameters:
+        - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "100 completes the rollout." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/abort:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: abortRollout
+      x-commands: [module abort]
+      summary: Ends a rollout with a rollback to its previous version. A repeat changes nothing.
+      parameters:
+        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have the new version's layout, with their state unchanged." }
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/modules/{module}/stats:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: module, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getModuleStats
+      x-commands: [module stats]
+      summary: Compares a module's versions, and describes its last rollout.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/ModuleStats" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/versions:
     parameters:
@@ -906,6 +950,34 @@ components:
         layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
         config_bytes: { type: integer, format: int64 }
+        rollout: { $ref: "#/components/schemas/Rollout" }
+    Rollout:
+      type: [object, "null"]
+      required: [state, percent, version, previous_version, stop_reason]
+      properties:
+        state: { type: string, enum: [running, completed, aborted, stopped] }
+        percent: { type: integer, description: "The share of keys that it has or, once it has ended, that it had reached." }
+        version: { type: integer, format: int64 }
+        previous_version: { type: integer, format: int64 }
+        stop_reason: { type: [string, "null"], description: "Why the cluster stopped it." }
+    ModuleStats:
+      type: object
+      required: [rollout, versions]
+      properties:
+        rollout: { $ref: "#/components/schemas/Rollout" }
+        versions: { type: array, items: { $ref: "#/components/schemas/VersionStats" } }
+    VersionStats:
+      type: object
+      description: The callbacks are those of the last rollout. Their counts are null for a version that had no part in it.
+      required: [version, instance_count, callback_count, trap_count, output_count, fuel_used, fuel_per_callback]
+      properties:
+        version: { type: integer, format: int64 }
+        instance_count: { type: integer, format: int64 }
+        callback_count: { type: [integer, "null"], format: int64 }
+        trap_count: { type: [integer, "null"], format: int64 }
+        output_count: { type: [integer, "null"], format: int64 }
+        fuel_used: { type: [integer, "null"], format: int64 }
+        fuel_per_callback: { type: [integer, "null"], format: int64 }
     Deployment:
       type: object
       required: [name, version, sha256, size_bytes, deployed_at_millis, layout, rollback_to, config_bytes, changed]
@@ -918,7 +990,8 @@ components:
         layout: { type: integer, format: int64, description: "The version that introduced the form of the state that this one uses." }
         rollback_to: { type: [integer, "null"], format: int64, description: "The version that a rollback returned to, or null after a deploy." }
         config_bytes: { type: integer, format: int64 }
-        changed: { type: boolean, description: "False if the module had this binary and configuration already, so that no version was added." }
+        rollout: { $ref: "#/components/schemas/Rollout" }
+        changed: { type: boolean, description: "False if the module was in the requested state already." }
     Stream:
       type: object
       required: [name, modules]
