@@ -39,7 +39,7 @@ final class Applier implements Replica {
   Applier(Group group) {
     this.group = group;
     log = group.log;
-    cursor = new LogCursor(group, false);
+    cursor = new LogCursor(group, group.host.chunkBytes);
     flusher = new Flusher(group);
     appliedIndex = log.getStoredCut().position().index();
     appliedMembership = log.getStoredCut().membership();

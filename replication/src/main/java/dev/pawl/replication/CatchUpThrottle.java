@@ -3,49 +3,90 @@ package dev.pawl.replication;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits a host's log reads, or its snapshots, for lagging followers, so that they spare intake.
+ * Limits the snapshots and old entries that a host sends, so that they yield to intake. Their rate
+ * rises while it is what holds them back, and halves when a client is answered late. See
+ * journal/repair-pacing.md.
  */
 final class CatchUpThrottle {
+  /** Appends and acknowledgements wait behind a chunk on the same connection. */
+  static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** The ratio of the highest rate to the lowest, at which a repair still ends. */
+  static final int RATE_RANGE = 32;
+
+  private static final int MAX_TRANSFER_COUNT = 4;
+  private static final long ADJUSTMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final double GROWTH = 1.1;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final double BURST_SECONDS = 0.1;
+
+  /** At the highest rate. */
+  private static final double BURST_SECONDS = 0.02;
 
   private final Scheduler scheduler;
+  private final double maxBytesPerSecond;
   private double bytesPerSecond;
   private double availableBytes;
   private long refillNanos;
+  private long nextIncreaseNanos;
+  private long nextDecreaseNanos;
+  private int transferCount;
 
-  CatchUpThrottle(Scheduler scheduler, double bytesPerSecond) {
+  CatchUpThrottle(Scheduler scheduler, long maxBytesPerSecond) {
     this.scheduler = scheduler;
-    this.bytesPerSecond = bytesPerSecond;
+    this.maxBytesPerSecond = (double) maxBytesPerSecond;
+    bytesPerSecond = this.maxBytesPerSecond / RATE_RANGE;
   }
 
-  void setRate(double newBytesPerSecond) {
-    bytesPerSecond = newBytesPerSecond;
+  void onLateAnswer() {
+    if (scheduler.getNowNanos() >= nextDecreaseNanos) {
+      nextDecreaseNanos = scheduler.getNowNanos() + ADJUSTMENT_INTERVAL_NANOS;
+      multiplyRate(0.5);
+    }
   }
 
   /** Takes {@code byteCount} from the budget, or schedules {@code group} to try again. */
   boolean tryAcquireBytes(Group group, int byteCount) {
-    double elapsedSeconds = (scheduler.getNowNanos() - refillNanos) / 1e9;
-    refillNanos = scheduler.getNowNanos();
-    availableBytes =
-        Math.min(availableBytes + elapsedSeconds * bytesPerSecond, BURST_SECONDS * bytesPerSecond);
-    if (availableBytes < 0) {
-      scheduleRetry(group);
-      return false;
+    long nowNanos = scheduler.getNowNanos();
+    double refillBytes = (nowNanos - refillNanos) / 1e9 * bytesPerSecond;
+    availableBytes = Math.min(availableBytes + refillBytes, BURST_SECONDS * maxBytesPerSecond);
+    refillNanos = nowNanos;
+    if (availableBytes >= 0) {
+      availableBytes -= byteCount;
+      return true;
     }
-    availableBytes -= byteCount;
-    return true;
+    if (nowNanos >= nextIncreaseNanos) {
+      multiplyRate(GROWTH);
+    }
+    scheduleRetry(group);
+    return false;
   }
 
-  /**
-   * Adds to the budget: the unused part of a read, or the size of a new entry, so that a follower
-   * gains on the leader at any intake rate.
-   */
+  /** Adds to the budget: the unused part of a chunk, or a credit for a group's new entries. */
   void releaseBytes(long byteCount) {
     availableBytes += byteCount;
   }
 
-  void scheduleRetry(Group group) {
+  /** Takes one of the few transfer permits, or schedules {@code group} to try again. */
+  boolean tryAcquireTransfer(Group group) {
+    if (transferCount == MAX_TRANSFER_COUNT) {
+      scheduleRetry(group);
+      return false;
+    }
+    transferCount++;
+    return true;
+  }
+
+  void releaseTransfer() {
+    transferCount--;
+  }
+
+  private void multiplyRate(double factor) {
+    nextIncreaseNanos = scheduler.getNowNanos() + ADJUSTMENT_INTERVAL_NANOS;
+    bytesPerSecond =
+        Math.clamp(bytesPerSecond * factor, maxBytesPerSecond / RATE_RANGE, maxBytesPerSecond);
+  }
+
+  private void scheduleRetry(Group group) {
     scheduler.wakeAt(group, scheduler.getNowNanos() + RETRY_NANOS);
   }
 }

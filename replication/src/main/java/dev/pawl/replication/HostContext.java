@@ -12,8 +12,11 @@ final class HostContext {
   final long heartbeatIntervalNanos;
   final long electionTimeoutNanos;
 
-  /** The size of one append message or log read, and at most that of a snapshot chunk. */
+  /** The size of one append message or log read. */
   final int chunkBytes;
+
+  /** The size of a chunk that the {@link #catchUpThrottle} covers. */
+  final int throttledChunkBytes;
 
   final RandomGenerator random;
   final Storage storage;
@@ -23,7 +26,6 @@ final class HostContext {
   final WalSyncer walSyncer;
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
-  final SnapshotPacer snapshotPacer;
   final FlushQueue flushQueue;
   final Overrides overrides;
 
@@ -54,11 +56,11 @@ final class HostContext {
     heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(config.heartbeatIntervalMillis());
     electionTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(config.electionTimeoutMillis());
     chunkBytes = Math.clamp(config.windowBytes() / 4, 1, PeerTransport.MAX_FRAME_BYTES / 4);
+    throttledChunkBytes = Math.min(chunkBytes, CatchUpThrottle.MAX_CHUNK_BYTES);
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);
     walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
     peers = new Peers(nodeId, clock, transport, scheduler, walSyncer, config.maxClockSkewMillis());
-    catchUpThrottle = new CatchUpThrottle(scheduler, (double) config.catchUpBytesPerSecond());
-    snapshotPacer = new SnapshotPacer(scheduler, config.catchUpBytesPerSecond());
+    catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
     overrides = new Overrides(this);
   }

@@ -112,7 +112,6 @@ final class Leader {
     LogEntry entry = new LogEntry(index, group.getTerm(), type, payload);
     log.append(entry);
     uncommitted.add(index, EntryCache.getSizeBytes(entry), host.getNowNanos());
-    host.catchUpThrottle.releaseBytes(payload.length);
     if (type == EntryTypes.MEMBERSHIP) {
       updateReplicators(index + 1);
     }
@@ -147,6 +146,13 @@ final class Leader {
   boolean isCaughtUp(int nodeId) {
     return matches(
         nodeId, it -> it.isStreaming() && it.isResponsive() && it.getMatchIndex() >= caughtUpIndex);
+  }
+
+  /** Returns whether {@code index} is old, and commits do not need {@code nodeId} to have it. */
+  boolean mayThrottle(int nodeId, long index) {
+    return index < caughtUpIndex
+        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && log.getMembership().hasQuorum(id -> id != nodeId && isNormal(id) && isCaughtUp(id));
   }
 
   boolean hasAppliedRecentEntries(int nodeId) {

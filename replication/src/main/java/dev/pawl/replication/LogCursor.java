@@ -7,16 +7,15 @@ import org.jspecify.annotations.Nullable;
 /** Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. */
 final class LogCursor {
   private final Group group;
-  private final boolean isThrottled;
+  private final int chunkBytes;
   private List<LogEntry> chunk = List.of();
   private long chunkTruncationCount;
   private long missingIndex;
   private boolean isReading;
 
-  /** If {@code isThrottled}, reads of the WAL count toward the {@link CatchUpThrottle}. */
-  LogCursor(Group group, boolean isThrottled) {
+  LogCursor(Group group, int chunkBytes) {
     this.group = group;
-    this.isThrottled = isThrottled;
+    this.chunkBytes = chunkBytes;
   }
 
   /**
@@ -55,14 +54,10 @@ final class LogCursor {
   }
 
   private void readChunk(long fromIndex) {
-    HostContext host = group.host;
-    if (isThrottled && !host.catchUpThrottle.tryAcquireBytes(group, host.chunkBytes)) {
-      return;
-    }
     isReading = true;
     chunk = List.of();
     chunkTruncationCount = group.log.getTruncationCount();
-    group.log.getWal().read(fromIndex, host.chunkBytes, entries -> onChunk(fromIndex, entries));
+    group.log.getWal().read(fromIndex, chunkBytes, entries -> onChunk(fromIndex, entries));
   }
 
   private void onChunk(long fromIndex, List<LogEntry> entries) {
@@ -70,10 +65,6 @@ final class LogCursor {
     chunk = entries;
     if (entries.isEmpty() && chunkTruncationCount == group.log.getTruncationCount()) {
       missingIndex = fromIndex;
-    }
-    if (isThrottled) {
-      long readBytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
-      group.host.catchUpThrottle.releaseBytes(group.host.chunkBytes - readBytes);
     }
     group.activate();
   }

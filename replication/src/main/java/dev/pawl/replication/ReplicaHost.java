@@ -200,9 +200,9 @@ public final class ReplicaHost {
     return leader != null && leader.getHandover().tryStart(targetNodeId, "that node is preferred");
   }
 
-  /** Slows this host's snapshots. Call it when a client has waited too long for an answer. */
+  /** Slows the catch-up of followers. Call it when a client has waited too long for an answer. */
   public void onLateAnswer() {
-    context.snapshotPacer.onLateAnswer();
+    context.catchUpThrottle.onLateAnswer();
   }
 
   /**

@@ -10,7 +10,7 @@ package dev.pawl.replication;
  * @param windowBytes the bound on one group's uncommitted bytes, and on the bytes in flight to one
  *     follower; a quarter of it is the size of a log read
  * @param entryCacheBytes the bound on the host's cache of committed entries
- * @param catchUpBytesPerSecond the host's rate limit for log reads for followers, and for snapshots
+ * @param catchUpBytesPerSecond the host's highest rate of old entries and snapshots
  * @param maxClockSkewMillis the largest difference between two wall clocks that agree
  */
 public record ReplicationConfig(

@@ -10,6 +10,7 @@ import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ final class Replicator {
   private long probeId;
   private long nextIndex;
   private long sentCommitIndex;
+  private long creditedBytes;
   private boolean isHeartbeatDue = true;
   private long lastResponseNanos;
   private boolean isPaused;
@@ -65,8 +67,9 @@ final class Replicator {
     host = group.host;
     log = group.log;
     window = new InFlightWindow(host.peers.get(nodeId), host.config.windowBytes());
-    cursor = new LogCursor(group, true);
+    cursor = new LogCursor(group, host.throttledChunkBytes);
     lastResponseNanos = host.getNowNanos();
+    creditedBytes = log.getAppendedBytes();
   }
 
   long getMatchIndex() {
@@ -181,6 +184,7 @@ final class Replicator {
    * @param lastIndex the last entry to send; see {@link Deferral}
    */
   void process(long confirmationRound, long lastIndex) {
+    creditNewEntries();
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
@@ -297,7 +301,7 @@ final class Replicator {
 
   private void startProbe(long newNextIndex) {
     cancelInFlight();
-    cursor = new LogCursor(group, true);
+    cursor = new LogCursor(group, host.throttledChunkBytes);
     isProbing = true;
     isHeartbeatDue = true;
     probeId++;
@@ -318,9 +322,14 @@ final class Replicator {
       startSnapshot(false);
       return false;
     }
+    boolean isThrottled = isThrottled();
+    if (isThrottled && !host.catchUpThrottle.tryAcquireBytes(group, 0)) {
+      return false;
+    }
+    int maxBytes = isThrottled ? host.throttledChunkBytes : host.chunkBytes;
     List<LogEntry> entries = new ArrayList<>();
     int sizeBytes = 0;
-    for (long index = nextIndex; index <= lastIndex && sizeBytes < host.chunkBytes; index++) {
+    for (long index = nextIndex; index <= lastIndex && sizeBytes < maxBytes; index++) {
       LogEntry entry = cursor.get(index);
       if (entry == null) {
         break;
@@ -334,7 +343,23 @@ final class Replicator {
     sendAppend(entries, confirmationRound);
     nextIndex += entries.size();
     window.add(nextIndex - 1, sizeBytes);
+    if (isThrottled) {
+      host.catchUpThrottle.releaseBytes(-sizeBytes);
+    }
     return true;
+  }
+
+  private boolean isThrottled() {
+    return Objects.requireNonNull(group.getLeader()).mayThrottle(nodeId, nextIndex);
+  }
+
+  /** With a quarter more than its group's intake, a throttled follower always gains on the log. */
+  private void creditNewEntries() {
+    long newBytes = log.getAppendedBytes() - creditedBytes;
+    creditedBytes += newBytes;
+    if (newBytes > 0 && (snapshotSender != null || (!isProbing && isThrottled()))) {
+      host.catchUpThrottle.releaseBytes(newBytes + newBytes / 4);
+    }
   }
 
   /**

@@ -22,14 +22,12 @@ final class SnapshotSender {
   private final long transferId;
   private final boolean isForced;
   private final boolean isShrinking;
-  private final int chunkBytes;
   private boolean hasPermit;
 
   /** The entry that the snapshot should include. */
   private long flushIndex;
 
   private long flushDeadlineNanos;
-  private long creditedBytes;
   private SnapshotStore.@Nullable SnapshotSource source;
   private LogPosition position = LogPosition.ZERO;
   private @Nullable SnapshotChunk unacknowledgedChunk;
@@ -46,7 +44,6 @@ final class SnapshotSender {
     this.isShrinking = isShrinking;
     host = group.host;
     transferId = ++host.lastTransferId;
-    chunkBytes = Math.min(host.chunkBytes, SnapshotPacer.MAX_CHUNK_BYTES);
   }
 
   /** Returns the last entry that the snapshot makes unnecessary, as far as that is known. */
@@ -87,12 +84,9 @@ final class SnapshotSender {
       sendIfDue(unacknowledgedChunk);
       return;
     }
-    // With this credit, the log grows by less than the snapshot's size during the transfer.
-    host.snapshotPacer.releaseBytes(group.log.getAppendedBytes() - creditedBytes);
-    creditedBytes = group.log.getAppendedBytes();
-    if (host.snapshotPacer.tryAcquireBytes(group, chunkBytes)) {
+    if (host.catchUpThrottle.tryAcquireBytes(group, host.throttledChunkBytes)) {
       isReading = true;
-      source.readChunk(chunkBytes, this::onRows);
+      source.readChunk(host.throttledChunkBytes, this::onRows);
     }
   }
 
@@ -101,18 +95,17 @@ final class SnapshotSender {
       source.close();
     }
     if (hasPermit) {
-      host.snapshotPacer.releaseTransfer();
+      host.catchUpThrottle.releaseTransfer();
     }
   }
 
   /** Takes a permit and starts a flush; returns whether that has ended or timed out. */
   private boolean pollFlush() {
     if (!hasPermit) {
-      if (!host.snapshotPacer.tryAcquireTransfer(group)) {
+      if (!host.catchUpThrottle.tryAcquireTransfer(group)) {
         return false;
       }
       hasPermit = true;
-      creditedBytes = group.log.getAppendedBytes();
       flushIndex = group.log.getCommitIndex();
       flushDeadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
       group.requestFlush();
@@ -124,7 +117,7 @@ final class SnapshotSender {
   private void onRows(List<KeyValue> rows) {
     long readBytes =
         rows.stream().mapToLong(row -> row.key().length + (long) row.value().length).sum();
-    host.snapshotPacer.releaseBytes(chunkBytes - readBytes);
+    host.catchUpThrottle.releaseBytes(host.throttledChunkBytes - readBytes);
     isReading = false;
     unacknowledgedChunk =
         new SnapshotChunk(transferId, nextSequence++, position, isForced, isShrinking, rows);

@@ -1,0 +1,57 @@
+package dev.pawl.replication;
+
+import static dev.pawl.replication.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A follower that lags yields to intake, unless commits need it. */
+class CatchUpTest {
+  /** Catch-up runs at 256 to 8,192 bytes a second, in chunks of 256 bytes. */
+  private static final ReplicationConfig CONFIG =
+      new ReplicationConfig(200, 1_000, 3_600_000, Long.MAX_VALUE, 1_024, 2_048, 8_192, 5_000);
+
+  private final TestCluster cluster = createClusterWithLaggingFollower();
+
+  @Test
+  void lateAnswersSlowACatchUpButDoNotStopIt() {
+    long usualMillis = measureCatchUpMillis(createClusterWithLaggingFollower(), false);
+
+    assertThat(measureCatchUpMillis(cluster, true)).isGreaterThan(2 * usualMillis);
+  }
+
+  @Test
+  void followerThatCommitsNeedIsNotThrottled() {
+    long usualMillis = measureCatchUpMillis(createClusterWithLaggingFollower(), false);
+
+    cluster.getNode(2).kill();
+
+    assertThat(measureCatchUpMillis(cluster, true)).isLessThan(usualMillis / 2);
+  }
+
+  /** Node 3 has missed 40 commands, and is connected again. */
+  private static TestCluster createClusterWithLaggingFollower() {
+    TestCluster cluster = new TestCluster(1, 3, CONFIG);
+    cluster.bootstrap(GROUP, cluster.getNodes());
+    cluster.commitCommands(1);
+    cluster.runFor(1_000);
+    cluster.network.isolate(cluster.getNode(3));
+    cluster.commitCommands(40);
+    cluster.runFor(450);
+    cluster.network.heal();
+    return cluster;
+  }
+
+  private static long measureCatchUpMillis(TestCluster cluster, boolean hasLateAnswers) {
+    TestNode leader = cluster.getNode(1);
+    long lastIndex = leader.getStatus(GROUP).lastIndex();
+    return cluster.waitUntil(
+        "node 3 has caught up",
+        () -> {
+          if (hasLateAnswers) {
+            leader.getHost().onLateAnswer();
+          }
+          return cluster.getNode(3).getStatus(GROUP).lastIndex() >= lastIndex;
+        });
+  }
+}
