@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface ModuleProvider {
   /** Returns the module, or null while it is being compiled; the caller asks again later. */
   @Nullable GuestModule findModule(CodeId code);
+
+  /** Returns whether any module is being compiled. */
+  default boolean isLoading() {
+    return false;
+  }
 }

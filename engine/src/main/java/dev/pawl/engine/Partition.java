@@ -72,6 +72,11 @@ final class Partition implements StateMachine {
   }
 
   @Override
+  public boolean isWarm() {
+    return state.getInstances().isWarm() && loop.directory().pollWarm(state.getRevision());
+  }
+
+  @Override
   public boolean apply(long index, byte[] payload) {
     if (state.awaitsFlush()) {
       return false;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems why the cluster is not healthy, one sentence each
  * @param demotedReplicaCount replicas that do not vote until they are promoted
  * @param clusterVersion rises once every node supports a higher one
+ * @param coldReplicaCount replicas that have not yet applied their log and loaded their state
  */
 public record ClusterStatus(
     long clusterId,
@@ -23,11 +24,12 @@ public record ClusterStatus(
     List<String> problems,
     List<Blocker> blockers,
     int demotedReplicaCount,
-    int clusterVersion) {
+    int clusterVersion,
+    int coldReplicaCount) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {
-    return isEveryReplicaNormal && demotedReplicaCount == 0;
+    return isEveryReplicaNormal && demotedReplicaCount == 0 && coldReplicaCount == 0;
   }
 
   public boolean isHealthy() {

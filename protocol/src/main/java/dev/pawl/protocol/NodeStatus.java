@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskMarks that of its own disk, and those that it has seen of other nodes
  * @param hasRecovered whether all of its replicas have been normal in this boot
  * @param maxClusterVersion the highest cluster version that it supports
+ * @param coldReplicaCount the replicas that have not yet applied their log and loaded their state
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -54,7 +55,8 @@ public record NodeStatus(
     List<ReducedGroup> reducedGroups,
     List<DiskMark> diskMarks,
     boolean hasRecovered,
-    int maxClusterVersion) {
+    int maxClusterVersion,
+    int coldReplicaCount) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that waits for the node {@code awaitedNodeId}. */

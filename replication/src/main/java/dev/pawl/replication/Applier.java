@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * even after leadership is lost.
  */
 final class Applier implements Replica {
+  /** A replica with no more committed entries than this to apply can lead within a few turns. */
+  static final long MAX_UNAPPLIED_COUNT = 32;
+
   private static final int MAX_PREFETCH_ENTRY_COUNT = 256;
 
   private final Group group;
@@ -33,6 +36,7 @@ final class Applier implements Replica {
   /** Present between the calls to onLeadershipGained and onLeadershipLost. */
   private @Nullable Leader leader;
 
+  private boolean isWarm;
   private boolean isClosed;
 
   /** Creates a state machine from the store. */
@@ -49,6 +53,16 @@ final class Applier implements Replica {
 
   boolean isLeading() {
     return leader != null;
+  }
+
+  /** Returns whether the state machine has, at some time, been warm and up to date. */
+  boolean pollWarm() {
+    isWarm =
+        isWarm
+            || (group.recovery.isNormal()
+                && log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT
+                && stateMachine.isWarm());
+    return isWarm;
   }
 
   boolean isIdle() {

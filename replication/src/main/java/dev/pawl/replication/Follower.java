@@ -94,14 +94,19 @@ final class Follower {
     isResponseDue |= append.isResponseRequested();
   }
 
-  void process(long appliedIndex) {
+  void process(Applier applier) {
     long matchIndex = getMatchIndex();
     boolean isNormal = group.recovery.isNormal();
     if (isResponseDue || matchIndex > reportedIndex || (isNormal && !hasReportedNormal)) {
-      long unappliedCount = Math.max(0, log.getCommitIndex() - appliedIndex);
+      long unappliedCount = Math.max(0, log.getCommitIndex() - applier.getAppliedIndex());
       send(
           new AppendAccepted(
-              verifiedIndex, matchIndex, unappliedCount, confirmationRound, isNormal));
+              verifiedIndex,
+              matchIndex,
+              unappliedCount,
+              confirmationRound,
+              isNormal,
+              applier.pollWarm()));
       isResponseDue = false;
       reportedIndex = matchIndex;
       hasReportedNormal = isNormal;

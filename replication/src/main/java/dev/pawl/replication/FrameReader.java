@@ -32,6 +32,7 @@ final class FrameReader {
       long epochMillis,
       int syncDelayMillis,
       StallStatus stallStatus,
+      int utilizationPercent,
       boolean isStopping,
       List<Envelope> envelopes) {}
 
@@ -60,6 +61,7 @@ final class FrameReader {
     long epochMillis = reader.readLong();
     int syncDelayMillis = reader.readInt();
     StallStatus stallStatus = new StallStatus(reader.readInt(), reader.readBoolean());
+    int utilizationPercent = reader.readByte();
     boolean isStopping = reader.readBoolean();
     int fieldOffset = reader.skip(payloadOffset - reader.getPosition());
     WireReader fields = new WireReader(frame, fieldOffset, payloadOffset);
@@ -68,7 +70,8 @@ final class FrameReader {
       throw new MalformedDataException(
           "replication frame has " + reader.getRemaining() + " trailing bytes");
     }
-    return new Frame(epochMillis, syncDelayMillis, stallStatus, isStopping, envelopes);
+    return new Frame(
+        epochMillis, syncDelayMillis, stallStatus, utilizationPercent, isStopping, envelopes);
   }
 
   private List<Envelope> readEnvelopes(int senderId) {
@@ -104,6 +107,7 @@ final class FrameReader {
               readNonNegative(),
               readNonNegative(),
               readNonNegative(),
+              fields.readBoolean(),
               fields.readBoolean());
       case FrameWriter.APPEND_REJECTED ->
           new AppendRejected(readNonNegative(), readPosition(), readPosition());

@@ -27,7 +27,8 @@ import java.util.List;
  *
  * <pre>
  * version:u8  isDeferrable:u8  payloadOffset:i32  epochMillis:i64  health  message...  payload...
- * health = syncDelayMillis:i32  recentStallMillis:i32  isStallRepeated:u8  isStopping:u8
+ * health = syncDelayMillis:i32  recentStallMillis:i32  isStallRepeated:u8  utilizationPercent:u8
+ *          isStopping:u8
  * message = groupId  term  senderBootId^previous  receiverBootId^previous  type:u8  fields
  * </pre>
  *
@@ -53,7 +54,7 @@ final class FrameWriter {
   static final int FETCH_RESPONSE = 13;
   static final int VOLUME_STATUS = 14;
 
-  private static final int HEADER_BYTES = 24;
+  private static final int HEADER_BYTES = 25;
 
   private final WireWriter fields = new WireWriter();
   private final List<byte[]> payloads = new ArrayList<>();
@@ -79,13 +80,17 @@ final class FrameWriter {
 
   /** Returns the frame, and starts the next one. */
   byte[] finish(
-      long epochMillis, int syncDelayMillis, StallStatus stallStatus, boolean isStopping) {
+      long epochMillis,
+      int syncDelayMillis,
+      StallStatus stallStatus,
+      int utilizationPercent,
+      boolean isStopping) {
     WireWriter header = new WireWriter(HEADER_BYTES);
     header.writeByte(FORMAT_VERSION).writeBoolean(isDeferrable);
     header.writeInt(HEADER_BYTES + fields.getSize());
     header.writeLong(epochMillis).writeInt(syncDelayMillis);
     header.writeInt(stallStatus.recentMillis()).writeBoolean(stallStatus.isRepeated());
-    header.writeBoolean(isStopping);
+    header.writeByte(utilizationPercent).writeBoolean(isStopping);
     WireWriter frame = new WireWriter(HEADER_BYTES + getSizeBytes());
     frame.writeRaw(header.getArray(), 0, HEADER_BYTES);
     frame.writeRaw(fields.getArray(), 0, fields.getSize());
@@ -129,6 +134,7 @@ final class FrameWriter {
         fields.writeByte(APPEND_ACCEPTED).writeVarint(accepted.verifiedIndex());
         fields.writeVarint(accepted.durableIndex()).writeVarint(accepted.unappliedCount());
         fields.writeVarint(accepted.confirmationRound()).writeBoolean(accepted.isNormal());
+        fields.writeBoolean(accepted.isWarm());
       }
       case AppendRejected rejected -> {
         fields.writeByte(APPEND_REJECTED).writeVarint(rejected.probeId());

@@ -252,7 +252,7 @@ final class Group {
       leader.process();
       unneededIndex = Math.min(unneededIndex, leader.getUnneededIndex());
     } else if (follower != null) {
-      follower.process(current.getAppliedIndex());
+      follower.process(current);
     }
     log.getCache().evict(unneededIndex, log.getCommitIndex());
     announceChanges();
@@ -346,6 +346,7 @@ final class Group {
         !recovery.isNormal(),
         log.getHardState().hasLostData(),
         log.getMembership().awaitsPromotion(host.nodeId),
+        applier != null && applier.pollWarm(),
         log.getMembership(),
         log.isMembershipCommitted(),
         applier == null ? log.getStoredCut().position().index() : applier.getAppliedIndex(),

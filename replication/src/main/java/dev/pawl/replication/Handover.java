@@ -13,6 +13,9 @@ final class Handover {
   /** A disk is slow if its syncs take this many times as long as another's. */
   private static final int SLOW_DISK_FACTOR = 8;
 
+  /** Leaves time for the demotions, before a stopping node exits in any case. */
+  private static final long MAX_PACED_STOP_MILLIS = 10_000;
+
   private final Group group;
   private final HostContext host;
   private final Leader leader;
@@ -21,6 +24,11 @@ final class Handover {
   private long deadlineNanos;
   private long retryNanos;
   private long lastFitNanos;
+
+  /** The group's intake in the last heartbeat interval, and the log's total at its end. */
+  private double bytesPerSecond;
+
+  private long appendedBytes;
 
   /** The confirmation rounds that began after this loop's last stall, and after the one before. */
   private long lastStallRound = Long.MAX_VALUE;
@@ -31,6 +39,7 @@ final class Handover {
     this.group = group;
     this.leader = leader;
     host = group.host;
+    appendedBytes = group.log.getAppendedBytes();
     lastFitNanos = host.getNowNanos();
   }
 
@@ -43,9 +52,23 @@ final class Handover {
     return target != null && hasSentTimeout ? target.nodeId : host.nodeId;
   }
 
+  /** Like {@link #tryStart}, for a transfer that can wait for the {@link HandoverPacer}. */
+  boolean tryStartPaced(int nodeId, String reason) {
+    return (isInProgress() || tryAcquirePace(nodeId)) && tryStart(nodeId, reason);
+  }
+
+  private boolean tryAcquirePace(int nodeId) {
+    return canStart(nodeId)
+        && host.handoverPacer.tryAcquire(host.peers.get(nodeId), bytesPerSecond);
+  }
+
+  private boolean canStart(int nodeId) {
+    return target == null && host.getNowNanos() >= retryNanos && isReadyToLead(nodeId);
+  }
+
   /** Returns whether a transfer to {@code nodeId} is now in progress. */
-  boolean tryStart(int nodeId, String reason) {
-    if (target == null && host.getNowNanos() >= retryNanos && isReadyToLead(nodeId)) {
+  private boolean tryStart(int nodeId, String reason) {
+    if (canStart(nodeId)) {
       target = leader.getReplicator(nodeId);
       hasSentTimeout = false;
       restartTimeout(nodeId);
@@ -79,6 +102,9 @@ final class Handover {
   }
 
   void onHeartbeatInterval() {
+    long newBytes = group.log.getAppendedBytes() - appendedBytes;
+    appendedBytes += newBytes;
+    bytesPerSecond = 1e9 * newBytes / host.heartbeatIntervalNanos;
     Membership membership = group.log.getMembership();
     boolean isClockTrusted = host.peers.isClockTrusted(host.nodeId, membership);
     IntPredicate isFitter =
@@ -106,7 +132,8 @@ final class Handover {
 
   void process() {
     if (target == null && host.peers.isStopping(host.nodeId)) {
-      startToPreferred(_ -> true, "this node is stopping");
+      boolean isPaced = host.peers.getStopDurationMillis() < MAX_PACED_STOP_MILLIS;
+      startToPreferred(id -> !isPaced || tryAcquirePace(id), "this node is stopping");
     }
     if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
       startToPreferred(this::stallsLess, "this loop stalls repeatedly");
@@ -143,7 +170,7 @@ final class Handover {
 
   /**
    * A target that would itself have to hand over is refused, so leadership does not flap. So is one
-   * with many entries to apply, since the group would be unavailable until it has applied them.
+   * that has state to load or many entries to apply, since the group would stall meanwhile.
    */
   private boolean isReadyToLead(int nodeId) {
     Membership membership = group.log.getMembership();
@@ -151,6 +178,7 @@ final class Handover {
         && membership.voters().contains(nodeId)
         && leader.isNormal(nodeId)
         && leader.isCaughtUp(nodeId)
+        && leader.isWarm(nodeId)
         && leader.hasAppliedRecentEntries(nodeId)
         && host.peers.isClockTrusted(nodeId, membership)
         && !host.peers.isStopping(nodeId)

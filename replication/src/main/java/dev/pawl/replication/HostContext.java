@@ -24,6 +24,7 @@ final class HostContext {
   final ReplicaListener listener;
   final Scheduler scheduler;
   final WalSyncer walSyncer;
+  final HandoverPacer handoverPacer;
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
   final FlushQueue flushQueue;
@@ -59,7 +60,16 @@ final class HostContext {
     throttledChunkBytes = Math.min(chunkBytes, CatchUpThrottle.MAX_CHUNK_BYTES);
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);
     walSyncer = new WalSyncer(storage, scheduler, electionTimeoutNanos / 2);
-    peers = new Peers(nodeId, clock, transport, scheduler, walSyncer, config.maxClockSkewMillis());
+    handoverPacer = new HandoverPacer(scheduler);
+    peers =
+        new Peers(
+            nodeId,
+            clock,
+            transport,
+            scheduler,
+            walSyncer,
+            handoverPacer,
+            config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
     overrides = new Overrides(this);

@@ -16,9 +16,6 @@ final class Leader {
   /** Followers commit without this disk, so its backlog needs a bound of its own, per host. */
   private static final long MAX_UNSYNCED_WINDOWS = 32;
 
-  /** A follower with no more committed entries than this to apply can lead within a few turns. */
-  private static final long MAX_UNAPPLIED_COUNT = 32;
-
   private final Group group;
   private final HostContext host;
   private final ReplicaLog log;
@@ -156,7 +153,11 @@ final class Leader {
   }
 
   boolean hasAppliedRecentEntries(int nodeId) {
-    return matches(nodeId, it -> it.getUnappliedCount() <= MAX_UNAPPLIED_COUNT);
+    return matches(nodeId, it -> it.getUnappliedCount() <= Applier.MAX_UNAPPLIED_COUNT);
+  }
+
+  boolean isWarm(int nodeId) {
+    return matches(nodeId, Replicator::isWarm);
   }
 
   boolean hasConfirmed(int nodeId, long round) {

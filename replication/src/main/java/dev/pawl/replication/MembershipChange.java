@@ -77,10 +77,13 @@ final class MembershipChange {
     if (!hasAbsentVoter(current)) {
       return false;
     }
+    // Commits will need every remaining voter, and one that is warming up answers slowly.
+    boolean areOthersWarm =
+        current.voters().stream().allMatch(id -> isAbsent(id) || leader.isWarm(id));
     List<Integer> absentIds =
         current.voters().stream()
-            .filter(
-                id -> (isSilent(id) || hasBeenStopping(id)) && group.demotionRules.mayDemote(id))
+            .filter(id -> isSilent(id) || (hasBeenStopping(id) && areOthersWarm))
+            .filter(group.demotionRules::mayDemote)
             .sorted(Comparator.comparing(leader::isResponsive))
             .limit(group.demotionRules.getMaxDemotionCount(current))
             .toList();

@@ -79,13 +79,15 @@ sealed interface Message {
    * The follower's log equals the leader's up to {@code verifiedIndex}.
    *
    * @param unappliedCount the committed entries that its state machine has not applied yet
+   * @param isWarm see {@link Applier#pollWarm}
    */
   record AppendAccepted(
       long verifiedIndex,
       long durableIndex,
       long unappliedCount,
       long confirmationRound,
-      boolean isNormal)
+      boolean isNormal,
+      boolean isWarm)
       implements Message {}
 
   /**

@@ -17,6 +17,12 @@ final class Peer {
   /** The node's stalls as of its last frame. */
   StallStatus stallStatus = StallStatus.NONE;
 
+  /** The node's {@link HandoverPacer#getUtilizationPercent} as of its last frame. */
+  int utilizationPercent;
+
+  /** The {@link Scheduler} time until which earlier handovers to the node delay planned ones. */
+  long nextHandoverNanos;
+
   /** Whether a frame has arrived since the last disconnect. */
   boolean isConnected;
 

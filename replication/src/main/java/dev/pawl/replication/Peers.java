@@ -19,6 +19,7 @@ final class Peers {
   private final PeerTransport transport;
   private final Scheduler scheduler;
   private final WalSyncer walSyncer;
+  private final HandoverPacer handoverPacer;
   private final long maxClockSkewMillis;
   private final Map<Integer, Peer> peersById = new HashMap<>();
   private final List<Peer> peersWithMessages = new ArrayList<>();
@@ -31,12 +32,14 @@ final class Peers {
       PeerTransport transport,
       Scheduler scheduler,
       WalSyncer walSyncer,
+      HandoverPacer handoverPacer,
       long maxClockSkewMillis) {
     this.localNodeId = localNodeId;
     this.clock = clock;
     this.transport = transport;
     this.scheduler = scheduler;
     this.walSyncer = walSyncer;
+    this.handoverPacer = handoverPacer;
     this.maxClockSkewMillis = maxClockSkewMillis;
   }
 
@@ -50,6 +53,11 @@ final class Peers {
       stopStartMillis = getMonotonicMillis();
     }
     isLocalNodeStopping = true;
+  }
+
+  /** Call it only while this node is stopping. */
+  long getStopDurationMillis() {
+    return getMonotonicMillis() - stopStartMillis;
   }
 
   /** Returns whether {@code nodeId}, which may be the local node, has begun a planned stop. */
@@ -92,6 +100,7 @@ final class Peers {
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
+    peer.utilizationPercent = frame.utilizationPercent();
     if (frame.isStopping() && !peer.isStopping) {
       peer.stoppingSinceNanos = scheduler.getNowNanos();
     }
@@ -154,6 +163,7 @@ final class Peers {
             clock.getEpochMillis(),
             clampedDelayMillis,
             scheduler.getStallStatus(),
+            handoverPacer.getUtilizationPercent(),
             isLocalNodeStopping));
   }
 }

@@ -192,12 +192,21 @@ public final class ReplicaHost {
   /**
    * Starts to hand leadership to the voter {@code targetNodeId}.
    *
-   * @return false if this replica does not lead, or the target is not ready to
+   * @return false if this replica does not lead, or the target is not ready to, or has just gained
+   *     other groups
    */
   public boolean transferLeadership(int groupId, int targetNodeId) {
     beginEvent();
     Leader leader = getGroup(groupId).getLeader();
-    return leader != null && leader.getHandover().tryStart(targetNodeId, "that node is preferred");
+    return leader != null
+        && leader.getHandover().tryStartPaced(targetNodeId, "that node is preferred");
+  }
+
+  /**
+   * Takes the duration of a turn, its state machines' work included. A busy host gains no group.
+   */
+  public void recordTurn(long durationNanos) {
+    context.handoverPacer.onTurnEnded(durationNanos);
   }
 
   /** Slows the catch-up of followers. Call it when a client has waited too long for an answer. */

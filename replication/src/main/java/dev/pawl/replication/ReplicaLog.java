@@ -239,6 +239,11 @@ final class ReplicaLog {
     return latestMembership.membership();
   }
 
+  /** Returns an index at or after that of the latest membership's entry. */
+  long getMembershipIndex() {
+    return latestMembership.position().index();
+  }
+
   boolean isMembershipCommitted() {
     return commitIndex > 0 && latestMembership.position().index() <= commitIndex;
   }

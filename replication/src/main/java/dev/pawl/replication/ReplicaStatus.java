@@ -8,6 +8,8 @@ import java.util.List;
  * @param isRecovering whether the replica has not yet caught up since it was opened
  * @param hasLostData whether it opened empty, and has not caught up since
  * @param awaitsPromotion see {@link Membership#awaitsPromotion}
+ * @param isWarm whether it has applied its log and loaded its state, and so may be handed a
+ *     leadership
  * @param membership the latest in the log, which is the one in effect
  * @param followers every other member if this replica leads, otherwise empty
  * @param awaitedNodeIds the silent voters without which this replica cannot recover
@@ -22,6 +24,7 @@ public record ReplicaStatus(
     boolean isRecovering,
     boolean hasLostData,
     boolean awaitsPromotion,
+    boolean isWarm,
     Membership membership,
     boolean isMembershipCommitted,
     long appliedIndex,

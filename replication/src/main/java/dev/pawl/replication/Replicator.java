@@ -31,6 +31,9 @@ final class Replicator {
   private static final double MAX_SHRUNK_FRACTION = 0.85;
   private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Longer than a restart, after which reading the WAL would take a third of a core. */
+  private static final long MAX_CACHED_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   final int nodeId;
   private final Group group;
   private final HostContext host;
@@ -59,6 +62,7 @@ final class Replicator {
   private long unappliedCount;
   private long confirmedRound;
   private boolean isNormal;
+  private boolean isWarm;
 
   Replicator(Group group, int nodeId, long nextIndex) {
     this.group = group;
@@ -89,6 +93,10 @@ final class Replicator {
     return isNormal;
   }
 
+  boolean isWarm() {
+    return isWarm;
+  }
+
   long getSilenceNanos() {
     return host.getNowNanos() - lastResponseNanos;
   }
@@ -115,7 +123,7 @@ final class Replicator {
 
   /** Returns the last entry that need not stay in the cache for this follower. */
   long getUnneededIndex() {
-    if (!isResponsive() || isPaused) {
+    if (getSilenceNanos() >= MAX_CACHED_SILENCE_NANOS || isPaused) {
       return Long.MAX_VALUE;
     }
     return snapshotSender == null ? nextIndex - 1 : snapshotSender.getCoveredIndex();
@@ -125,6 +133,7 @@ final class Replicator {
   boolean isIdle(long confirmationRound) {
     return isStreaming()
         && isNormal
+        && isWarm
         && fullVolume == null
         && matchIndex == log.getLastIndex()
         && sentCommitIndex == matchIndex
@@ -229,6 +238,7 @@ final class Replicator {
     unappliedCount = 0;
     confirmedRound = 0;
     isNormal = false;
+    isWarm = false;
     isHeartbeatDue = true;
   }
 
@@ -240,6 +250,7 @@ final class Replicator {
     unappliedCount = accepted.unappliedCount();
     confirmedRound = Math.max(confirmedRound, accepted.confirmationRound());
     isNormal |= accepted.isNormal();
+    isWarm = accepted.isWarm();
     window.removeThrough(matchIndex);
     if (isProbing && !isPaused && accepted.verifiedIndex() >= nextIndex - 1) {
       isProbing = false;
@@ -364,10 +375,14 @@ final class Replicator {
 
   /**
    * Uncommitted entries are always sent whole, so the majority that commits an entry has its
-   * inputs. A recovering follower gets them anyway: it may be replacing one of those copies.
+   * inputs. A recovering follower gets them anyway: it may be replacing one of those copies. But it
+   * has never held one of an entry that the two other replicas committed after its demotion.
    */
   private boolean mayOmitInputs(long index) {
-    return index <= log.getCommitIndex() && isNormal && log.getMembership().voters().size() > 2;
+    Membership membership = log.getMembership();
+    return index <= log.getCommitIndex()
+        && ((isNormal && membership.voters().size() > 2)
+            || (index > log.getMembershipIndex() && membership.demoted().contains(nodeId)));
   }
 
   private void sendAppend(List<LogEntry> entries, long confirmationRound) {

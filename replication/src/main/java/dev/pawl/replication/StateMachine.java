@@ -13,6 +13,11 @@ public interface StateMachine {
   /** Returns whether the initial reads of the store are complete. Nothing is applied before. */
   boolean isLoaded();
 
+  /** Returns whether it has loaded what it needs to lead at full speed. Only handovers wait. */
+  default boolean isWarm() {
+    return isLoaded();
+  }
+
   /**
    * Applies the next committed command that this object did not propose itself.
    *

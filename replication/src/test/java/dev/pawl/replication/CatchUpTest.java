@@ -43,13 +43,13 @@ class CatchUpTest {
   }
 
   private static long measureCatchUpMillis(TestCluster cluster, boolean hasLateAnswers) {
-    TestNode leader = cluster.getNode(1);
+    ReplicaHost leader = cluster.getNode(1).getHost();
     long lastIndex = leader.getStatus(GROUP).lastIndex();
     return cluster.waitUntil(
         "node 3 has caught up",
         () -> {
           if (hasLateAnswers) {
-            leader.getHost().onLateAnswer();
+            leader.onLateAnswer();
           }
           return cluster.getNode(3).getStatus(GROUP).lastIndex() >= lastIndex;
         });

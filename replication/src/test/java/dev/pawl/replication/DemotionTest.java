@@ -313,11 +313,7 @@ class DemotionTest {
   }
 
   private void startGroup(int nodeCount, int voterCount) {
-    cluster = TestCluster.startGroup(nodeCount, voterCount);
-    List<TestNode> voters = cluster.getNodes().subList(0, voterCount);
-    List<Integer> voterIds = TestCluster.getIds(voters);
-    TestPlacement placement = new TestPlacement(GROUP, voterIds, voterIds, 0);
-    voters.forEach(node -> placement.applyTo(node, voterIds, true));
+    cluster = TestCluster.startPlacedGroup(nodeCount, voterCount);
   }
 
   private void killAndWaitForVoters(int killedId, Integer... voterIds) {

@@ -51,7 +51,7 @@ class FrameTest {
               new RecoveryTarget(ELECTORATE, 8),
               List.of(
                   new LogEntry(POSITION.index() + 1, 4, LogEntry.COMMAND, new byte[] {1, 2, 3}))),
-          new AppendAccepted(9, 8, 6, 7, true),
+          new AppendAccepted(9, 8, 6, 7, true, false),
           new AppendRejected(10, POSITION, new LogPosition(2, 11)),
           new KeepAlive(16),
           new KeepAliveResponse(),
@@ -76,7 +76,7 @@ class FrameTest {
   void everyMessageSurvivesEncoding() {
     assertThat(FrameReader.decode(SENDER_ID, encodeFrame()))
         .usingRecursiveComparison()
-        .isEqualTo(new FrameReader.Frame(1234, 56, new StallStatus(78, true), true, ENVELOPES));
+        .isEqualTo(new FrameReader.Frame(1234, 56, new StallStatus(78, true), 90, true, ENVELOPES));
   }
 
   @Test
@@ -108,6 +108,6 @@ class FrameTest {
   private static byte[] encodeFrame() {
     FrameWriter writer = new FrameWriter();
     ENVELOPES.forEach(writer::add);
-    return writer.finish(1234, 56, new StallStatus(78, true), true);
+    return writer.finish(1234, 56, new StallStatus(78, true), 90, true);
   }
 }

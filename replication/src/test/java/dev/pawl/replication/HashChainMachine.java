@@ -38,6 +38,7 @@ final class HashChainMachine implements StateMachine {
   private boolean isWaitingForStore;
   private boolean isApplyBlocked;
   private boolean isLoaded;
+  private boolean isWarmUpBlocked;
   private boolean isLeading;
   private boolean isFlushing;
   private boolean isClosed;
@@ -107,6 +108,15 @@ final class HashChainMachine implements StateMachine {
   @Override
   public boolean isLoaded() {
     return isLoaded;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return isLoaded && !isWarmUpBlocked;
+  }
+
+  void setWarmUpBlocked(boolean isBlocked) {
+    isWarmUpBlocked = isBlocked;
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InputsTest {
   private static final int ENTRY_COUNT = 30;
 
-  private final TestCluster cluster = TestCluster.startGroup(3, 3);
+  private final TestCluster cluster = TestCluster.startPlacedGroup(3, 3);
   private final TestNode leader = cluster.getNode(1);
   private TestNode immediate;
   private TestNode deferred;
@@ -102,6 +102,20 @@ class InputsTest {
     cluster.waitUntil("the replica has recovered", () -> immediate.isNormal(GROUP));
 
     assertThat(countWholeEntries(immediate)).isEqualTo(ENTRY_COUNT);
+  }
+
+  @Test
+  void demotedReplicaCatchesUpWithoutInputs() {
+    immediate.kill();
+    cluster.runFor(3_000);
+    cluster.commitCommands(3);
+    long index = leader.getStatus(GROUP).commitIndex();
+
+    immediate.start();
+    cluster.waitUntil("the replica has recovered", () -> immediate.isNormal(GROUP));
+
+    assertThat(immediate.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
+    assertThat(deferred.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
   }
 
   @ParameterizedTest(name = "isFormerLeaderDown={0}")

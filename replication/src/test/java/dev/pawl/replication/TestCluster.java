@@ -58,6 +58,16 @@ final class TestCluster {
     return cluster;
   }
 
+  /** Like {@link #startGroup}, with a settled placement, without which no voter is demoted. */
+  static TestCluster startPlacedGroup(int nodeCount, int voterCount) {
+    TestCluster cluster = startGroup(nodeCount, voterCount);
+    List<TestNode> voters = cluster.nodes.subList(0, voterCount);
+    List<Integer> voterIds = getIds(voters);
+    TestPlacement placement = new TestPlacement(GROUP, voterIds, voterIds, 0);
+    voters.forEach(node -> placement.applyTo(node, voterIds, true));
+    return cluster;
+  }
+
   static List<Integer> getIds(List<TestNode> nodes) {
     return nodes.stream().map(node -> node.id).toList();
   }

@@ -150,7 +150,7 @@ final class TestNetwork {
   private byte[] encode(Envelope envelope) {
     FrameWriter writer = new FrameWriter();
     writer.add(envelope);
-    return writer.finish(cluster.events.getNowMillis(), 0, StallStatus.NONE, false);
+    return writer.finish(cluster.events.getNowMillis(), 0, StallStatus.NONE, 0, false);
   }
 
   private long getOrderedDelayNanos(Link link) {

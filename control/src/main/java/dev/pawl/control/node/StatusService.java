@@ -189,7 +189,8 @@ public final class StatusService {
         getReducedGroups(replicas),
         diskMarks.getMarks(),
         diskMarks.hasRecovered(),
-        maxClusterVersion);
+        maxClusterVersion,
+        getGroupIds(replicas, replica -> !replica.isWarm()).size());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

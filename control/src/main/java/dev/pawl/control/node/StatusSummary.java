@@ -76,7 +76,8 @@ final class StatusSummary {
         summary.problems,
         blockers,
         summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum(),
-        catalog.getCluster().clusterVersion());
+        catalog.getCluster().clusterVersion(),
+        statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -119,6 +120,10 @@ final class StatusSummary {
       problems.add(
           "Node %d has %d replicas that do not vote yet."
               .formatted(nodeId, demotedCountsByNode.get(nodeId)));
+    } else if (status.coldReplicaCount() > 0) {
+      problems.add(
+          "Node %d has %d replicas that are warming up."
+              .formatted(nodeId, status.coldReplicaCount()));
     }
     isEveryReplicaNormal &= status.isCatalogCurrent() && abnormalIds.isEmpty();
     return new ClusterStatus.Member(

@@ -30,6 +30,7 @@ public final class StreamDirectory {
   private final Map<StreamName, StreamDefinition> streamsByName = new HashMap<>();
   private @Nullable Definitions definitions;
   private long revision = -1;
+  private boolean isWarm;
 
   StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
     this.provider = provider;
@@ -52,6 +53,15 @@ public final class StreamDirectory {
   /** Returns the revision of the definitions, or -1 before the first. */
   long getRevision() {
     return revision;
+  }
+
+  /**
+   * Returns whether the modules of {@code minRevision}, or of a later one, have been loaded. It
+   * then stays true, so that frequent deploys do not keep replicas from becoming warm.
+   */
+  public boolean pollWarm(long minRevision) {
+    isWarm = isWarm || (revision >= minRevision && !provider.isLoading());
+    return isWarm;
   }
 
   Definitions getDefinitions() {

@@ -52,6 +52,7 @@ public final class InstanceCache implements RowKind {
   /** The mean size of the instances of the last load. */
   private int meanLoadedBytes;
 
+  private boolean isWarm;
   private boolean isLoadInProgress;
   private boolean isFlushInProgress;
 
@@ -90,6 +91,7 @@ public final class InstanceCache implements RowKind {
 
   private void warmCache(KeyRange range) {
     if (isComplete() || !budget.hasRoomToWarm()) {
+      isWarm = true;
       return;
     }
     replica
@@ -100,7 +102,8 @@ public final class InstanceCache implements RowKind {
                     store.scan(range, WARM_CHUNK_BYTES), row -> InstanceRows.read(store, row)),
             instances -> {
               instances.forEach(instance -> admitStored(instance, 0));
-              if (!instances.isEmpty()) {
+              isWarm = instances.isEmpty();
+              if (!isWarm) {
                 byte[] last = instances.getLast();
                 warmCache(
                     range.startAfter(
@@ -108,6 +111,11 @@ public final class InstanceCache implements RowKind {
                             Instances.getModuleId(last), Instances.viewKey(last, keyView), 0)));
               }
             });
+  }
+
+  /** Returns whether the loading that {@link #onLoaded} starts has ended. */
+  public boolean isWarm() {
+    return isWarm;
   }
 
   public boolean isComplete() {

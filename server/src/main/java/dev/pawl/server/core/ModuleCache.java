@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class ModuleCache implements ModuleProvider {
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
   private final Map<Integer, List<CodeId>> codesByStreamId = new HashMap<>();
   private final Map<Integer, CodeId> preloadsByTenantId = new HashMap<>();
+  private final AtomicInteger loadingCount = new AtomicInteger();
 
   ModuleCache(GuestRuntime runtime, Pool pool, Executor backgroundExecutor) {
     this.pool = pool;
@@ -78,6 +80,11 @@ final class ModuleCache implements ModuleProvider {
   public @Nullable GuestModule findModule(CodeId code) {
     Slot slot = slotsByCode.get(code);
     return slot == null ? null : slot.module;
+  }
+
+  @Override
+  public boolean isLoading() {
+    return loadingCount.get() > 0;
   }
 
   /**
@@ -132,6 +139,7 @@ final class ModuleCache implements ModuleProvider {
   private Slot retain(int tenantId, CodeId code, BinaryRow binary, byte[] config) {
     Slot slot = slotsByCode.computeIfAbsent(code, _ -> new Slot(tenantId));
     if (slot.referenceCount++ == 0) {
+      loadingCount.incrementAndGet();
       backgroundExecutor.execute(() -> load(code, binary.wasm(), config, slot));
     }
     return slot;
@@ -152,6 +160,7 @@ final class ModuleCache implements ModuleProvider {
     } catch (InvalidModuleException e) {
       LOG.error("This build refuses deployed module {}, so its messages wait", code, e);
     }
+    loadingCount.decrementAndGet();
     slot.loadEnd.complete(null);
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A loop that hosts partitions: an engine, its replicas and their reconciler. */
 final class PartitionLoop implements NodeLoop {
+  private final Clock clock;
   private final LoopResources resources;
   private final Engine engine;
   private final LoopForwarding forwarding;
@@ -43,6 +44,7 @@ final class PartitionLoop implements NodeLoop {
       StageLatencies stageLatencies,
       ReplicaListener listener) {
     int nodeId = settings.spec().id();
+    this.clock = clock;
     this.resources = resources;
     this.engine = engine;
     this.forwarding = forwarding;
@@ -132,6 +134,7 @@ final class PartitionLoop implements NodeLoop {
 
   @Override
   public void endTurn() {
+    long startNanos = clock.getMonotonicNanos();
     for (Runnable task = deferredTasks.poll(); task != null; task = deferredTasks.poll()) {
       task.run();
     }
@@ -139,6 +142,7 @@ final class PartitionLoop implements NodeLoop {
     engine.endTurn();
     sampler.onEntriesProposed();
     host.endTurn();
+    host.recordTurn(clock.getMonotonicNanos() - startNanos);
   }
 
   @Override

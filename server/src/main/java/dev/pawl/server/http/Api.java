@@ -430,12 +430,15 @@ final class Api {
         sampler.getStatuses().stream()
             .filter(
                 status ->
-                    status.isRecovering() || status.awaitsPromotion() || status.leaderId() == 0)
+                    status.isRecovering()
+                        || !status.isWarm()
+                        || status.awaitsPromotion()
+                        || status.leaderId() == 0)
             .count();
     if (unreadyCount > 0) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
-          unreadyCount + " replicas are recovering, are demoted or have no leader");
+          unreadyCount + " replicas are recovering, are warming up, are demoted or have no leader");
     }
     exchange.respond(Responses.createJson(Responses.createObject().put("status", "ready")));
   }
