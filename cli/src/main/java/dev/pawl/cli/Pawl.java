@@ -66,6 +66,7 @@ public final class Pawl {
           OutputsCommand.class,
           SubscriptionCommand.class,
           InstanceCommand.class,
+          KeyCommand.class,
           DeadLetterCommand.class,
           LogsCommand.class,
           ConnectorCommand.class,

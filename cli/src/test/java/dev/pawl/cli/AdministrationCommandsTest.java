@@ -54,6 +54,26 @@ class AdministrationCommandsTest extends ClientCommandsTestBase {
     assertThat(run(consume).parseColumn("key")).isEmpty();
   }
 
+  @Test
+  void erasedKeyLeavesEveryCommandAndItsResendIsADuplicate() throws IOException {
+    sendCsv(0, 2).assertSuccess();
+    sendPayloads("bus-0", "a", "!trap");
+
+    assertThat(run("key", "erase", stream, "bus-0", "--json").parseColumn("key"))
+        .containsExactly("bus-0");
+    sendCsv(0, 2).assertSuccess();
+
+    run("instance", "get", module, "bus-0").assertFailure("NOT_FOUND", "no instance");
+    run("instance", "replay", module, "bus-0").assertFailure("NOT_FOUND", "no instance");
+    assertThat(run("outputs", stream, "--json").parseColumn("key")).containsExactly("bus-1");
+    assertThat(run("logs", stream, "--json").parseColumn("key")).doesNotContain("bus-0");
+    assertThat(run("dead-letter", "list", stream, "--json").parseColumn("key")).isEmpty();
+
+    sendPayloads("bus-0", "new");
+    run("instance", "rebuild", module, "bus-0").assertSuccess();
+    assertThat(getState("bus-0")).isEqualTo("new");
+  }
+
   private String createToken(String role) throws IOException {
     return run("token", "create", tenant, "--role", role, "--json").parseColumn("token").getFirst();
   }

@@ -422,6 +422,16 @@ public final class Admin {
     }
   }
 
+  /**
+   * Erases all that a stream has of a key: its instances with their timers and history, its
+   * outputs, dead letters and log lines, and the forwarded messages from and to it that still wait.
+   * When this returns, no request shows them. They leave the nodes' files within {@code
+   * history-hours} plus 10 minutes. It also succeeds if the stream has nothing of the key.
+   */
+  public void eraseKey(String tenant, String stream, String key) {
+    KeyErasure.eraseKey(client, new PartitionRequest.EraseKey(findStreamId(tenant, stream), key));
+  }
+
   /** Evicts every instance of a module, and returns their count. It converts none. */
   public long evictInstances(String tenant, String stream, String module) {
     return listings.evictInstances(findStreamId(tenant, stream), module);

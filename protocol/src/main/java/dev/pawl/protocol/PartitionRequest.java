@@ -341,6 +341,31 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)
       implements PartitionRequest<Done> {}
 
+  /**
+   * Erases what this partition has of a key: its instances, outputs, dead letters and log lines,
+   * and the messages from and to it that wait in an outbox.
+   */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record EraseKey(int streamId, String key) implements PartitionRequest<Done> {
+    /** Returns the key's bytes, or throws if it is past its limit. */
+    public byte[] encodeKey() {
+      byte[] bytes = Utf8.encode(key, "the key");
+      if (bytes.length > Limits.MAX_KEY_BYTES) {
+        throw new PawlException(
+            ErrorCode.TOO_LARGE,
+            "the key has %d bytes, but the limit is %d"
+                .formatted(bytes.length, Limits.MAX_KEY_BYTES));
+      }
+      return bytes;
+    }
+  }
+
+  /** Counts the messages that wait in this partition's outboxes for one stream and partition. */
+  @Operation(roles = ADMIN, effect = NONE)
+  record CountForwarded(int streamId, int partition) implements PartitionRequest<ForwardedCount> {}
+
+  record ForwardedCount(long messageCount) {}
+
   /** Reads the recent guest log lines that this leader holds in memory. */
   @Operation(roles = READ, effect = NONE)
   record ReadLogs(int streamId) implements PartitionRequest<LogLines> {}

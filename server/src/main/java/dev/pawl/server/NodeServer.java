@@ -298,6 +298,16 @@ final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public boolean isQuarantineEmpty() {
+      return storage.isQuarantineEmpty();
+    }
+
+    @Override
+    public void expireQuarantinedData() {
+      storage.expireQuarantinedData();
+    }
+
+    @Override
     public void onRecovered() {
       backgroundExecutor.execute(storage::deleteQuarantinedData);
     }

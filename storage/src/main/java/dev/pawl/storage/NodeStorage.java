@@ -13,6 +13,7 @@ import dev.pawl.storage.wal.WalMetrics;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeStorage implements Closeable {
   private final NodeDirectory directory;
   private final Quarantine quarantine;
+  private final Duration quarantineAge;
   private final StorageContext context;
-  private final Threads.Pool ownerThread;
+  private final Threads.Pool directoryThread;
   private final Wal wal;
   private final StateStore store;
   private final Set<Integer> recoveredGroupIds;
@@ -47,7 +49,8 @@ public final class NodeStorage implements Closeable {
     this.directory = directory;
     this.quarantine = quarantine;
     this.context = context;
-    ownerThread = context.threads().createPool("storage-owner", 1);
+    quarantineAge = config.historyAge().plus(config.purgeDelay().dividedBy(2));
+    directoryThread = context.threads().createPool("storage-directory", 1);
     directory.checkFormatVersion();
     boolean isStoreFormat1 = directory.checkOwners();
     directory.checkNotMarkedDamaged();
@@ -66,6 +69,8 @@ public final class NodeStorage implements Closeable {
             wal.getRequiredStoreSequence(),
             wal.getGenerations(),
             quarantine,
+            wal::onErasure,
+            config,
             context);
     if (isStoreFormat1) {
       format1Check.checkSameOwner(new RecoveredGroups());
@@ -159,6 +164,20 @@ public final class NodeStorage implements Closeable {
     recoveredQuarantines.forEach(quarantine::deleteDirectory);
   }
 
+  /** Returns whether the quarantine has nothing now. It never blocks. */
+  public boolean isQuarantineEmpty() {
+    return quarantine.isEmpty();
+  }
+
+  /**
+   * Lets the damaged data that an accepted loss or a move has left behind expire like history. Call
+   * it every few seconds while all of the node's replicas are normal. It never blocks.
+   */
+  public void expireQuarantinedData() {
+    long cutoffMillis = context.clock().getEpochMillis() - quarantineAge.toMillis();
+    directoryThread.execute(() -> quarantine.expireDirectories(cutoffMillis));
+  }
+
   /** Samples the metrics. It never blocks. */
   public StorageMetrics getMetrics() {
     WalMetrics walMetrics = wal.getMetrics();
@@ -187,7 +206,7 @@ public final class NodeStorage implements Closeable {
     }
     try (directory;
         store;
-        ownerThread) {
+        directoryThread) {
       wal.close();
     }
   }
@@ -209,7 +228,7 @@ public final class NodeStorage implements Closeable {
     FileOwner owner = new FileOwner(wal.getRecoveredOwner().directoryId(), clusterId, nodeId);
     wal.setOwner(owner);
     store.setOwner(owner);
-    ownerThread.execute(() -> context.tasks().run(() -> directory.recordOwner(owner)));
+    directoryThread.execute(() -> context.tasks().run(() -> directory.recordOwner(owner)));
   }
 
   private final class RecoveredGroups implements Format1Check.StoredGroups {

@@ -7,9 +7,16 @@ import java.util.function.Consumer;
 
 /** Changes to one group's key space, applied in order and atomically. Arguments are copied. */
 public final class WriteBatch {
+  /** The result of {@link #getPurgeMillis} if no purge is requested. */
+  public static final long NO_PURGE = Long.MAX_VALUE;
+
+  /** The argument of {@link #requestPurge} that stands for the time of the write. */
+  public static final long UNKNOWN_TIME = NO_PURGE - 1;
+
   private final BatchBuffer buffer = new BatchBuffer();
   private final List<Consumer<StoreReader.View>> updates = new ArrayList<>();
   private long expectedUpdateBytes;
+  private long purgeMillis = NO_PURGE;
 
   public void put(byte[] key, byte[] value) {
     put(key, value, 0, value.length);
@@ -34,6 +41,20 @@ public final class WriteBatch {
   public void addUpdate(long expectedBytes, Consumer<StoreReader.View> update) {
     updates.add(update);
     expectedUpdateBytes += expectedBytes;
+  }
+
+  /**
+   * Declares that the deletions up to this batch complete an erasure that was requested at {@code
+   * erasedMillis}. The deleted rows and the log's entries up to now then leave all files by that
+   * erasure's deadline, even across restarts.
+   */
+  public void requestPurge(long erasedMillis) {
+    purgeMillis = Math.min(purgeMillis, erasedMillis);
+  }
+
+  /** Returns the earliest time that {@link #requestPurge} was given, for the state store. */
+  public long getPurgeMillis() {
+    return purgeMillis;
   }
 
   /** Runs the pending updates, for the state store. */

@@ -124,6 +124,8 @@ class FullVolumeTest {
   @Test
   void waitsWhenNotEvenAnEmptyFileFits() {
     node.getDisk().setFreeBytes(0);
+    node.runFor(SECOND); // The deletion of history frees a few blocks.
+    node.getDisk().setFreeBytes(0);
     write(1, createBatch("key", "value"));
     node.runFor(SECOND);
     assertThat(durableGroupIds).isEmpty();

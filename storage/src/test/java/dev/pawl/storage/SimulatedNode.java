@@ -76,7 +76,7 @@ public final class SimulatedNode extends TestNode implements Scheduler {
   void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     events.add(new Event(endNanos, () -> {}));
-    waitUntil(() -> nowNanos >= endNanos);
+    waitUntil(() -> nowNanos >= endNanos, duration.plus(TIMEOUT));
   }
 
   /** Ends the process, without a power loss. */
@@ -111,7 +111,11 @@ public final class SimulatedNode extends TestNode implements Scheduler {
 
   @Override
   public void waitUntil(BooleanSupplier condition) {
-    long deadlineNanos = nowNanos + TIMEOUT.toNanos();
+    waitUntil(condition, TIMEOUT);
+  }
+
+  private void waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = nowNanos + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (callbacks.isEmpty()) {
         Event event = events.remove();

@@ -96,7 +96,13 @@ public final class CatalogMachine implements StateMachine {
 
   @Override
   public void collectChanges(WriteBatch batch) {
-    unflushedByKey.values().forEach(mutation -> CatalogFormat.addToBatch(mutation, batch));
+    for (Mutation mutation : unflushedByKey.values()) {
+      CatalogFormat.addToBatch(mutation, batch);
+      // A removed tenant's code and configuration are erased with its keys.
+      if (mutation.isDeletion() && mutation.row() instanceof Row.BinaryRow) {
+        batch.requestPurge(WriteBatch.UNKNOWN_TIME);
+      }
+    }
     unflushedByKey.clear();
   }
 

@@ -6,6 +6,7 @@ import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.DeadLetterBody;
@@ -23,7 +24,7 @@ import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.Trap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ final class DeadLetterRequests {
   private final RetainedLog retained;
 
   /** One unanswered call at a time holds a dead letter, which so exists until that call ends. */
-  private final Map<LetterId, Call> callsByLetterId = new HashMap<>();
+  private final Map<LetterId, Call> callsByLetterId = new LinkedHashMap<>();
 
   DeadLetterRequests(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas) {
     this.leader = leader;
@@ -72,14 +73,21 @@ final class DeadLetterRequests {
         MAX_PAGE_COUNT,
         listed -> {
           List<Retained> entries = listed.select(cursor, MAX_PAGE_BYTES).entries();
+          ErasureFilter filter = leader.state().getErasures().getFilter();
           retained.readDeadLetters(
               entries,
               bodies -> {
                 List<DeadLetter> deadLetters = new ArrayList<>();
-                for (DeadLetterBody body : bodies) {
-                  deadLetters.add(describe(entries.get(deadLetters.size()), body));
+                for (int index = 0; index < entries.size(); index++) {
+                  if (!filter.isErased(entries.get(index), bodies.get(index).key())) {
+                    deadLetters.add(describe(entries.get(index), bodies.get(index)));
+                  }
                 }
-                callback.accept(deadLetters);
+                if (deadLetters.isEmpty() && !entries.isEmpty()) {
+                  readDeadLetters(streamId, entries.getLast().getSequence(), callback);
+                } else {
+                  callback.accept(deadLetters);
+                }
               });
         });
   }
@@ -112,29 +120,49 @@ final class DeadLetterRequests {
         page -> call.runOrFail(() -> onLookedUp(call, request, page.entries())));
   }
 
+  /** Makes the calls that hold a stream's dead letters look them up again, after an erasure. */
+  void releaseDeadLetters(int streamId) {
+    callsByLetterId.forEach(
+        (letterId, holder) -> {
+          if (letterId.streamId() == streamId) {
+            holder.fail(Failure.of(ErrorCode.UNAVAILABLE, "a key of the stream was just erased"));
+          }
+        });
+  }
+
   private void onLookedUp(Call call, ResubmitDeadLetter request, List<Retained> entries) {
-    ActiveStream target = leader.loop().directory().get(request.streamId());
     if (entries.isEmpty() || entries.getFirst().getSequence() != request.sequence()) {
-      throw new PawlException(
-          ErrorCode.NOT_FOUND, "the stream has no dead letter " + formatId(request.sequence()));
+      throw createNotFound(request);
     }
     Retained entry = entries.getFirst();
-    if (request.isDiscarded()) {
-      leader.log().proposeIfFull();
-      remove(target, entry);
-      call.replyAfterCommit(new Done());
-      return;
-    }
+    ErasureFilter filter = leader.state().getErasures().getFilter();
     retained.readDeadLetters(
         entries,
         bodies ->
-            call.runOrFail(
-                () ->
-                    RequestTask.submit(
-                        leader,
-                        call,
-                        target,
-                        stream -> runAgain(call, stream, entry, bodies.getFirst()))));
+            call.runOrFail(() -> onBodyRead(call, request, filter, entry, bodies.getFirst())));
+  }
+
+  private void onBodyRead(
+      Call call,
+      ResubmitDeadLetter request,
+      ErasureFilter filter,
+      Retained entry,
+      DeadLetterBody body) {
+    ActiveStream target = leader.loop().directory().get(request.streamId());
+    if (filter.isErased(entry, body.key())) {
+      throw createNotFound(request);
+    } else if (request.isDiscarded()) {
+      leader.log().proposeIfFull();
+      remove(target, entry);
+      call.replyAfterCommit(new Done());
+    } else {
+      RequestTask.submit(leader, call, target, stream -> runAgain(call, stream, entry, body));
+    }
+  }
+
+  private PawlException createNotFound(ResubmitDeadLetter request) {
+    return new PawlException(
+        ErrorCode.NOT_FOUND, "the stream has no dead letter " + formatId(request.sequence()));
   }
 
   private Task.Progress runAgain(

@@ -1,12 +1,15 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * How far a leader has sent one {@link OutboxQueue}. After a refusal or a timeout it starts again
@@ -37,6 +40,7 @@ final class Delivery {
   boolean isLoading;
 
   private final Deque<Sent> sentMessages = new ArrayDeque<>(2);
+  private final Set<Long> skippedSequences = new HashSet<>();
   private int inFlightCount;
   private long inFlightBytes;
   private long lastInFlightSequence;
@@ -74,33 +78,54 @@ final class Delivery {
 
   /** Writes {@code message}, which is at {@link #getNextIndex}, to a frame. */
   void writeNext(byte[] message, int partition, WireWriter frame, long nowNanos) {
-    long sequence = OutboxQueue.getSequence(message);
+    long sequence = OutboxMessage.getSequence(message);
+    int contentOffset = OutboxMessage.getContentOffset(message);
     MessageCursor.writeHeader(
             frame,
             queue.getId().destinationStreamId(),
             ForwardFrames.getOutboxId(queue.getId().streamId(), partition),
-            OutboxQueue.getHopCount(message),
+            OutboxMessage.getHopCount(message),
             inFlightCount == 0 ? Sources.NO_SEQUENCE : lastInFlightSequence,
             sequence,
             isInCycle ? ForwardFrames.IN_CYCLE : 0)
-        .writeRaw(message, OutboxQueue.CONTENT_OFFSET, message.length - OutboxQueue.CONTENT_OFFSET);
+        .writeRaw(message, contentOffset, message.length - contentOffset);
+    lastInFlightSequence = sequence;
+    addInFlight(message, nowNanos);
+  }
+
+  /** Like {@link #writeNext}, for an erased message. It is not sent, and needs no answer. */
+  void skipNext(byte[] message, long nowNanos) {
+    if (inFlightCount == 0) {
+      lastInFlightSequence = Sources.NO_SEQUENCE;
+    }
+    skippedSequences.add(OutboxMessage.getSequence(message));
+    addInFlight(message, nowNanos);
+  }
+
+  private void addInFlight(byte[] message, long nowNanos) {
+    long sequence = OutboxMessage.getSequence(message);
     if (inFlightCount == sentMessages.size()) {
-      sentMessages.add(new Sent(sequence, OutboxQueue.getChargedBytes(message)));
+      sentMessages.add(new Sent(sequence, OutboxMessage.getChargedBytes(message)));
     }
     if (inFlightCount++ == 0) {
       deadlineNanos = nowNanos + TIMEOUT_NANOS;
     }
-    inFlightBytes += OutboxQueue.getChargedBytes(message);
-    lastInFlightSequence = sequence;
+    inFlightBytes += OutboxMessage.getChargedBytes(message);
   }
 
-  /** Returns the messages up to {@code sequence}, which the caller must remove from the queue. */
+  /**
+   * Returns the messages up to {@code sequence} and the skipped ones that follow them, which the
+   * caller must remove from the queue.
+   */
   Acknowledged acknowledge(long sequence, long nowNanos) {
     int messageCount = 0;
     long chargedBytes = 0;
-    for (;
-        !sentMessages.isEmpty() && sentMessages.element().sequence() <= sequence;
-        messageCount++) {
+    for (; !sentMessages.isEmpty(); messageCount++) {
+      long firstSequence = sentMessages.element().sequence();
+      boolean wasSkipped = !skippedSequences.isEmpty() && skippedSequences.remove(firstSequence);
+      if (firstSequence > sequence && !wasSkipped) {
+        break;
+      }
       chargedBytes += sentMessages.remove().chargedBytes();
     }
     if (messageCount > 0) {

@@ -2,9 +2,11 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.Replica;
@@ -102,7 +104,7 @@ final class ForwardLink {
         return false;
       } else if (message == null) {
         loadMessages(delivery, committedPosition);
-      } else if (OutboxQueue.getSequence(message) <= committedPosition) {
+      } else if (OutboxMessage.getSequence(message) <= committedPosition) {
         writeMessage(delivery, message);
       } else {
         break;
@@ -134,7 +136,7 @@ final class ForwardLink {
             return;
           }
           for (byte[] message : messages) {
-            if (OutboxQueue.getSequence(message) > committedPosition
+            if (OutboxMessage.getSequence(message) > committedPosition
                 || !delivery.canSend(getNowNanos())
                 || !hasRoom(delivery)) {
               break;
@@ -147,11 +149,15 @@ final class ForwardLink {
   }
 
   private void writeMessage(Delivery delivery, byte[] message) {
+    addInFlightBytes(delivery, OutboxMessage.getChargedBytes(message));
+    if (leader.state().getErasures().getFilter().isErased(delivery.queue.getId(), message)) {
+      delivery.skipNext(message, getNowNanos());
+      return;
+    }
     if (frame.getSize() == 0) {
       Frames.writeHeader(frame, ForwardFrames.MESSAGES, leader.partitionId(), partition);
     }
     delivery.writeNext(message, leader.partitionId(), frame, getNowNanos());
-    addInFlightBytes(delivery, OutboxQueue.getChargedBytes(message));
     if (frame.getSize() >= FULL_FRAME_BYTES) {
       sendFrame();
     }
@@ -265,10 +271,13 @@ final class ForwardLink {
     }
   }
 
-  /** Handles timeouts, the ends of backoffs, and removed streams. */
+  /** Handles timeouts, the ends of backoffs, skipped messages and removed streams. */
   void poll() {
     hasNewWork |= !readyDeliveries.isEmpty(); // Other links may have freed the loop's budget.
     for (Delivery delivery : List.copyOf(deliveriesById.values())) {
+      if (delivery.queue.getCount() > 0 && !leader.replica().isHandingOver()) {
+        acknowledge(delivery, Sources.NO_SEQUENCE);
+      }
       if (removeIfEmpty(delivery)) {
         continue;
       }

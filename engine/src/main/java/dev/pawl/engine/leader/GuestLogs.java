@@ -70,6 +70,14 @@ final class GuestLogs implements CallbackContext.LogSink {
     }
   }
 
+  void eraseKey(int erasedStreamId, String key) {
+    Deque<LogLine> lines = linesByStreamId.get(erasedStreamId);
+    if (lines != null) {
+      lines.stream().filter(line -> line.key().equals(key)).forEach(this::release);
+      lines.removeIf(line -> line.key().equals(key));
+    }
+  }
+
   void dropRemovedStreams() {
     for (int id : List.copyOf(linesByStreamId.keySet())) {
       if (loop.directory().getDefinitions().findStream(id) == null) {

@@ -135,7 +135,7 @@ final class Housekeeping {
   void dropUndefined(StreamState held) {
     StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
     if (definition == null) {
-      leader.log().append(RecordType.DROP_STREAM, held, 0, 0);
+      leader.log().append(RecordType.DROP_STREAM, held, 0, leader.log().readErasureMillis());
       return;
     }
     for (int moduleId : held.getModuleIds()) {

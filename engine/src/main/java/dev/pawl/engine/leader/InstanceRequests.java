@@ -15,6 +15,7 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and administrative writes of single instances. */
 final class InstanceRequests {
@@ -105,17 +106,22 @@ final class InstanceRequests {
                   : callbacks.prepare(stream, module, key);
           if (progress == Task.Progress.DONE) {
             byte[] instance = callbacks.getPrepared(module, key);
-            requireExisting(instance, moduleName, keyText);
+            requireExisting(instance, moduleName, isRead ? keyText : null);
             action.run(stream, module, key, instance);
           }
           return progress;
         });
   }
 
-  static void requireExisting(byte[] instance, String moduleName, String keyText) {
+  /** A change passes no key, because its refusal is stored where no erasure would find it. */
+  static void requireExisting(byte[] instance, String moduleName, @Nullable String keyText) {
     if (!Instances.exists(instance)) {
       throw new PawlException(
-          ErrorCode.NOT_FOUND, "module " + moduleName + " has no instance for key " + keyText);
+          ErrorCode.NOT_FOUND,
+          "module "
+              + moduleName
+              + " has no instance for "
+              + (keyText == null ? "this key" : "key " + keyText));
     }
   }
 

@@ -27,6 +27,7 @@ public final class Leader {
   private final TimerDispatch timers;
   private final OutputReads outputs;
   private final Housekeeping housekeeping;
+  private final ErasureSweeper erasureSweeper;
   private final RequestRouter requests;
 
   /** Whether blocked queues may be waiting for {@link LeaderContext#canRunCallbacks}. */
@@ -52,6 +53,7 @@ public final class Leader {
     timers = new TimerDispatch(context, timerHold, callbacks, quotas);
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions, logs);
+    erasureSweeper = new ErasureSweeper(context);
     requests =
         new RequestRouter(context, callbacks, quotas, logs, subscriptions, outputs, housekeeping);
     long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;
@@ -112,6 +114,7 @@ public final class Leader {
     outputs.expirePolls();
     requests.endTurn();
     housekeeping.endTurn();
+    erasureSweeper.endTurn();
     forwarder.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
     proposePending();
@@ -132,7 +135,7 @@ public final class Leader {
   }
 
   public long getNextDeadlineNanos() {
-    if (log.hasPendingWork() || intake.hasChunk() || canResume()) {
+    if (log.hasPendingWork() || intake.hasChunk() || canResume() || erasureSweeper.canRunStep()) {
       return context.loop().scheduler().getNowNanos();
     }
     return Math.min(

@@ -18,6 +18,7 @@ import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.replication.GatedAction;
 import dev.pawl.replication.Replica;
+import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -226,6 +227,33 @@ final class LeaderLog {
                 copy.getState(),
                 Slice.of(copy.getEncodedTimers()),
                 /* isRebuild= */ true));
+  }
+
+  /** Deletes the existing {@code instances} of a key and starts its erasure, atomically. */
+  void appendErasure(ActiveStream stream, Slice key, List<byte[]> instances, long lastSequence) {
+    proposeIfFull();
+    appendSubject(stream, key, NO_INPUT);
+    for (byte[] instance : instances) {
+      apply(
+          entry
+              .advancePosition()
+              .writeInstanceRecord(
+                  RecordType.DELETE,
+                  Instances.getModuleId(instance),
+                  Instances.getGeneration(instance),
+                  Instances.getModuleVersion(instance)));
+    }
+    appendToOpenEntry(
+        RecordType.ERASE_KEY,
+        stream.tenant().getId(),
+        stream.id(),
+        lastSequence,
+        readErasureMillis());
+  }
+
+  /** Returns the time for an erasure. A clock that is behind would make all history expire. */
+  long readErasureMillis() {
+    return replica.isClockTrusted() ? loop.clock().getEpochMillis() : WriteBatch.UNKNOWN_TIME;
   }
 
   /** Appends the result of an administrative change, in the same entry as its effects. */

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.OutputBody;
@@ -180,26 +181,30 @@ final class OutputReads {
     long checkedPosition =
         startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;
     Definitions definitions = leader.loop().directory().getDefinitions();
+    ErasureFilter filter = state.getErasures().getFilter();
     retained.readOutputs(
         page.entries(),
         bodies ->
             reply.accept(
                 new OutputPage(
-                    createOutputs(definitions, page.entries(), bodies),
+                    createOutputs(definitions, filter, page.entries(), bodies),
                     page.throughSequence(),
                     lastSequence,
                     startCursor,
                     checkedPosition)));
   }
 
-  /** Omits the outputs of removed streams. */
+  /** Omits the outputs of removed streams and erased keys. */
   private List<Output> createOutputs(
-      Definitions definitions, List<Retained> entries, List<OutputBody> bodies) {
+      Definitions definitions,
+      ErasureFilter filter,
+      List<Retained> entries,
+      List<OutputBody> bodies) {
     List<Output> outputs = new ArrayList<>();
     for (int index = 0; index < entries.size(); index++) {
       OutputBody body = bodies.get(index);
       StreamDefinition stream = definitions.findStream(entries.get(index).getStreamId());
-      if (stream != null) {
+      if (stream != null && !filter.isErased(entries.get(index), body.key())) {
         outputs.add(
             new Output(
                 leader.partitionId(),

@@ -84,7 +84,7 @@ final class PutRequests {
     for (int index = 0; index < keys.size(); index++) {
       byte[] instance = getInstance(module, keys.get(index));
       if (request.ifGeneration() != null) {
-        InstanceRequests.requireExisting(instance, request.module(), keys.get(index).decodeText());
+        InstanceRequests.requireExisting(instance, request.module(), null);
         instanceRequests.checkGeneration(request.ifGeneration(), instance);
       }
       addsInstance |= !Instances.exists(instance);

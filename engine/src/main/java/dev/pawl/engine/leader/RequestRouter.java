@@ -12,7 +12,9 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.CheckStream;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
+import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -59,6 +61,7 @@ final class RequestRouter {
   private final ReplayRequests replays;
   private final RebuildRequests rebuilds;
   private final DeadLetterRequests deadLetters;
+  private final ErasureRequests erasures;
   private final Changes changes;
   private final Set<Call> openCalls = new LinkedHashSet<>();
 
@@ -84,6 +87,7 @@ final class RequestRouter {
     replays = new ReplayRequests(leader, instances);
     rebuilds = new RebuildRequests(leader, instances, quotas);
     deadLetters = new DeadLetterRequests(leader, callbacks, quotas);
+    erasures = new ErasureRequests(leader, logs, deadLetters);
   }
 
   void onCall(
@@ -171,6 +175,10 @@ final class RequestRouter {
           deadLetters.listDeadLetters(call, authorize(call, request.streamId()), request.cursor());
       case ResubmitDeadLetter request ->
           deadLetters.resubmitDeadLetter(call, authorize(call, request.streamId()), request);
+      case EraseKey request ->
+          erasures.eraseKey(call, authorize(call, request.streamId()), request);
+      case CountForwarded request ->
+          erasures.countForwarded(call, authorize(call, request.streamId()), request);
       case ReadLogs request ->
           call.replyAfterCommit(logs.listLines(authorize(call, request.streamId()).id()));
       case CheckStream request -> {

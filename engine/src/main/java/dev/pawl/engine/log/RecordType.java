@@ -61,6 +61,7 @@ public enum RecordType {
   REMOVE_DEAD_LETTER,
   /** Drops all instances of module {@code id}. */
   DROP_MODULE,
+  /** Erases a stream. {@code value} is as in {@link #ERASE_KEY}. */
   DROP_STREAM,
   /**
    * A leader's first record, in history epoch {@code value}. Positions and sequences skip {@code
@@ -114,5 +115,23 @@ public enum RecordType {
   /**
    * {@code id u64, effects}: keeps the effects as a source's name, on behalf of tenant {@code id}.
    */
-  NAME_SOURCE
+  NAME_SOURCE,
+  /**
+   * {@code tenant, stream, id, value}: erases the subject's key, whose instances the same entry has
+   * deleted. It hides the key's outbox messages, and its outputs and dead letters up to the
+   * sequence {@code id}. {@code value} is the time from which the erasure's deadline counts.
+   */
+  ERASE_KEY,
+  /** Like {@link #REMOVE_DEAD_LETTER}, for an output. */
+  REMOVE_OUTPUT,
+  /**
+   * {@code tenant, stream, id, value}: overwrites the content of the message at the index {@code
+   * value} of the outbox queue {@code id}.
+   */
+  ERASE_OUTBOX_MESSAGE,
+  /**
+   * {@code tenant, stream, id, value}: ends the stream's erasures up to the position {@code value},
+   * since all that they hid is removed.
+   */
+  FINISH_ERASURES
 }

@@ -217,6 +217,7 @@ final class InstanceRecordApplier {
                   stream,
                   ++state.position,
                   effect.getRoute(),
+                  key,
                   effect.getKey(),
                   effect.getPayload());
       case TRAP -> {

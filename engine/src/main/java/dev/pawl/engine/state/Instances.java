@@ -103,7 +103,7 @@ public final class Instances {
     return instance.length - getTimersOffset(instance);
   }
 
-  static int getModuleId(byte[] instance) {
+  public static int getModuleId(byte[] instance) {
     return Bytes.getInt(instance, MODULE_ID_OFFSET);
   }
 

@@ -2,7 +2,6 @@ package dev.pawl.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.engine.log.Slice;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -13,6 +12,8 @@ import dev.pawl.storage.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * queue's row:   | tenant | first index | end index | charged bytes |
- * message's row: | sequence u64 | hop count u8 | key, sized | payload, sized |
+ * message's row: | {@link OutboxMessage} |
  * </pre>
  */
 public final class OutboxQueue {
@@ -44,12 +45,6 @@ public final class OutboxQueue {
     }
   }
 
-  /** The offset of the key's length in a message. */
-  public static final int CONTENT_OFFSET = Long.BYTES + 1;
-
-  /** What a message costs in memory and in the store besides its encoding. */
-  private static final int OVERHEAD_BYTES = 64;
-
   /** More rows than this are deleted as a range. */
   private static final int MAX_SINGLE_DELETE_COUNT = 256;
 
@@ -58,6 +53,9 @@ public final class OutboxQueue {
 
   /** The last messages, from {@link #memoryOffset} on. */
   private final List<byte[]> messages = new ArrayList<>(2);
+
+  /** The erased messages whose rows are intact, and whether a flush has collected each. */
+  private final NavigableMap<Long, Boolean> erasedRowIndexes = new TreeMap<>();
 
   private int memoryOffset;
   private long firstIndex;
@@ -81,27 +79,6 @@ public final class OutboxQueue {
     queue.endIndex = queue.endRowIndex = reader.readVarint();
     queue.chargedBytes = reader.readVarint();
     return queue;
-  }
-
-  static byte[] encodeMessage(long sequence, int hopCount, Slice key, Slice payload) {
-    WireWriter writer =
-        new WireWriter(CONTENT_OFFSET + 2 * Integer.BYTES + key.getLength() + payload.getLength());
-    key.writeTo(writer.writeLong(sequence).writeByte(hopCount));
-    payload.writeTo(writer);
-    return writer.toByteArray();
-  }
-
-  /** Returns a number that rises along a queue, and that its partition never commits again. */
-  public static long getSequence(byte[] message) {
-    return Bytes.getLong(message, 0);
-  }
-
-  public static int getHopCount(byte[] message) {
-    return message[Long.BYTES];
-  }
-
-  public static int getChargedBytes(byte[] message) {
-    return message.length + OVERHEAD_BYTES;
   }
 
   public Id getId() {
@@ -134,7 +111,28 @@ public final class OutboxQueue {
   public void readMessages(
       StoreReader store, long startIndex, int maxBytes, Consumer<List<byte[]>> callback) {
     KeyRange range = new KeyRange(createKey(startIndex), createKey(getFirstMemoryIndex()));
-    store.read(view -> view.scan(range, maxBytes).stream().map(KeyValue::value).toList(), callback);
+    store.read(
+        view -> view.scan(range, maxBytes),
+        rows -> {
+          List<byte[]> stored = new ArrayList<>();
+          for (KeyValue row : rows) {
+            boolean isErased = erasedRowIndexes.containsKey(startIndex + stored.size());
+            stored.add(isErased ? OutboxMessage.createErasedCopy(row.value()) : row.value());
+          }
+          callback.accept(stored);
+        });
+  }
+
+  /**
+   * Erases the message at an index of this queue, and returns whether its row must be rewritten.
+   */
+  boolean eraseMessage(long index) {
+    byte[] message = findInMemory(index);
+    if (message != null) {
+      messages.set(
+          messages.size() - (int) (endIndex - index), OutboxMessage.createErasedCopy(message));
+    }
+    return index < endRowIndex && erasedRowIndexes.putIfAbsent(index, false) == null;
   }
 
   private long getFirstMemoryIndex() {
@@ -144,7 +142,7 @@ public final class OutboxQueue {
   void add(byte[] message) {
     messages.add(message);
     endIndex++;
-    chargedBytes += getChargedBytes(message);
+    chargedBytes += OutboxMessage.getChargedBytes(message);
   }
 
   /** Removes the first messages, and returns the charged size of those that no flush has seen. */
@@ -162,7 +160,7 @@ public final class OutboxQueue {
     long uncollectedBytes = 0;
     for (long index = getFirstMemoryIndex(); index < limitIndex; index++) {
       byte[] message = messages.set(memoryOffset++, Bytes.EMPTY);
-      uncollectedBytes += index >= endRowIndex ? getChargedBytes(message) : 0;
+      uncollectedBytes += index >= endRowIndex ? OutboxMessage.getChargedBytes(message) : 0;
     }
     if (memoryOffset > messages.size() / 2) {
       messages.subList(0, memoryOffset).clear();
@@ -176,6 +174,13 @@ public final class OutboxQueue {
   }
 
   void collectChanges(WriteBatch batch) {
+    erasedRowIndexes.replaceAll(
+        (index, _) -> {
+          if (index >= firstIndex) {
+            eraseRow(createKey(index), batch);
+          }
+          return true;
+        });
     if (firstRowIndex == firstIndex && endRowIndex == endIndex) {
       return;
     }
@@ -194,6 +199,13 @@ public final class OutboxQueue {
     }
   }
 
+  private static void eraseRow(byte[] rowKey, WriteBatch batch) {
+    batch.addUpdate(
+        rowKey.length,
+        view ->
+            batch.put(rowKey, OutboxMessage.createErasedCopy(requireNonNull(view.get(rowKey)))));
+  }
+
   private void deleteRows(WriteBatch batch, long limitIndex) {
     if (limitIndex - firstRowIndex > MAX_SINGLE_DELETE_COUNT) {
       batch.deleteRange(new KeyRange(createKey(firstRowIndex), createKey(limitIndex)));
@@ -206,6 +218,7 @@ public final class OutboxQueue {
 
   void onChangesStored() {
     evictBefore(endRowIndex);
+    erasedRowIndexes.values().removeIf(isCollected -> isCollected);
   }
 
   private byte[] createKey(long index) {

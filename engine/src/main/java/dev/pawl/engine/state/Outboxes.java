@@ -28,6 +28,7 @@ public final class Outboxes implements RowKind {
   private static final int LOW_FIELD_MASK = (1 << LOW_FIELD_BITS) - 1;
 
   private final StoredQueues unflushed;
+  private final Erasures erasures;
   private final Map<OutboxQueue.Id, OutboxQueue> queuesById = new LinkedHashMap<>();
 
   /** Queues whose rows the next flush deletes. */
@@ -35,7 +36,8 @@ public final class Outboxes implements RowKind {
 
   private @Nullable Consumer<OutboxQueue> appendListener;
 
-  Outboxes(StoredQueues unflushed) {
+  Outboxes(StoredQueues unflushed, Erasures erasures) {
+    this.erasures = erasures;
     this.unflushed = unflushed;
   }
 
@@ -56,27 +58,41 @@ public final class Outboxes implements RowKind {
     return queuesById.values();
   }
 
-  void append(StreamState stream, long sequence, Route route, Slice key, Slice payload) {
+  void append(
+      StreamState stream, long sequence, Route route, Slice senderKey, Slice key, Slice payload) {
     OutboxQueue queue =
         queuesById.computeIfAbsent(
             new OutboxQueue.Id(stream.getId(), route.streamId(), route.partition()),
             id -> new OutboxQueue(id, stream.getTenantId(), sequence));
-    byte[] message = OutboxQueue.encodeMessage(sequence, route.hopCount(), key, payload);
+    byte[] message = OutboxMessage.encode(sequence, route.hopCount(), senderKey, key, payload);
     queue.add(message);
-    stream.getUsage().add(Resource.OUTBOX_BYTES, OutboxQueue.getChargedBytes(message));
-    unflushed.addUnflushedBytes(OutboxQueue.getChargedBytes(message));
+    stream.getUsage().add(Resource.OUTBOX_BYTES, OutboxMessage.getChargedBytes(message));
+    unflushed.addUnflushedBytes(OutboxMessage.getChargedBytes(message));
     if (appendListener != null) {
       appendListener.accept(queue);
     }
   }
 
-  /** Applies a {@link RecordType#TRIM_OUTBOX}. */
-  void trim(StreamState stream, long recordId, long value) {
+  private OutboxQueue getQueue(StreamState stream, long recordId) {
     OutboxQueue.Id id =
         new OutboxQueue.Id(
             stream.getId(), (int) (recordId >>> LOW_FIELD_BITS), (int) recordId & LOW_FIELD_MASK);
-    OutboxQueue queue = requireNonNull(queuesById.get(id));
+    return requireNonNull(queuesById.get(id));
+  }
+
+  /** Applies a {@link RecordType#ERASE_OUTBOX_MESSAGE}. */
+  void eraseMessage(StreamState stream, long recordId, long index) {
+    OutboxQueue queue = getQueue(stream, recordId);
+    if (queue.eraseMessage(index)) {
+      unflushed.addUnflushedBytes(queue.getChargedBytes() / queue.getCount());
+    }
+  }
+
+  /** Applies a {@link RecordType#TRIM_OUTBOX}. */
+  void trim(StreamState stream, long recordId, long value) {
+    OutboxQueue queue = getQueue(stream, recordId);
     if (value == TRIM_ALL) {
+      erasures.requestPurge(WriteBatch.UNKNOWN_TIME);
       removeFirst(stream, queue, queue.getCount(), queue.getChargedBytes());
     } else {
       removeFirst(stream, queue, value & LOW_FIELD_MASK, value >>> LOW_FIELD_BITS);

@@ -39,6 +39,7 @@ public final class PartitionState {
   private final StoreReader store;
   private final Streams streams = new Streams();
   private final ChangeResults changeResults = new ChangeResults();
+  private final Erasures erasures = new Erasures();
   private final StoredQueues queues;
   private final Wakeups wakeups;
   private final SourceMarks marks;
@@ -84,7 +85,7 @@ public final class PartitionState {
     marks = new SourceMarks(hashSeed);
     sourceNames = new SourceNames(marks);
     retained = new RetainedLog(replica, streams, queues, onStoreEvent);
-    outboxes = new Outboxes(queues);
+    outboxes = new Outboxes(queues, erasures);
     instances = new InstanceCache(replica, budget, hashSeed, streams, onStoreEvent);
     rowKinds =
         List.of(
@@ -99,6 +100,7 @@ public final class PartitionState {
             marks,
             instances,
             changeResults,
+            erasures,
             versionCounts);
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
@@ -249,6 +251,10 @@ public final class PartitionState {
 
   public ChangeResults getChangeResults() {
     return changeResults;
+  }
+
+  public Erasures getErasures() {
+    return erasures;
   }
 
   public Wakeups getWakeups() {

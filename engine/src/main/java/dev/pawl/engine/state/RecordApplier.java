@@ -175,10 +175,13 @@ public final class RecordApplier {
           editStream(record).cursorsBySubscriptionId.put((int) record.getId(), record.getValue());
       case TRIM_OUTPUTS ->
           state.getRetained().trimOutputs(editStream(record), record.getValue(), state.position);
-      case REMOVE_DEAD_LETTER ->
-          state
-              .getRetained()
-              .removeDeadLetter(editStream(record), record.getId(), record.getValue());
+      case REMOVE_DEAD_LETTER -> removeRetained(record, /* isDeadLetter= */ true);
+      case REMOVE_OUTPUT -> removeRetained(record, /* isDeadLetter= */ false);
+      case ERASE_KEY ->
+          state.getErasures().add(record, record.viewKey(entry, view).decodeText(), state.position);
+      case ERASE_OUTBOX_MESSAGE ->
+          state.getOutboxes().eraseMessage(editStream(record), record.getId(), record.getValue());
+      case FINISH_ERASURES -> state.getErasures().finish(record.getStreamId(), record.getValue());
       case DECIDE_CHANGE ->
           state
               .getChangeResults()
@@ -193,10 +196,21 @@ public final class RecordApplier {
               .getRolloutTotals()
               .add((int) record.getId(), record.viewEffects(entry, view).toByteArray());
       case DROP_TOTALS -> state.getTotals().dropTenant(record.getTenantId());
-      case DROP_STREAM -> state.dropStream(editStream(record));
+      case DROP_STREAM -> {
+        state.dropStream(editStream(record));
+        if (record.getValue() != 0) { // Format 1 has no time.
+          state.getErasures().requestPurge(record.getValue());
+        }
+      }
       case START_TERM -> state.startTerm(record.getId(), record.getValue());
       case SUBJECT, NOTE_REVISION -> {}
     }
+  }
+
+  private void removeRetained(LogRecord record, boolean isDeadLetter) {
+    state
+        .getRetained()
+        .removeEntry(editStream(record), isDeadLetter, record.getId(), record.getValue());
   }
 
   private StreamState editStream(LogRecord record) {

@@ -58,6 +58,12 @@ public final class RetainedBodies {
     return writer.writeSized(letter.input()).writeString(letter.reason()).toByteArray();
   }
 
+  static String decodeKey(byte[] body) {
+    WireReader in = new WireReader(body);
+    in.skip(in.readCount());
+    return in.readString();
+  }
+
   static OutputBody decodeOutput(byte[] body) {
     WireReader in = new WireReader(body);
     return new OutputBody(

@@ -121,14 +121,15 @@ public final class RetainedLog implements RowKind {
   }
 
   /**
-   * Removes a dead letter that the stream has.
+   * Removes an output or a dead letter that the stream has.
    *
    * @param chargedBytes its size, or 0 in a record of format 1. If such a dead letter has left
    *     memory, the stream's mean size stands in until its last dead letter is removed.
    */
-  void removeDeadLetter(StreamState stream, long sequence, long chargedBytes) {
+  void removeEntry(StreamState stream, boolean isDeadLetter, long sequence, long chargedBytes) {
     Retained entry =
-        getQueue(stream.getId(), true).findInMemory(Retained.createProbe(stream.getId(), sequence));
+        getQueue(stream.getId(), isDeadLetter)
+            .findInMemory(Retained.createProbe(stream.getId(), sequence));
     if (entry == null) {
       ResourceUsage usage = stream.getUsage();
       long sizeBytes =
@@ -136,7 +137,9 @@ public final class RetainedLog implements RowKind {
               ? chargedBytes
               : usage.get(Resource.DEAD_LETTER_BYTES) / usage.get(Resource.DEAD_LETTERS);
       int bodyBytes = (int) sizeBytes - Retained.OVERHEAD_BYTES;
-      entry = new Retained(sequence, stream.getId(), true, bodyBytes, Retained.UNKNOWN_MODULE_ID);
+      entry =
+          new Retained(
+              sequence, stream.getId(), isDeadLetter, bodyBytes, Retained.UNKNOWN_MODULE_ID);
     }
     remove(stream, entry);
   }
@@ -286,7 +289,8 @@ public final class RetainedLog implements RowKind {
                     page.isLast() ? lastSequence : page.entries().getLast().sequence)));
   }
 
-  private boolean isReleased(Retained entry) {
+  /** Returns whether a trim or a drop has covered an entry. Its stream must still have rows. */
+  public boolean isReleased(Retained entry) {
     StreamState stream = requireNonNull(streams.find(entry.streamId));
     return entry.sequence <= stream.getLastReleasedSequence(entry.isDeadLetter);
   }
@@ -299,6 +303,11 @@ public final class RetainedLog implements RowKind {
   /** Like {@link #readOutputs}. */
   public void readDeadLetters(List<Retained> entries, Consumer<List<DeadLetterBody>> callback) {
     RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeDeadLetter, callback);
+  }
+
+  /** Like {@link #readOutputs}, for the keys of outputs or dead letters. */
+  public void readKeys(List<Retained> entries, Consumer<List<String>> callback) {
+    RetainedBodies.read(replica.getStore(), entries, RetainedBodies::decodeKey, callback);
   }
 
   private @Nullable StoredQueue<Retained> findOutputs(int streamId) {

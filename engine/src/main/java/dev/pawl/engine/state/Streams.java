@@ -161,6 +161,8 @@ public final class Streams implements RowKind {
         batch.put(rowKey, encode(stream));
       } else {
         batch.delete(rowKey);
+        // The last of its outputs may be deleted long after the stream was dropped.
+        batch.requestPurge(WriteBatch.UNKNOWN_TIME);
       }
     }
     dirtyStreams.clear();

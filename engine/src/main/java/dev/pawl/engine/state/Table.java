@@ -11,6 +11,8 @@ enum Table {
   HEADER('h'),
   /** One row: the results of the latest administrative changes. */
   CHANGES('c'),
+  /** One row, if any erasure is pending: all of them. */
+  ERASURES('e'),
   /** By stream: its usage and cursors. */
   STREAMS('s'),
   /** By page of the table of source marks. */

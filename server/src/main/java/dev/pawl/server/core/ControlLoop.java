@@ -205,7 +205,7 @@ final class ControlLoop implements NodeLoop {
             partitionLoops,
             peers,
             timers,
-            environment::hasQuarantinedData,
+            environment,
             this::onRecovered)
         .schedulePoll();
   }

@@ -41,4 +41,12 @@ public interface NodeEnvironment extends PeerDirectory {
 
   /** Called once on loop 0, when peers have replaced the data that was in the quarantine. */
   default void onRecovered() {}
+
+  /** Returns whether no damaged files are set aside now. */
+  default boolean isQuarantineEmpty() {
+    return true;
+  }
+
+  /** Called on loop 0 every few seconds, while no replica waits for the quarantined data. */
+  default void expireQuarantinedData() {}
 }

@@ -12,12 +12,12 @@ import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
  * Reports once, on the control loop, that peers have replaced this node's quarantined data: every
- * replica has caught up, and no operator has accepted the loss of that data.
+ * replica has caught up, and no operator has accepted the loss of that data. Other quarantined data
+ * expires while every replica is normal.
  */
 final class RecoveryWatcher {
   private static final long POLL_INTERVAL_MILLIS = 2_000;
@@ -29,8 +29,9 @@ final class RecoveryWatcher {
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Timers timers;
-  private final BooleanSupplier hasQuarantinedData;
+  private final NodeEnvironment environment;
   private final Runnable onRecovered;
+  private boolean isRecoveryDecided;
 
   RecoveryWatcher(
       int nodeId,
@@ -39,7 +40,7 @@ final class RecoveryWatcher {
       PartitionLoops loops,
       PeerMessenger peers,
       Timers timers,
-      BooleanSupplier hasQuarantinedData,
+      NodeEnvironment environment,
       Runnable onRecovered) {
     this.nodeId = nodeId;
     this.catalogCopy = catalogCopy;
@@ -47,22 +48,35 @@ final class RecoveryWatcher {
     this.loops = loops;
     this.peers = peers;
     this.timers = timers;
-    this.hasQuarantinedData = hasQuarantinedData;
+    this.environment = environment;
     this.onRecovered = onRecovered;
   }
 
   void schedulePoll() {
-    timers.schedule(
-        POLL_INTERVAL_MILLIS, () -> loops.gather(Reconciler::getReplicaStatuses, this::onStatuses));
+    timers.schedule(POLL_INTERVAL_MILLIS, this::poll);
+  }
+
+  private void poll() {
+    if (awaitsRecovery() || !environment.isQuarantineEmpty()) {
+      loops.gather(Reconciler::getReplicaStatuses, this::onStatuses);
+    } else {
+      schedulePoll();
+    }
+  }
+
+  private boolean awaitsRecovery() {
+    return !isRecoveryDecided && environment.hasQuarantinedData();
   }
 
   private void onStatuses(List<List<ReplicaStatus>> statusesByLoop) {
-    if (!hasQuarantinedData.getAsBoolean()) {
-      return;
-    }
+
     Catalog catalog = catalogCopy.getCatalog();
     List<ReplicaStatus> replicas = NodeReplicas.collect(catalogHost, statusesByLoop);
-    if (catalog.getNodes().size() > 1 && NodeReplicas.areAllNormal(nodeId, catalogCopy, replicas)) {
+    boolean areAllNormal = NodeReplicas.areAllNormal(nodeId, catalogCopy, replicas);
+    if (areAllNormal) {
+      environment.expireQuarantinedData();
+    }
+    if (areAllNormal && awaitsRecovery() && catalog.getNodes().size() > 1) {
       reportUnlessGivenUp(catalog.getAssignment(Frames.CATALOG_GROUP).target());
     } else {
       schedulePoll();
@@ -80,10 +94,10 @@ final class RecoveryWatcher {
         new GetNodeStatus(),
         CALL_TIMEOUT_MILLIS,
         statuses -> {
-          if (statuses.size() < nodeIds.size()) {
-            schedulePoll();
-          } else if (statuses.values().stream()
-              .noneMatch(it -> it.givenUpNodeIds().contains(nodeId))) {
+          isRecoveryDecided = statuses.size() == nodeIds.size();
+          schedulePoll();
+          if (isRecoveryDecided
+              && statuses.values().stream().noneMatch(it -> it.givenUpNodeIds().contains(nodeId))) {
             onRecovered.run();
           }
         });

@@ -166,6 +166,7 @@ final class Api {
                 STREAM + "/sources/{source}",
                 bindAdmin(SourceEndpoints::deleteSource),
                 "by_id"),
+            Route.of("DELETE", STREAM + "/keys/{key}", bindAdmin(InstanceEndpoints::eraseKey)),
             Route.of("GET", STREAM + "/logs", bindAdmin(DiagnosticEndpoints::readLogs)),
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),

@@ -75,6 +75,14 @@ final class InstanceEndpoints {
     return changeInstance(exchange, admin, Change.DELETE);
   }
 
+  static FullHttpResponse eraseKey(Exchange exchange, Admin admin) {
+    admin.eraseKey(
+        exchange.getPathParameter("tenant"),
+        exchange.getPathParameter("stream"),
+        exchange.getPathParameter("key"));
+    return Responses.createEmpty();
+  }
+
   static FullHttpResponse evictInstances(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     return Responses.createJson(

@@ -274,6 +274,18 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/DeadLetterPage" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/tenants/{tenant}/streams/{stream}/keys/{key}:
+    parameters:
+      - { name: tenant, in: path, required: true, schema: { type: string } }
+      - { name: stream, in: path, required: true, schema: { type: string } }
+      - { name: key, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: eraseKey
+      x-commands: [key erase]
+      summary: Erases a key's instances, outputs, dead letters, log lines and history. They leave the nodes' files within history-hours plus 10 minutes.
+      responses:
+        "204": { description: Success }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/logs:
     parameters:
       - { name: tenant, in: path, required: true, schema: { type: string } }

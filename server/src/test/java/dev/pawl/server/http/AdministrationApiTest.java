@@ -77,6 +77,22 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void onlyAnAdministratorErasesAKey() throws Exception {
+    Caller admin = createTenant("erasure");
+    Caller consumer =
+        new Caller(1, createToken("erasure", "consume").get("secret").asText(), admin.prefix());
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    assertProblem(consumer.call("DELETE", "/keys/k", ""), 403, "PERMISSION_DENIED");
+    admin.callSuccessfully("DELETE", "/keys/unknown", "");
+    assertThat(readEventFields(admin, "id", "")).hasSize(1);
+    admin.callSuccessfully("DELETE", "/keys/k", "");
+
+    assertProblem(admin.call("GET", "/modules/echo/instances/k", ""), 404, "NOT_FOUND");
+    assertThat(readEventFields(admin, "data", "")).isEmpty();
+  }
+
+  @Test
   void consumeTokenCommitsAndReadTokenDoesNot() throws Exception {
     Caller admin = createTenant("roles");
     admin.callSuccessfully("POST", "/messages", MESSAGE);

@@ -37,6 +37,9 @@ public interface FileSystem {
     return findAttributes(path) != null;
   }
 
+  /** Sets the modification time of an existing file. */
+  void setModifiedMillis(Path file, long epochMillis) throws IOException;
+
   /** Returns the names in {@code directory} in ascending order, and none if it does not exist. */
   List<String> listNames(Path directory) throws IOException;
 

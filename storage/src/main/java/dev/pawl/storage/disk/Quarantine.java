@@ -3,6 +3,8 @@ package dev.pawl.storage.disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,9 +17,13 @@ public final class Quarantine {
   private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
   private static final String PREFIX = "damaged-";
 
+  /** An empty file, created when no replica waited for its directory's data any more. */
+  private static final String RELEASE_MARKER = "RELEASED";
+
   private final FileSystem files;
   private final Path nodeDirectory;
   private final AtomicInteger lastNumber = new AtomicInteger();
+  private final Set<Path> knownDirectories = new ConcurrentSkipListSet<>();
 
   public Quarantine(FileSystem files, Path nodeDirectory) {
     this.files = files;
@@ -37,20 +43,52 @@ public final class Quarantine {
     Path path = findUnusedPath();
     files.createDirectory(path);
     files.syncDirectory(nodeDirectory);
+    knownDirectories.add(path);
     return path;
   }
 
   public List<Path> listDirectories() throws IOException {
-    return files.listNames(nodeDirectory).stream()
+    files.listNames(nodeDirectory).stream()
         .filter(name -> name.matches(PREFIX + "\\d+"))
         .map(nodeDirectory::resolve)
-        .toList();
+        .forEach(knownDirectories::add);
+    return List.copyOf(knownDirectories);
+  }
+
+  /** Returns whether no directory is left of those that were listed or created. It never blocks. */
+  public boolean isEmpty() {
+    return knownDirectories.isEmpty();
+  }
+
+  /**
+   * Marks each directory as released, and deletes those that were released before {@code
+   * cutoffMillis}. No erasure reaches into them, so they cannot be kept for ever.
+   */
+  public void expireDirectories(long cutoffMillis) {
+    for (Path path : List.copyOf(knownDirectories)) {
+      try {
+        FileSystem.Attributes marker = files.findAttributes(path.resolve(RELEASE_MARKER));
+        if (!files.exists(path)) {
+          knownDirectories.remove(path);
+        } else if (marker == null) {
+          files.createFile(path.resolve(RELEASE_MARKER));
+          files.syncDirectory(path);
+          LOGGER.info(
+              "No replica waits for {}; it is deleted after history-hours at the latest", path);
+        } else if (marker.modifiedMillis() < cutoffMillis) {
+          deleteDirectory(path);
+        }
+      } catch (IOException error) {
+        LOGGER.warn("Cannot mark the damaged data in {} as released", path, error);
+      }
+    }
   }
 
   /** A failure is only logged, because the node does not depend on these files. */
   public void deleteDirectory(Path path) {
     try {
       FileOperations.deleteRecursively(files, path);
+      knownDirectories.remove(path);
       LOGGER.info("Deleted {}, since its replicas have been rebuilt", path);
     } catch (IOException error) {
       LOGGER.warn("Cannot delete the damaged data in {}", path, error);

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,11 @@ public class LocalFileSystem implements FileSystem {
     } catch (NoSuchFileException missing) {
       return null;
     }
+  }
+
+  @Override
+  public void setModifiedMillis(Path file, long epochMillis) throws IOException {
+    Files.setLastModifiedTime(file, FileTime.fromMillis(epochMillis));
   }
 
   @Override

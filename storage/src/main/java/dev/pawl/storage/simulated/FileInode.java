@@ -60,6 +60,10 @@ final class FileInode implements Inode {
     return modifiedMillis;
   }
 
+  void setModifiedMillis(long modifiedMillis) {
+    this.modifiedMillis = modifiedMillis;
+  }
+
   /** Returns the count of all changes so far, which names them to {@link #finishSync}. */
   long getChangeCount() {
     return changeCount;

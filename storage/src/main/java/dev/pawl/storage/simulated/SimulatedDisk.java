@@ -1,5 +1,7 @@
 package dev.pawl.storage.simulated;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.pawl.storage.Format1Check;
 import dev.pawl.storage.NodeStorage;
 import dev.pawl.storage.Storage;
@@ -200,6 +202,13 @@ public final class SimulatedDisk {
               .forEach(name -> paths.addAll(listFiles(directory.resolve(name))));
     }
     return paths;
+  }
+
+  /** Returns the node's files that contain the ASCII {@code text}. */
+  public List<Path> searchFiles(String text) {
+    return listFiles(DIRECTORY).stream()
+        .filter(path -> new String(readFile(path), ISO_8859_1).contains(text))
+        .toList();
   }
 
   public byte[] readFile(Path path) {

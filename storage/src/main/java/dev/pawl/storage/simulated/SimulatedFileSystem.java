@@ -54,6 +54,11 @@ final class SimulatedFileSystem implements FileSystem {
   }
 
   @Override
+  public void setModifiedMillis(Path file, long epochMillis) throws IOException {
+    tree.get(file, FileInode.class).setModifiedMillis(epochMillis);
+  }
+
+  @Override
   public List<String> listNames(Path directory) {
     return tree.find(directory) instanceof DirectoryInode inode
         ? List.copyOf(inode.currentEntries.keySet())
@@ -181,6 +186,7 @@ final class SimulatedFileSystem implements FileSystem {
     public void truncate(long sizeBytes) throws IOException {
       device.perform(Operation.METADATA, threads);
       inode.resize(Math.min(sizeBytes, inode.getSizeBytes()));
+      inode.setModifiedMillis(clock.getEpochMillis());
     }
 
     /** Like Linux, it reports a failure once to each handle that was open at the time. */

@@ -1,5 +1,6 @@
 package dev.pawl.storage.state;
 
+import dev.pawl.storage.WriteBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +18,12 @@ final class Committer {
   /** Coalesces requested commits, each of which takes three fsyncs. */
   private static final Duration REQUESTED_DELAY = Duration.ofMillis(20);
 
-  record GroupState(int generation, List<Run> runs) {}
+  /** See {@link Manifest.Group}. */
+  record GroupState(int generation, List<Run> runs, long purgeMillis) {
+    static GroupState createEmpty(int generation) {
+      return new GroupState(generation, List.of(), WriteBatch.NO_PURGE);
+    }
+  }
 
   private final RunFiles files;
   private final StoreThreads threads;
@@ -52,10 +58,10 @@ final class Committer {
   }
 
   /** Records a group's new state, whose files are synced, for the next commit. */
-  synchronized void publish(int groupId, int generation, List<Run> runs) {
-    runs.forEach(Run::retain);
+  synchronized void publish(int groupId, GroupState state) {
+    state.runs.forEach(Run::retain);
     getRuns(groupId).forEach(Run::release);
-    groups.put(groupId, new GroupState(generation, runs));
+    groups.put(groupId, state);
     recordChange();
   }
 
@@ -110,7 +116,7 @@ final class Committer {
       groups.forEach(
           (groupId, group) -> {
             List<Run.Descriptor> runs = group.runs.stream().map(Run::getDescriptor).toList();
-            entries.add(new Manifest.Group(groupId, group.generation, runs));
+            entries.add(new Manifest.Group(groupId, group.generation, runs, group.purgeMillis));
           });
       committedRuns = retainAllRuns();
       committedCallbacks = List.copyOf(callbacks);

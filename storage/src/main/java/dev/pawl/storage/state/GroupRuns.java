@@ -52,19 +52,26 @@ final class GroupRuns {
   private boolean isMerging;
   private boolean needsMergeCheck;
   private boolean isMergePaused;
+  private @Nullable Runnable onPurgeEnded;
+
+  /** See {@link Manifest.Group#purgeMillis}. */
+  private long purgeMillis;
+
+  /** The same, for the batches since the last purge began. */
+  private long laterPurgeMillis = WriteBatch.NO_PURGE;
 
   GroupRuns(
       int groupId,
-      int generation,
-      List<Run> runs,
+      Committer.GroupState state,
       RunFiles files,
       Committer committer,
       StoreThreads threads,
       DamagedGroups damagedGroups) {
     this.damagedGroups = damagedGroups;
     this.groupId = groupId;
-    this.generation = generation;
-    this.runs = runs;
+    generation = state.generation();
+    runs = state.runs();
+    purgeMillis = state.purgeMillis();
     this.files = files;
     this.committer = committer;
     this.threads = threads;
@@ -125,7 +132,7 @@ final class GroupRuns {
   }
 
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
-  void write(WriteBatch batch) throws IOException {
+  void write(WriteBatch batch, long batchPurgeMillis) throws IOException {
     if (isAbandoned() || !tryRunUpdates(batch)) {
       return;
     }
@@ -136,6 +143,8 @@ final class GroupRuns {
       written = writer.finish();
     }
     synchronized (this) {
+      purgeMillis = Math.min(purgeMillis, batchPurgeMillis);
+      laterPurgeMillis = Math.min(laterPurgeMillis, batchPurgeMillis);
       replaceRuns(0, 0, written);
     }
     requestMerge();
@@ -151,7 +160,7 @@ final class GroupRuns {
   synchronized void delete(int nextGeneration) {
     isDeleted = true;
     runs = List.of();
-    committer.publish(groupId, nextGeneration, runs);
+    committer.publish(groupId, Committer.GroupState.createEmpty(nextGeneration));
   }
 
   synchronized void requestMerge() {
@@ -160,6 +169,18 @@ final class GroupRuns {
       isMerging = true;
       threads.submit(StoreThreads.Pool.MERGE, this::mergeOnce);
     }
+  }
+
+  synchronized long getPurgeMillis() {
+    return purgeMillis;
+  }
+
+  /**
+   * Merges all runs, unless damage or a lack of space prevents it, and then runs {@code onEnded}.
+   */
+  synchronized void requestPurge(Runnable onEnded) {
+    onPurgeEnded = onEnded;
+    requestMerge();
   }
 
   /** Returns whether damage was found. The runs then no longer change, until the deletion. */
@@ -245,7 +266,7 @@ final class GroupRuns {
       changed.subList(start, end).clear();
       changed.addAll(start, replacement);
       runs = List.copyOf(changed);
-      committer.publish(groupId, generation, runs);
+      committer.publish(groupId, new Committer.GroupState(generation, runs, purgeMillis));
       if (latentDamage != null && !runs.contains(latentDamage.run)) {
         latentDamage = null;
       }
@@ -253,7 +274,38 @@ final class GroupRuns {
     replacement.forEach(Run::release);
   }
 
+  private void purgeIfRequested() throws IOException {
+    List<Run> retainedRuns;
+    Runnable onEnded;
+    synchronized (this) {
+      onEnded = onPurgeEnded;
+      if (onEnded == null) {
+        return;
+      }
+      onPurgeEnded = null;
+      laterPurgeMillis = WriteBatch.NO_PURGE;
+      retainedRuns = retainRuns();
+    }
+    Merge merge = MergePolicy.createFullMerge(retainedRuns);
+    if (!isAbandoned()
+        && latentDamage == null
+        && merge.expectedBytes() <= files.getMaxRunBytes() / 2) {
+      runMerge(merge, /* isPurge= */ true);
+    }
+    retainedRuns.forEach(Run::release);
+    onEnded.run();
+  }
+
+  private void runMerge(Merge merge, boolean isPurge) throws IOException {
+    try {
+      finishMerge(merge.getInputs(), merge.writeOutput(files, threads), isPurge);
+    } catch (DamagedDataException damage) {
+      recordLatentDamage(merge.runs().getFirst(), damage);
+    }
+  }
+
   private void mergeOnce() throws IOException {
+    purgeIfRequested();
     List<Run> retainedRuns;
     boolean isPaused;
     synchronized (this) {
@@ -274,17 +326,11 @@ final class GroupRuns {
           MergePolicy.chooseMergeForSpace(intactRuns, maxBytes, files.getMaxReclaimRunBytes() / 2);
     }
     if (merge.isPresent()) {
-      try {
-        finishMerge(
-            merge.get().getInputs(),
-            merge.get().withRuns(retainedRuns).writeOutput(files, threads));
-      } catch (DamagedDataException damage) {
-        recordLatentDamage(retainedRuns.getFirst(), damage);
-      }
+      runMerge(merge.get().withRuns(retainedRuns), /* isPurge= */ false);
     }
     retainedRuns.forEach(Run::release);
     synchronized (this) {
-      isMerging = !isDamaged && (lacksSpace || needsMergeCheck);
+      isMerging = onPurgeEnded != null || (!isDamaged && (lacksSpace || needsMergeCheck));
       if (isMerging) {
         Duration delay = needsMergeCheck ? Duration.ZERO : RETRY_DELAY;
         threads.schedule(StoreThreads.Pool.MERGE, delay, this::mergeOnce);
@@ -292,16 +338,20 @@ final class GroupRuns {
     }
   }
 
-  private synchronized void finishMerge(List<Run> inputs, List<Run> output) {
+  private synchronized void finishMerge(List<Run> inputs, List<Run> output, boolean isPurge) {
     int start = Collections.indexOfSubList(runs, inputs);
     if (start < 0) {
       // An install or a deletion has replaced the inputs.
       output.forEach(Run::release);
       return;
     }
+    if (isPurge) {
+      purgeMillis = laterPurgeMillis;
+    }
     // A merge that changes nothing was chosen for a false positive, and would be chosen again.
     needsMergeCheck |=
-        output.size() < inputs.size()
+        isPurge
+            || output.size() < inputs.size()
             || output.getFirst().getSizeBytes() < inputs.getFirst().getSizeBytes();
     if (!isMergePaused && output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES) {
       isMergePaused = true;

@@ -21,6 +21,7 @@ final class GroupStore implements SnapshotStore {
   private final SerialExecutor executor;
   private final RunFiles files;
   private final Committer committer;
+  private final StorePurger purger;
 
   /** Drops the callbacks of a damaged group, whose changes have no effect. */
   private final Executor loop;
@@ -30,7 +31,9 @@ final class GroupStore implements SnapshotStore {
       SerialExecutor executor,
       RunFiles files,
       Committer committer,
+      StorePurger purger,
       Executor loop) {
+    this.purger = purger;
     this.group = group;
     this.executor = executor;
     this.files = files;
@@ -60,7 +63,7 @@ final class GroupStore implements SnapshotStore {
         Pool.WRITE,
         () -> group.canWrite(batch.getSizeBytes()),
         () -> {
-          group.write(batch);
+          group.write(batch, purger.registerPurge(batch));
           loop.execute(onVisible);
           committer.addCallback(() -> loop.execute(onDurable));
         });

@@ -4,6 +4,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.WriteBatch;
 import dev.pawl.storage.disk.Checksums;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;
@@ -13,7 +14,9 @@ import dev.pawl.storage.disk.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The file that lists every group's runs. It is replaced whole, by a rename.
  *
  * <pre>
- * manifest  format version 4 | owner | sequence | group count | groups | CRC32C 4
+ * manifest  format version 4 | owner | sequence | group count | groups | purges | CRC32C 4
  * group     id | generation | run count | runs, newest first
  * run       file number | data bytes | index bytes | index checksum 4 | data offset
+ * purge     group id | time of the erasure
  * </pre>
  *
  * Format 1 has no owner and no data offsets.
@@ -38,8 +42,14 @@ record Manifest(@Nullable FileOwner owner, long sequence, List<Group> groups) {
    * One group's rows.
    *
    * @param generation how many times the group was deleted; the WAL records the same number
+   * @param purgeMillis of the earliest erasure whose rows the runs may hold, or {@link
+   *     WriteBatch#NO_PURGE}
    */
-  record Group(int groupId, int generation, List<Run.Descriptor> runs) {}
+  record Group(int groupId, int generation, List<Run.Descriptor> runs, long purgeMillis) {
+    Group(int groupId, int generation, List<Run.Descriptor> runs) {
+      this(groupId, generation, runs, WriteBatch.NO_PURGE);
+    }
+  }
 
   static Path getPath(Path directory) {
     return directory.resolve("MANIFEST");
@@ -68,6 +78,17 @@ record Manifest(@Nullable FileOwner owner, long sequence, List<Group> groups) {
         groups.add(
             new Group((int) reader.readVarint(), reader.readCount(), decodeRuns(reader, version)));
       }
+      Map<Integer, Long> purgeTimes = new HashMap<>();
+      while (reader.hasRemaining()) {
+        purgeTimes.put((int) reader.readVarint(), reader.readVarint());
+      }
+      groups.replaceAll(
+          it ->
+              new Group(
+                  it.groupId,
+                  it.generation,
+                  it.runs,
+                  purgeTimes.getOrDefault(it.groupId, it.purgeMillis)));
       return new Manifest(owner, sequence, groups);
     } catch (MalformedDataException error) {
       throw new DamagedDataException(path + " is invalid", error);
@@ -85,6 +106,11 @@ record Manifest(@Nullable FileOwner owner, long sequence, List<Group> groups) {
         writer.writeVarint(run.fileNumber()).writeVarint(run.dataBytes());
         writer.writeVarint(run.indexBytes()).writeInt(run.indexChecksum());
         writer.writeVarint(run.dataOffset());
+      }
+    }
+    for (Group group : groups) {
+      if (group.purgeMillis != WriteBatch.NO_PURGE) {
+        writer.writeVarint(group.groupId).writeVarint(group.purgeMillis);
       }
     }
     return writer.writeInt(Checksums.compute(writer.getArray(), 0, writer.getSize())).toByteArray();

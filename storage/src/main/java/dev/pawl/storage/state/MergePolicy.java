@@ -61,6 +61,11 @@ final class MergePolicy {
         .or(() -> policy.chooseWindow(1, Long.MAX_VALUE, policy::getNetCost));
   }
 
+  /** Returns the merge that leaves no deleted or overwritten row, and no tombstone. */
+  static Merge createFullMerge(List<Run> runs) {
+    return new Merge(runs, 0, runs.size(), sum(new MergePolicy(runs).liveBytes, 0, runs.size()));
+  }
+
   /**
    * Returns a merge for a nearly full volume. Its output is at most {@code maxReclaimBytes} if it
    * frees space, and otherwise at most {@code maxBytes}.

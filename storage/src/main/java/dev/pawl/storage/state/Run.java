@@ -22,7 +22,12 @@ final class Run {
    * @param dataOffset where the blocks start; 0 in format 1, which has no label
    */
   record Descriptor(
-      long fileNumber, long dataBytes, int indexBytes, int indexChecksum, int dataOffset) {}
+      long fileNumber, long dataBytes, int indexBytes, int indexChecksum, int dataOffset) {
+    /** Returns how much of its file the run has written. */
+    long getFileBytes() {
+      return RunWriter.alignUp(dataOffset + dataBytes + indexBytes);
+    }
+  }
 
   private final RunFiles files;
   private final RunFiles.RunFile file;
@@ -41,8 +46,7 @@ final class Run {
   static Run open(RunFiles files, Descriptor descriptor) throws IOException {
     RunFiles.RunFile file = files.getRecoveredFile(descriptor.fileNumber);
     Path path = file.getPath();
-    if (file.getSizeBytes()
-        < RunWriter.alignUp(descriptor.dataOffset + descriptor.dataBytes + descriptor.indexBytes)) {
+    if (file.getSizeBytes() < descriptor.getFileBytes()) {
       throw new DamagedDataException(path + " is truncated to " + file.getSizeBytes() + " bytes");
     }
     byte[] bytes = new byte[descriptor.indexBytes];

@@ -11,6 +11,7 @@ import dev.pawl.storage.disk.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,6 +52,7 @@ final class RunFiles {
   /** A run of at most this size, such as a deletion's, may use the last of the volume. */
   private static final long SMALL_RUN_BYTES = 256 << 10;
 
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
   private static final double MAX_SPARE_FRACTION = 0.2;
   private static final Duration MAX_SPARE_AGE = Duration.ofSeconds(30);
   private static final Duration TRIM_INTERVAL = Duration.ofMillis(100);
@@ -62,6 +64,10 @@ final class RunFiles {
     private final Path path;
     private long sizeBytes;
     private long recycledNanos;
+
+    /** When the content of earlier runs must be gone, since it may have been erased. */
+    private long staleDeadlineNanos = NO_DEADLINE;
+
     private volatile boolean isMovedOut;
 
     private RunFile(long number, Path path) {
@@ -86,6 +92,7 @@ final class RunFiles {
   private final Volume volume;
   private final FileSystem files;
   private final Clock clock;
+  private final long maxStaleNanos;
   private final StoreThreads threads;
   private final Map<Long, RunFile> recoveredFiles = new HashMap<>();
   private final Set<Long> claimedNumbers = new HashSet<>();
@@ -105,7 +112,12 @@ final class RunFiles {
   private final Deque<RunFile> spares = new ArrayDeque<>();
   private boolean isTrimScheduled;
 
-  RunFiles(Path directory, FileOwner owner, StorageContext context, StoreThreads threads)
+  RunFiles(
+      Path directory,
+      FileOwner owner,
+      Duration maxStaleAge,
+      StorageContext context,
+      StoreThreads threads)
       throws IOException {
     this.directory = directory;
     this.owner = owner;
@@ -113,10 +125,12 @@ final class RunFiles {
     volume = context.volume();
     files = context.files();
     clock = context.clock();
+    maxStaleNanos = maxStaleAge.toNanos();
     for (Path path : listPaths(files, directory)) {
       long number = Long.parseLong(String.valueOf(path.getFileName()).replace(SUFFIX, ""));
       RunFile file = new RunFile(number, path);
       setSize(file, Objects.requireNonNull(files.findAttributes(path)).sizeBytes());
+      file.staleDeadlineNanos = clock.getMonotonicNanos();
       recoveredFiles.put(number, file);
       lastFileNumber.accumulateAndGet(number, Math::max);
     }
@@ -180,10 +194,23 @@ final class RunFiles {
 
   /** Moves the file of a retained run into {@code target}, if it exists. It is never recycled. */
   void moveOut(RunFile file, Path target) throws IOException {
-    file.isMovedOut = true;
-    setSize(file, 0);
+    synchronized (this) {
+      setSize(file, 0);
+      file.isMovedOut = true;
+    }
     if (files.exists(file.path)) {
       files.rename(file.path, target.resolve(directory.relativize(file.path)));
+    }
+  }
+
+  /** Truncates the file of a retained run to {@code usedBytes}, if old content has to go. */
+  void truncateStaleTail(RunFile file, long usedBytes) throws IOException {
+    if (hasStaleTail(file, usedBytes)) {
+      try (FileHandle handle = files.open(file.path, FileSystem.Access.WRITE)) {
+        truncateTail(file, handle, usedBytes);
+      } catch (NoSuchFileException missing) {
+        // The file is in the quarantine, or the scrubber reports it.
+      }
     }
   }
 
@@ -239,6 +266,7 @@ final class RunFiles {
       return;
     }
     file.recycledNanos = clock.getMonotonicNanos();
+    file.staleDeadlineNanos = Math.min(file.staleDeadlineNanos, file.recycledNanos + maxStaleNanos);
     spares.addLast(file);
     if (!isTrimScheduled) {
       isTrimScheduled = true;
@@ -293,7 +321,7 @@ final class RunFiles {
             && (needsSpace
                 || spareBytes > totalBytes.get() * MAX_SPARE_FRACTION
                 || clock.getMonotonicNanos() - spares.getFirst().recycledNanos
-                    > MAX_SPARE_AGE.toNanos());
+                    > Math.min(maxStaleNanos, MAX_SPARE_AGE.toNanos()));
     return hasExcess ? spares.removeFirst() : null;
   }
 
@@ -331,9 +359,23 @@ final class RunFiles {
     }
   }
 
-  private void setSize(RunFile file, long sizeBytes) {
-    totalBytes.addAndGet(sizeBytes - file.sizeBytes);
-    file.sizeBytes = sizeBytes;
+  private synchronized void setSize(RunFile file, long sizeBytes) {
+    if (!file.isMovedOut) {
+      totalBytes.addAndGet(sizeBytes - file.sizeBytes);
+      file.sizeBytes = sizeBytes;
+    }
+  }
+
+  private boolean hasStaleTail(RunFile file, long usedBytes) {
+    return file.sizeBytes > usedBytes && clock.getMonotonicNanos() >= file.staleDeadlineNanos;
+  }
+
+  private void truncateTail(RunFile file, FileHandle handle, long usedBytes) throws IOException {
+    if (file.sizeBytes > usedBytes) {
+      handle.truncate(usedBytes);
+      setSize(file, usedBytes);
+    }
+    file.staleDeadlineNanos = NO_DEADLINE;
   }
 
   private interface Allocation {
@@ -371,9 +413,10 @@ final class RunFiles {
 
     /** Makes the content durable, and passes the file to the caller. */
     RunFile finish() throws IOException {
-      if (file.sizeBytes > offset * MAX_SIZE_RATIO) {
-        handle.truncate(offset);
-        setSize(file, offset);
+      if (file.sizeBytes == offset
+          || file.sizeBytes > offset * MAX_SIZE_RATIO
+          || hasStaleTail(file, offset)) {
+        truncateTail(file, handle, offset);
       }
       handle.sync();
       isOpen = false;

@@ -1,6 +1,7 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.storage.SnapshotStore;
+import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileOwner;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The key spaces of all of a node's groups, in one directory. Thread-safe. */
@@ -36,6 +38,7 @@ public final class StateStore implements AutoCloseable {
   private final DamagedGroups damagedGroups;
   private final Scrubber scrubber;
   private final StoreVerifier verifier;
+  private final StorePurger purger;
 
   /**
    * Recovers the store in {@code path}. A group with a damaged run is empty, in its next
@@ -44,6 +47,7 @@ public final class StateStore implements AutoCloseable {
    * @param walOwner the owner that the WAL names
    * @param minSequence a value that {@link #getDurableSequence} returned in an earlier run
    * @param minGenerations the groups' generations in the WAL; rows of older ones are deleted
+   * @param onErasure takes the time of each purge that a batch requests, on a store thread
    */
   public StateStore(
       Path path,
@@ -51,6 +55,8 @@ public final class StateStore implements AutoCloseable {
       long minSequence,
       Map<Integer, Integer> minGenerations,
       Quarantine quarantine,
+      LongConsumer onErasure,
+      StorageConfig config,
       StorageContext context)
       throws IOException {
     Manifest manifest = Manifest.read(context.files(), path);
@@ -63,13 +69,18 @@ public final class StateStore implements AutoCloseable {
     threads = new StoreThreads(context);
     files =
         new RunFiles(
-            path, Objects.requireNonNullElse(manifest.owner(), walOwner), context, threads);
+            path,
+            Objects.requireNonNullElse(manifest.owner(), walOwner),
+            config.getMaxStaleAge(),
+            context,
+            threads);
     StoreRecovery recovery = StoreRecovery.recover(manifest, minGenerations, files);
     recoveredDamages = recovery.damages();
     committer = new Committer(manifest.sequence(), recovery.groups(), files, threads);
     damagedGroups = new DamagedGroups(files, quarantine, context);
     scrubber = new Scrubber("store-scrubber", context);
     verifier = new StoreVerifier(path, this::listGroups, committer, context.damageCounter());
+    purger = new StorePurger(this::listGroups, onErasure, files, threads, config, context.clock());
     recovery.groups().forEach(this::addRecoveredGroup);
   }
 
@@ -135,6 +146,7 @@ public final class StateStore implements AutoCloseable {
     files.finishRecovery();
     recoveredGroupIds.forEach(groupId -> getOrCreateGroup(groupId).runs.requestMerge());
     scrubber.start(verifier);
+    purger.start();
   }
 
   /** Names {@code owner} in all later files, and soon in the manifest. */
@@ -167,7 +179,7 @@ public final class StateStore implements AutoCloseable {
                     onDamaged.run();
                   }
                 }));
-    return new GroupStore(group.runs, group.executor, files, committer, loop);
+    return new GroupStore(group.runs, group.executor, files, committer, purger, loop);
   }
 
   /** Treats a group as damaged because its log is. */
@@ -190,7 +202,10 @@ public final class StateStore implements AutoCloseable {
           old.runs.delete(newGeneration);
           committer.requestCommit();
         });
-    groups.put(groupId, new Group(createRuns(groupId, newGeneration, List.of()), old.executor));
+    groups.put(
+        groupId,
+        new Group(
+            createRuns(groupId, Committer.GroupState.createEmpty(newGeneration)), old.executor));
   }
 
   /** Returns a sequence number that the store will have reached after any crash. */
@@ -227,7 +242,7 @@ public final class StateStore implements AutoCloseable {
   }
 
   private void addRecoveredGroup(int groupId, Committer.GroupState state) {
-    GroupRuns runs = createRuns(groupId, state.generation(), state.runs());
+    GroupRuns runs = createRuns(groupId, state);
     groups.put(groupId, new Group(runs, new SerialExecutor(threads)));
     if (!state.runs().isEmpty()) {
       recoveredGroupIds.add(groupId);
@@ -240,10 +255,13 @@ public final class StateStore implements AutoCloseable {
 
   private Group getOrCreateGroup(int groupId) {
     return groups.computeIfAbsent(
-        groupId, id -> new Group(createRuns(id, 0, List.of()), new SerialExecutor(threads)));
+        groupId,
+        id ->
+            new Group(
+                createRuns(id, Committer.GroupState.createEmpty(0)), new SerialExecutor(threads)));
   }
 
-  private GroupRuns createRuns(int groupId, int generation, List<Run> runs) {
-    return new GroupRuns(groupId, generation, runs, files, committer, threads, damagedGroups);
+  private GroupRuns createRuns(int groupId, Committer.GroupState state) {
+    return new GroupRuns(groupId, state, files, committer, threads, damagedGroups);
   }
 }

@@ -23,8 +23,7 @@ record StoreRecovery(Map<Integer, Committer.GroupState> groups, List<Damage> dam
     Map<Integer, Committer.GroupState> groups = new HashMap<>();
     List<Damage> damages = new ArrayList<>();
     minGenerations.forEach(
-        (groupId, generation) ->
-            groups.put(groupId, new Committer.GroupState(generation, List.of())));
+        (groupId, generation) -> groups.put(groupId, Committer.GroupState.createEmpty(generation)));
     for (Manifest.Group group : manifest.groups()) {
       if (group.generation() < minGenerations.getOrDefault(group.groupId(), 0)) {
         continue;
@@ -35,10 +34,12 @@ record StoreRecovery(Map<Integer, Committer.GroupState> groups, List<Damage> dam
         for (Run.Descriptor descriptor : group.runs()) {
           runs.add(Run.open(files, descriptor));
         }
-        groups.put(group.groupId(), new Committer.GroupState(group.generation(), runs));
+        groups.put(
+            group.groupId(),
+            new Committer.GroupState(group.generation(), runs, group.purgeMillis()));
       } catch (DamagedDataException damage) {
         damages.add(new Damage(group, claimedFiles, damage));
-        groups.put(group.groupId(), new Committer.GroupState(group.generation() + 1, List.of()));
+        groups.put(group.groupId(), Committer.GroupState.createEmpty(group.generation() + 1));
       }
     }
     return new StoreRecovery(groups, damages);

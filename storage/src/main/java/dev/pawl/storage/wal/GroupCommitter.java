@@ -1,6 +1,7 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
@@ -10,12 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** The writer thread. All batches that arrive between two commits share the second. */
 final class GroupCommitter {
   private static final Duration TAIL_MARK_DELAY = Duration.ofMillis(100);
   private static final Duration WINDOW_INTERVAL = Duration.ofMillis(250);
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** What a loop needs from the writer thread after a batch of records. */
   interface Completion {
@@ -40,6 +43,13 @@ final class GroupCommitter {
   private final SegmentReclaimer reclaimer;
   private final CommitPacer pacer;
   private final Threads threads;
+  private final Duration maxSegmentSpan;
+  private final AtomicLong backdateMillis = new AtomicLong(NEVER);
+  private final long recoveredWriteMillis;
+
+  /** Only a sealed segment expires, so none with a record stays active beyond this time. */
+  private long sealDeadlineNanos = NEVER;
+
   private long segmentStartNanos;
   private long windowAdvanceNanos;
   private volatile boolean stopped;
@@ -50,7 +60,10 @@ final class GroupCommitter {
       SegmentWriter writer,
       SparePool spares,
       SegmentReclaimer reclaimer,
+      StorageConfig config,
       StorageContext context) {
+    maxSegmentSpan = config.getMaxSegmentSpan();
+    recoveredWriteMillis = recovery.tailWriteMillis();
     this.submissions = context.threads().createSignal();
     this.clock = context.clock();
     this.index = recovery.tail().index();
@@ -71,6 +84,18 @@ final class GroupCommitter {
     submissions.raise();
   }
 
+  /**
+   * Lets the records so far expire with those of {@code erasedMillis}. A replica that has caught up
+   * may have written an erased key's entries long after that time. Any thread may call it.
+   */
+  void onErasure(long erasedMillis) {
+    long maxWriteMillis = erasedMillis + maxSegmentSpan.toMillis();
+    if (maxWriteMillis < clock.getEpochMillis()) {
+      backdateMillis.accumulateAndGet(maxWriteMillis, Math::min);
+      submissions.raise();
+    }
+  }
+
   /** Ends the thread once the batches submitted so far are durable. */
   void stop() {
     stopped = true;
@@ -84,10 +109,7 @@ final class GroupCommitter {
       if (tasks.hasFailed()) {
         return;
       }
-      if (writer.isSegmentOutdated()
-          || segments.getLastDamagedNumber() >= writer.getSegmentNumber()) {
-        rollSegment(durableStoreSequence.getAsLong());
-      }
+      rollSegmentIfDue(durableStoreSequence);
       addQueuedBatches(durableStoreSequence);
       if (clock.getMonotonicNanos() - windowAdvanceNanos >= WINDOW_INTERVAL.toNanos()
           && writer.isWritable()
@@ -106,6 +128,19 @@ final class GroupCommitter {
       writer.markTail();
     }
     writer.awaitDurable();
+  }
+
+  private void rollSegmentIfDue(LongSupplier durableStoreSequence) throws IOException {
+    boolean isDue =
+        writer.isSegmentOutdated()
+            || clock.getMonotonicNanos() >= sealDeadlineNanos
+            || backdateMillis.get() != NEVER;
+    if ((isDue && writer.hasNextSegment())
+        || segments.getLastDamagedNumber() >= writer.getSegmentNumber()) {
+      long maxWriteMillis = backdateMillis.getAndSet(NEVER);
+      rollSegment(durableStoreSequence.getAsLong());
+      segments.backdateSealed(maxWriteMillis);
+    }
   }
 
   /** Sleeps through the pacer's delay, so that no submission wakes the thread meanwhile. */
@@ -141,9 +176,10 @@ final class GroupCommitter {
       commitFrame();
     }
     if (writer.isSegmentFull()) {
-      spares.recordWriteRate(
-          writer.getSegmentBytes(), clock.getMonotonicNanos() - segmentStartNanos);
       rollSegment(durableStoreSequence.getAsLong());
+    }
+    if (sealDeadlineNanos == NEVER) {
+      sealDeadlineNanos = clock.getMonotonicNanos() + maxSegmentSpan.toNanos();
     }
     writer.addRecord(record, index.getGroup(record.groupId()));
   }
@@ -157,10 +193,15 @@ final class GroupCommitter {
 
   private void rollSegment(long storeSequence) throws IOException {
     int sizeBytes = writer.getSegmentBytes();
+    boolean isRecovered = !writer.isWritable();
+    if (!isRecovered) {
+      spares.recordWriteRate(sizeBytes, clock.getMonotonicNanos() - segmentStartNanos);
+    }
+    sealDeadlineNanos = NEVER;
     segmentStartNanos = clock.getMonotonicNanos();
     advanceWindow(storeSequence);
     writer.startNextSegment(index);
-    segments.sealActive(sizeBytes, clock.getEpochMillis());
+    segments.sealActive(sizeBytes, isRecovered ? recoveredWriteMillis : clock.getEpochMillis());
     window.onSegmentStarted();
     onCheckpointAdded();
   }
@@ -169,7 +210,8 @@ final class GroupCommitter {
     windowAdvanceNanos = clock.getMonotonicNanos();
     index.setStoreSequence(storeSequence);
     long firstIntact = Math.min(segments.getLastDamagedNumber() + 1, writer.getSegmentNumber());
-    return window.advance(Math.max(reclaimer.getForcedLogStart(), firstIntact));
+    return window.advance(
+        Math.max(reclaimer.getForcedLogStart(), firstIntact), reclaimer.getOverdueLogStart());
   }
 
   /** The segments before the checkpoint's log start become history once it is durable. */

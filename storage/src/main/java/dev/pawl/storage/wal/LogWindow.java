@@ -41,8 +41,9 @@ final class LogWindow {
    * Moves the log's start as far as released entries allow, and returns whether it moved.
    *
    * @param forcedStart a segment to move to even if the window is not full
+   * @param overdueStart a group with unreleased entries before this segment counts as stalled
    */
-  boolean advance(long forcedStart) {
+  boolean advance(long forcedStart, long overdueStart) {
     long oldStart = index.getLogStartSegment();
     long minStart = Math.max(oldStart, forcedStart);
     long targetStart = Math.max(minStart, segments.findFirstWithinBytes(logBytes));
@@ -65,8 +66,9 @@ final class LogWindow {
       group.raiseBase(
           getStartOrdinal(group.hasExtendedRetention() ? extendedStart : targetStart, slot));
       LogState state = group.getState();
-      if (state.getLastIndexUpTo(getStartOrdinal(pinnedEnd, slot)) > state.getReleasedIndex()
-          && state.getLastOrdinal() == getStartOrdinal(idleStart, slot)) {
+      boolean isIdle = state.getLastOrdinal() == getStartOrdinal(idleStart, slot);
+      long stalledEnd = Math.max(overdueStart, isIdle ? pinnedEnd : oldStart);
+      if (state.getLastIndexUpTo(getStartOrdinal(stalledEnd, slot)) > state.getReleasedIndex()) {
         group.requestRelocation();
       }
       while (newStart > oldStart

@@ -163,6 +163,14 @@ final class SegmentFormat {
     return (int) position;
   }
 
+  /**
+   * Returns the offset at which a segment is full. The rest is for the last record and the tail
+   * mark, which a full disk could not add.
+   */
+  static int getLimitOffset(int capacityBytes) {
+    return capacityBytes - Math.max(BLOCK_BYTES, capacityBytes / 64);
+  }
+
   static int roundUpToBlock(int sizeBytes) {
     return (sizeBytes + BLOCK_BYTES - 1) & -BLOCK_BYTES;
   }

@@ -30,6 +30,8 @@ final class SegmentPreparer implements AutoCloseable {
   private final ByteBuffer block;
   private volatile FileOwner owner;
   private volatile SegmentFormat.@Nullable Header preparedHeader;
+  private volatile long preparedStaleDeadlineNanos = Long.MAX_VALUE;
+  private long takenStaleDeadlineNanos = Long.MAX_VALUE;
   private volatile boolean isOutOfSpace;
   private volatile boolean isStopping;
 
@@ -62,6 +64,11 @@ final class SegmentPreparer implements AutoCloseable {
     return preparedHeader != null;
   }
 
+  /** Returns the earlier {@link SparePool.Spare#staleDeadlineNanos} of the last two segments. */
+  long getStaleDeadlineNanos() {
+    return Math.min(takenStaleDeadlineNanos, preparedStaleDeadlineNanos);
+  }
+
   /** Returns the next segment, and requests its successor. On a full disk it waits for space. */
   SegmentFormat.Header takeSegment() throws IOException {
     while (true) {
@@ -71,11 +78,13 @@ final class SegmentPreparer implements AutoCloseable {
         throw createNoSpaceException();
       }
       preparedHeader = null;
+      takenStaleDeadlineNanos = preparedStaleDeadlineNanos;
       if (header.owner().equals(owner)) {
         requestSegment(header.segmentNumber() + 1);
         return header;
       }
-      spares.recycleOrDelete(directory.getSegmentPath(header.segmentNumber()));
+      spares.recycleOrDelete(
+          directory.getSegmentPath(header.segmentNumber()), takenStaleDeadlineNanos);
       requestSegment(header.segmentNumber());
     }
   }
@@ -94,6 +103,7 @@ final class SegmentPreparer implements AutoCloseable {
     }
     directory.files().rename(spare.path(), directory.getSegmentPath(number));
     directory.sync();
+    preparedStaleDeadlineNanos = spare.staleDeadlineNanos();
     return header;
   }
 

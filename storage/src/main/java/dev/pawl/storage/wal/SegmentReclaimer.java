@@ -17,17 +17,22 @@ final class SegmentReclaimer {
   private final WalDirectory directory;
   private final Segments segments;
   private final SparePool spares;
+  private final SegmentTrimmer trimmer;
   private final Volume volume;
   private final StorageConfig config;
   private final Clock clock;
   private final Threads.Signal wakeUps;
   private volatile long forcedLogStart;
+  private volatile long overdueLogStart;
+  private long sampledFirstByAge;
+  private long sampleNanos;
   private volatile boolean stopped;
 
   SegmentReclaimer(
       WalDirectory directory,
       Segments segments,
       SparePool spares,
+      SegmentTrimmer trimmer,
       StorageContext context,
       StorageConfig config) {
     this.directory = directory;
@@ -37,11 +42,21 @@ final class SegmentReclaimer {
     this.clock = context.clock();
     this.wakeUps = context.threads().createSignal();
     this.config = config;
+    this.trimmer = trimmer;
+    sampleNanos = clock.getMonotonicNanos();
   }
 
   /** Returns the segment where the log should start because of age or a lack of space. */
   long getForcedLogStart() {
     return forcedLogStart;
+  }
+
+  /**
+   * Returns the segment that follows those which expired so long ago that all groups should have
+   * flushed.
+   */
+  long getOverdueLogStart() {
+    return overdueLogStart;
   }
 
   void wakeUp() {
@@ -56,6 +71,8 @@ final class SegmentReclaimer {
   void runUntilStopped(BackgroundTasks tasks) throws IOException, InterruptedException {
     while (!stopped && !tasks.hasFailed()) {
       removeExpiredSegments();
+      trimmer.trimSealedSegments();
+      spares.deleteStaleSpares(clock.getMonotonicNanos());
       wakeUps.await(INTERVAL);
     }
   }
@@ -66,11 +83,19 @@ final class SegmentReclaimer {
     long firstByAge =
         segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
     forcedLogStart = Math.max(firstByAge, findFirstAfterFreeing(volume.getLogDeficitBytes()));
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - sampleNanos >= config.getPurgeInterval().toNanos()) {
+      overdueLogStart = sampledFirstByAge;
+      sampledFirstByAge = firstByAge;
+      sampleNanos = nowNanos;
+    }
     long excessBytes = Math.max(sizeBytes - config.historyBytes(), volume.getHistoryDeficitBytes());
     long keptNumber = Math.max(firstByAge, findFirstAfterFreeing(excessBytes));
     OptionalLong number = segments.removeOldestBefore(keptNumber);
     while (number.isPresent()) {
-      spares.recycleOrDelete(directory.getSegmentPath(number.getAsLong()));
+      spares.recycleOrDelete(
+          directory.getSegmentPath(number.getAsLong()),
+          nowNanos + config.getMaxStaleAge().toNanos());
       number = segments.removeOldestBefore(keptNumber);
     }
   }

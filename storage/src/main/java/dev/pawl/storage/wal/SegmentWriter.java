@@ -83,10 +83,9 @@ final class SegmentWriter implements AutoCloseable {
     fileBytes = capacityBytes;
     frameOffset = SegmentFormat.FIRST_FRAME_OFFSET;
     addCheckpoint(index);
-    // Leaves room for the last record and the tail mark, which a full disk could not add.
     limitOffset =
         Math.max(
-            capacityBytes - Math.max(BLOCK_BYTES, capacityBytes / 64),
+            SegmentFormat.getLimitOffset(capacityBytes),
             (frameOffset + frame.getSizeBytes()) * MIN_SEGMENT_TO_CHECKPOINT_RATIO);
   }
 
@@ -98,9 +97,19 @@ final class SegmentWriter implements AutoCloseable {
     return hasStartedSegment;
   }
 
-  /** Returns whether a prepared segment can replace the recovered one, or one of an old owner. */
+  /** Returns whether {@link #startNextSegment} would not wait for a file. */
+  boolean hasNextSegment() {
+    return preparer.hasSegment();
+  }
+
+  /**
+   * Returns whether the active segment is the recovered one or one of an old owner, or whether it
+   * delays the removal of a recycled file's old content.
+   */
   boolean isSegmentOutdated() {
-    return preparer.hasSegment() && !(isWritable() && header.owner().equals(preparer.getOwner()));
+    return !isWritable()
+        || !header.owner().equals(preparer.getOwner())
+        || context.clock().getMonotonicNanos() >= preparer.getStaleDeadlineNanos();
   }
 
   long getSegmentNumber() {
@@ -116,8 +125,11 @@ final class SegmentWriter implements AutoCloseable {
     return header.capacityBytes();
   }
 
+  /** Returns the size that the active segment's file keeps if it is sealed now. */
   int getSegmentBytes() {
-    return Math.max(frameOffset, getCapacityBytes());
+    return frameOffset < SegmentFormat.getLimitOffset(getCapacityBytes())
+        ? frameOffset
+        : Math.max(frameOffset, getCapacityBytes());
   }
 
   /** Returns the total size of the records that {@link #addRecord} has added. */

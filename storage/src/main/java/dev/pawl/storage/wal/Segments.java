@@ -24,6 +24,9 @@ final class Segments {
   private long sealedBytes;
   private long logStartNumber;
 
+  /** The first segment whose file may be larger or newer than its record here. */
+  private long firstUntrimmedNumber;
+
   Segments(long firstNumber, long logStartNumber, DamageCounter damageCounter) {
     this.damageCounter = damageCounter;
     this.firstNumber = firstNumber;
@@ -64,6 +67,31 @@ final class Segments {
   synchronized void sealActive(long sizeBytes, long lastWriteMillis) {
     sealedBytes += sizeBytes;
     sealedSegments.add(new Sealed(sizeBytes, sealedBytes, lastWriteMillis));
+  }
+
+  /** Lets all sealed segments expire as if none was written after {@code maxMillis}. */
+  synchronized void backdateSealed(long maxMillis) {
+    for (int index = 0; index < sealedSegments.size(); index++) {
+      Sealed segment = sealedSegments.get(index);
+      if (segment.lastWriteMillis > maxMillis) {
+        sealedSegments.set(index, new Sealed(segment.sizeBytes, segment.endBytes, maxMillis));
+        firstUntrimmedNumber = Math.min(firstUntrimmedNumber, firstNumber + index);
+      }
+    }
+  }
+
+  /** Returns the next sealed segment before {@code endNumber} for the {@link SegmentTrimmer}. */
+  synchronized OptionalLong takeUntrimmedBefore(long endNumber) {
+    long number = Math.max(firstUntrimmedNumber, firstNumber);
+    if (number >= Math.min(endNumber, firstNumber + sealedSegments.size())) {
+      return OptionalLong.empty();
+    }
+    firstUntrimmedNumber = number + 1;
+    return OptionalLong.of(number);
+  }
+
+  synchronized long getLastWriteMillis(long sealedNumber) {
+    return sealedSegments.get((int) (sealedNumber - firstNumber)).lastWriteMillis;
   }
 
   /** Records that a durable checkpoint needs no segment before {@code number}. */

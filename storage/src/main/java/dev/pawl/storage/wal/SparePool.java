@@ -6,6 +6,7 @@ import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,8 +27,17 @@ final class SparePool {
   private static final int MAX_SPARE_COUNT = 2;
   private static final long BUSY_BYTES_PER_SECOND = 16 << 20;
 
-  /** A file of at least {@code capacityBytes}. */
-  record Spare(Path path, int capacityBytes) {}
+  /**
+   * A file of at least {@code capacityBytes}.
+   *
+   * @param staleDeadlineNanos when its old content must be gone, since it may have been erased
+   */
+  record Spare(Path path, int capacityBytes, long staleDeadlineNanos) {
+    /** Describes a new file. */
+    Spare(Path path, int capacityBytes) {
+      this(path, capacityBytes, Long.MAX_VALUE);
+    }
+  }
 
   private final WalDirectory directory;
   private final FileSystem files;
@@ -57,6 +67,7 @@ final class SparePool {
   @Nullable Spare tryTakeSpare() throws IOException {
     Spare spare = spares.poll();
     if (spare != null) {
+      clearTail(spare);
       return spare;
     }
     boolean isBusy = busy;
@@ -73,31 +84,71 @@ final class SparePool {
   }
 
   /** Keeps an expired segment as a spare if the pool needs it, and deletes it otherwise. */
-  void recycleOrDelete(Path segment) throws IOException {
+  void recycleOrDelete(Path segment, long staleDeadlineNanos) throws IOException {
     FileSystem.Attributes attributes = files.findAttributes(segment);
     long sizeBytes = attributes == null ? 0 : attributes.sizeBytes();
     if (spares.size() >= MAX_SPARE_COUNT || sizeBytes < (busy ? largeBytes : smallBytes)) {
       files.delete(segment);
       return;
     }
-    Spare spare = new Spare(createPath(), sizeBytes >= largeBytes ? largeBytes : smallBytes);
+    Spare spare =
+        new Spare(
+            createPath(), sizeBytes >= largeBytes ? largeBytes : smallBytes, staleDeadlineNanos);
     files.rename(segment, spare.path);
     directory.sync();
     spares.add(spare);
   }
 
+  void deleteStaleSpares(long nowNanos) throws IOException {
+    for (Spare spare : List.copyOf(spares)) {
+      if (nowNanos >= spare.staleDeadlineNanos && spares.remove(spare)) {
+        files.delete(spare.path);
+      }
+    }
+  }
+
+  /** Removes the old content that even a full segment may not overwrite. Most of it is zeros. */
+  private void clearTail(Spare spare) throws IOException {
+    try (FileHandle file = directory.openFile(spare.path)) {
+      if (file.getSizeBytes() > spare.capacityBytes) {
+        file.truncate(spare.capacityBytes);
+      }
+      int offset = SegmentFormat.getLimitOffset(spare.capacityBytes);
+      int usedBytes = measureUsedBytes(file, offset, spare.capacityBytes - offset);
+      writeZeros(file, offset, offset + SegmentFormat.roundUpToBlock(usedBytes));
+    }
+  }
+
+  /** Returns the length of a range without its trailing zeros. */
+  private static int measureUsedBytes(FileHandle file, int offset, int length) {
+    try {
+      byte[] bytes = file.readBytes(offset, length);
+      int usedBytes = bytes.length;
+      while (usedBytes > 0 && bytes[usedBytes - 1] == 0) {
+        usedBytes--;
+      }
+      return usedBytes;
+    } catch (IOException unreadable) {
+      return length;
+    }
+  }
+
   /** Overwrites the file, so that later commits change no file system metadata. */
   private void fillWithZeros(Spare spare) throws IOException {
+    try (FileHandle file = directory.openFile(spare.path)) {
+      writeZeros(file, 0, spare.capacityBytes);
+    }
+  }
+
+  private void writeZeros(FileHandle file, int startOffset, int endOffset) throws IOException {
     int writeBytes = Math.min(smallBytes, MAX_ZERO_WRITE_BYTES);
     if (zeros == null) {
       zeros = files.allocateBuffer(writeBytes);
     }
-    try (FileHandle file = directory.openFile(spare.path)) {
-      for (int offset = 0; offset < spare.capacityBytes; offset += writeBytes) {
-        file.write(zeros.clear().limit(writeBytes), offset);
-      }
+    for (int offset = startOffset; offset < endOffset; offset += writeBytes) {
+      file.write(zeros.clear().limit(Math.min(writeBytes, endOffset - offset)), offset);
     }
-    metrics.addWrittenBytes(spare.capacityBytes);
+    metrics.addWrittenBytes(endOffset - startOffset);
   }
 
   private Path createPath() {

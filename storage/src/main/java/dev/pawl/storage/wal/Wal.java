@@ -55,9 +55,10 @@ public final class Wal implements Closeable {
     preparer = new SegmentPreparer(directory, owner, spares, context);
     writer =
         new SegmentWriter(directory, tail.header(), tail.endOffset(), preparer, metrics, context);
-    reclaimer = new SegmentReclaimer(directory, segments, spares, context, config);
+    SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
+    reclaimer = new SegmentReclaimer(directory, segments, spares, trimmer, context, config);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
-    committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, context);
+    committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
     readers = new WalReaders(directory, segments, owner.directoryId(), config.logBytes(), context);
     scrubber = new Scrubber("wal-scrubber", context);
     for (GroupIndex group : tail.index().getGroups()) {
@@ -110,6 +111,11 @@ public final class Wal implements Closeable {
   public void setOwner(FileOwner owner) {
     preparer.setOwner(owner);
     committer.submit(List.of(), () -> {});
+  }
+
+  /** See {@link GroupCommitter#onErasure}. */
+  public void onErasure(long erasedMillis) {
+    committer.onErasure(erasedMillis);
   }
 
   /** Returns a recovered hard state, or an empty array. Call it before any log is opened. */

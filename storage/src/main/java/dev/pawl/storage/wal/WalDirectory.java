@@ -1,5 +1,8 @@
 package dev.pawl.storage.wal;
 
+import static dev.pawl.storage.wal.SegmentFormat.FIRST_FRAME_OFFSET;
+
+import dev.pawl.protocol.Bytes;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
@@ -7,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 
 /** Names and opens the WAL's files. */
@@ -30,6 +34,31 @@ record WalDirectory(FileSystem files, Path path) {
     Path segment = getSegmentPath(number);
     try (FileHandle file = openFile(segment)) {
       return SegmentFormat.decodeHeader(file.readBytes(0, SegmentFormat.HEADER_BYTES), segment);
+    }
+  }
+
+  /**
+   * Returns where a segment's frames end, if that is before {@code limitOffset} and its successor's
+   * first frame is intact.
+   */
+  OptionalInt findEarlyEndOffset(long number, int limitOffset) {
+    try (FileHandle file = openFile(getSegmentPath(number + 1))) {
+      SegmentFormat.Header header = readHeader(number + 1);
+      long stamp = header.getStamp(FIRST_FRAME_OFFSET);
+      byte[] start = file.readBytes(FIRST_FRAME_OFFSET, SegmentFormat.FRAME_HEADER_BYTES);
+      int frameBytes = SegmentFormat.getFrameBytes(start, 0, stamp, header);
+      if (header.version() == 1 || header.segmentNumber() != number + 1 || frameBytes == 0) {
+        return OptionalInt.empty();
+      }
+      int endOffset = Bytes.getInt(start, SegmentFormat.FRAME_CONFIRMED_OFFSET);
+      return endOffset < limitOffset
+              && SegmentFormat.isFrameValid(
+                  file.readBytes(FIRST_FRAME_OFFSET, frameBytes), 0, stamp, header)
+          ? OptionalInt.of(endOffset)
+          : OptionalInt.empty();
+    } catch (IOException damage) {
+      // Recovery or the scrubber reports it.
+      return OptionalInt.empty();
     }
   }
 

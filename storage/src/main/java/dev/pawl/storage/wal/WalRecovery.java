@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a WAL directory holds at start-up. Recovery reads the newest segments, the first checkpoint
@@ -22,8 +23,13 @@ import java.util.List;
  * writes.
  *
  * @param startOrdinals each group's last ordinal before each segment, from the log's start
+ * @param tailWriteMillis when the newest segment was last written
  */
-record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> startOrdinals) {
+record WalRecovery(
+    SegmentScanner.Result tail,
+    long tailWriteMillis,
+    Segments segments,
+    List<long[]> startOrdinals) {
   static WalRecovery recover(WalDirectory directory, DamageCounter damageCounter)
       throws IOException {
     List<Long> numbers = directory.listSegmentNumbers();
@@ -53,7 +59,12 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
         segments.markDamaged(number, damage);
       }
     }
-    return new WalRecovery(tail, segments, new ArrayList<>(newestFirst.reversed()));
+    long tailWriteMillis =
+        Objects.requireNonNull(
+                directory.files().findAttributes(directory.getSegmentPath(activeNumber)))
+            .modifiedMillis();
+    return new WalRecovery(
+        tail, tailWriteMillis, segments, new ArrayList<>(newestFirst.reversed()));
   }
 
   /** Deletes unused files, and makes durable the frames that were kept. */
@@ -66,6 +77,7 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
       int keptBytes = tail.endOffset() - offset;
       ByteBuffer blocks = directory.files().allocateBuffer(keptBytes);
       file.write(blocks.put(0, file.readBytes(offset, keptBytes)).limit(keptBytes), offset);
+      directory.files().setModifiedMillis(directory.getSegmentPath(activeNumber), tailWriteMillis);
       file.sync();
     }
   }
@@ -92,9 +104,12 @@ record WalRecovery(SegmentScanner.Result tail, Segments segments, List<long[]> s
     SegmentFormat.Header header = directory.readHeader(number);
     header.checkNumber(number, path);
     try (FileHandle file = directory.openFile(path)) {
-      if (file.getSizeBytes() < header.capacityBytes()) {
+      int capacityBytes = header.capacityBytes();
+      if (file.getSizeBytes() < capacityBytes
+          && file.getSizeBytes()
+              < directory.findEarlyEndOffset(number, capacityBytes).orElse(capacityBytes)) {
         throw new DamagedDataException(
-            path + " has " + file.getSizeBytes() + " bytes, expected " + header.capacityBytes());
+            path + " has " + file.getSizeBytes() + " bytes, expected " + capacityBytes);
       }
       int offset = FIRST_FRAME_OFFSET + header.getFrameHeaderBytes();
       int recordBytes =

@@ -2,6 +2,7 @@ package dev.pawl.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.local.LocalFileSystem;
@@ -24,7 +25,8 @@ final class TestRunFiles implements AutoCloseable {
         StorageContext.create(
             LocalPlatform.create(new LocalFileSystem(directory)), fatalErrors::add);
     threads = new StoreThreads(context);
-    files = new RunFiles(directory, OWNER, context, threads);
+    files =
+        new RunFiles(directory, OWNER, StorageConfig.DEFAULT.getMaxStaleAge(), context, threads);
   }
 
   RunFiles getFiles() {

@@ -29,6 +29,10 @@ public enum Invariant {
   SEQUENCES_APPLY_ONCE,
   /** An acknowledged message's input is on two disks, so it survives the loss of any one. */
   INPUTS_ON_TWO_DISKS,
+  /**
+   * An erased key or tenant leaves every read at once and every file in time; nothing else does.
+   */
+  ERASURE_IS_EXACT,
   LINEARIZABLE_READS,
   /** A timer fires once, and not before its deadline. */
   TIMERS_FIRE_ONCE,

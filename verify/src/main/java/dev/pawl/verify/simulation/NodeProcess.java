@@ -208,6 +208,16 @@ final class NodeProcess implements NodeEnvironment, Clock {
   }
 
   @Override
+  public boolean isQuarantineEmpty() {
+    return machine.getDisk().getStorage().isQuarantineEmpty();
+  }
+
+  @Override
+  public void expireQuarantinedData() {
+    machine.getDisk().getStorage().expireQuarantinedData();
+  }
+
+  @Override
   public void removePeer(int nodeId) {
     addressedPeerIds.clear(nodeId);
   }

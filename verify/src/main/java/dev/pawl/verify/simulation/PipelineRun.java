@@ -82,6 +82,13 @@ final class PipelineRun {
 
   void run() {
     createStreams();
+    ErasureProbe erasures =
+        environment.drawBoolean(0.5)
+            ? new ErasureProbe(environment, cluster, operator, waiter)
+            : null;
+    if (erasures != null) {
+      erasures.start();
+    }
     Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
     Gateways senders = new Gateways(environment, cluster, history, partitioner, streamIdsByName);
     gateways = senders;
@@ -115,6 +122,9 @@ final class PipelineRun {
       rebuilds.checkState(message.getInstanceName(), puts.readFinalState(message, waiter));
     }
     history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
+    if (erasures != null) {
+      erasures.stopAndCheck();
+    }
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
     IntStream.rangeClosed(1, partitioner.partitionCount())
         .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);

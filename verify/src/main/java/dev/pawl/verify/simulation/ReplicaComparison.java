@@ -18,10 +18,10 @@ import java.util.TreeSet;
 final class ReplicaComparison {
   /**
    * The first bytes of the engine's rows for counters, change results, instances, pages, version
-   * and rollout counts, wake-ups and outboxes. Each replica deletes released outputs at its own
-   * pace.
+   * and rollout counts, wake-ups, outboxes and erasures. Each replica deletes released outputs at
+   * its own pace.
    */
-  private static final String COMPARED_TABLES = "hcipvgwqf";
+  private static final String COMPARED_TABLES = "hcipvgwqfe";
 
   /** A row has several marks, in an order that differs between replicas. */
   private static final char MARKS_TABLE = 'm';

@@ -95,7 +95,8 @@ record Scenario(
         new StorageConfig(
             Duration.ofMillis(environment.drawLogUniform(1_000, 1L << 40)),
             environment.drawLogUniform(1 << 16, 1 << 24),
-            environment.drawLogUniform(1 << 16, 1 << 22)),
+            environment.drawLogUniform(1 << 16, 1 << 22),
+            Duration.ofMillis(environment.drawLogUniform(3_000, 20_000))),
         environment.drawLogUniform(50_000, 5_000_000),
         environment.drawLogUniform(20_000, 2_000_000),
         (int) environment.drawLogUniform(2, 40),

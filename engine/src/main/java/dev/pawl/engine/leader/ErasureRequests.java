@@ -1,0 +1,98 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.guest.CallbackContext;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.schedule.Task;
+import dev.pawl.engine.state.Erasure;
+import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.SequenceRows;
+import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.CountForwarded;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
+import dev.pawl.protocol.PartitionRequest.ForwardedCount;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts erasures. One entry makes a key invisible, and the {@link ErasureSweeper} does the rest.
+ */
+final class ErasureRequests {
+  private static final int MAX_PENDING_COUNT = 1_024;
+  private static final int MAX_PENDING_COUNT_PER_TENANT = 64;
+
+  private final LeaderContext leader;
+  private final GuestLogs logs;
+  private final DeadLetterRequests deadLetters;
+
+  ErasureRequests(LeaderContext leader, GuestLogs logs, DeadLetterRequests deadLetters) {
+    this.leader = leader;
+    this.logs = logs;
+    this.deadLetters = deadLetters;
+  }
+
+  void countForwarded(Call call, ActiveStream target, CountForwarded request) {
+    long messageCount =
+        leader.state().getOutboxes().getQueues().stream()
+            .filter(queue -> queue.getId().destinationStreamId() == target.id())
+            .filter(queue -> queue.getId().destinationPartition() == request.partition())
+            .mapToLong(OutboxQueue::getCount)
+            .sum();
+    call.replyAfterConfirmation(new ForwardedCount(messageCount));
+  }
+
+  void eraseKey(Call call, ActiveStream target, EraseKey request) {
+    Slice key = Slice.of(request.encodeKey());
+    RequestTask.submit(leader, call, target, stream -> runStep(call, stream, key));
+  }
+
+  private Task.Progress runStep(Call call, ActiveStream stream, Slice key) {
+    checkPendingCount(stream.tenant().getId());
+    Partitioner partitioner = leader.loop().directory().getDefinitions().getPartitioner();
+    boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == leader.partitionId();
+    List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
+    if (instances == null) {
+      return Task.Progress.BLOCKED;
+    }
+    long lastSequence = isOwner ? leader.state().getRetained().getLastSequence() : 0;
+    leader.log().appendErasure(stream, key, instances, lastSequence);
+    call.replyAfterCommit(new Done());
+    logs.eraseKey(stream.id(), key.decodeText());
+    deadLetters.releaseDeadLetters(stream.id());
+    leader.loop().scheduler().chargeFuel(stream.tenant(), CallbackContext.CHECKPOINT_FUEL);
+    return Task.Progress.DONE;
+  }
+
+  /** Returns the key's existing instances, or null while some are being loaded. */
+  private @Nullable List<byte[]> findInstances(ActiveStream stream, Slice key) {
+    StreamState held = leader.state().getStreams().find(stream.id());
+    List<byte[]> instances = new ArrayList<>();
+    boolean areAllLoaded = true;
+    for (int moduleId : held == null ? List.<Integer>of() : held.getModuleIds()) {
+      if (!SequenceRows.isOwnerId(moduleId)) {
+        byte[] instance = leader.state().getInstances().find(moduleId, key);
+        areAllLoaded &= instance != null;
+        if (instance != null && Instances.exists(instance)) {
+          instances.add(instance);
+        }
+      }
+    }
+    return areAllLoaded ? instances : null;
+  }
+
+  private void checkPendingCount(int tenantId) {
+    List<Erasure> pending = leader.state().getErasures().getPending();
+    long tenantCount = pending.stream().filter(it -> it.tenantId() == tenantId).count();
+    if (tenantCount >= Math.min(MAX_PENDING_COUNT_PER_TENANT, MAX_PENDING_COUNT - pending.size())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "partition %d has yet to finish %d earlier erasures; retry"
+              .formatted(leader.partitionId(), pending.size()));
+    }
+  }
+}
