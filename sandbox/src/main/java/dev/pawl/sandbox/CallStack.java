@@ -1,6 +1,5 @@
 package dev.pawl.sandbox;
 
-import java.util.Arrays;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +12,16 @@ final class CallStack {
   /**
    * Lists the functions, innermost first, or returns null if that would tell nothing.
    *
-   * @param callPcs the call instruction of each of the {@code callDepth} callers, outermost first
+   * @param callPcs a word of each of the {@code callDepth} callers, outermost first
    */
   static @Nullable String describe(
       CompiledModule module, FunctionNames names, int pc, int[] callPcs, int callDepth) {
     if (callDepth == 0) {
-      return names.find(findFunction(module, pc));
+      return names.find(module.findFunction(pc));
     }
     StringJoiner frames = new StringJoiner(" < ");
     for (int index = 0; index < Math.min(callDepth + 1, MAX_FRAME_COUNT); index++) {
-      int function = findFunction(module, index == 0 ? pc : callPcs[callDepth - index]);
+      int function = module.findFunction(index == 0 ? pc : callPcs[callDepth - index]);
       String name = names.find(function);
       frames.add(name == null ? "function " + function : name);
     }
@@ -30,10 +29,5 @@ final class CallStack {
       frames.add(callDepth + 1 - MAX_FRAME_COUNT + " more");
     }
     return frames.toString();
-  }
-
-  private static int findFunction(CompiledModule module, int pc) {
-    int index = Arrays.binarySearch(module.code(), 0, module.functionTypeIds().length, pc);
-    return index >= 0 ? index : Math.max(-index - 2, 0);
   }
 }

@@ -21,6 +21,9 @@ final class CodePrefetcher {
   static final class Profile {
     /** The index of a word in each cache line that ran. */
     private volatile int @Nullable [] wordIndexes;
+
+    int callbackCount;
+    volatile @Nullable TieredCode tieredCode;
   }
 
   private final BitSet sampledWords = new BitSet();
@@ -48,11 +51,12 @@ final class CodePrefetcher {
   }
 
   /** Decides whether to sample the callback that is starting. */
-  void onStart(CompiledModule module, Callback callback) {
+  void onStart(CompiledModule module, Callback callback, boolean needsSample) {
     sampledProfile = null;
-    if (module.code().length > SMALL_MODULE_WORDS
-        && callback == Callback.MESSAGE
-        && (--callbacksUntilSample == 0 || module.profile().wordIndexes == null)) {
+    if (needsSample
+        || (module.code().length > SMALL_MODULE_WORDS
+            && callback == Callback.MESSAGE
+            && (--callbacksUntilSample == 0 || module.profile().wordIndexes == null))) {
       callbacksUntilSample = CALLBACKS_PER_SAMPLE;
       sampledProfile = module.profile();
       sampledWords.clear();
@@ -84,10 +88,12 @@ final class CodePrefetcher {
     sampledWordCount += endIndex - startIndex;
   }
 
-  /** Publishes the sample, if the callback that has ended was sampled. */
-  void onEnd() {
+  /**
+   * Publishes and returns the words that the callback ran, or returns null if it was not sampled.
+   */
+  @Nullable BitSet finishSample() {
     if (sampledProfile == null) {
-      return;
+      return null;
     }
     IntStream.Builder indexes = IntStream.builder();
     for (int start = sampledWords.nextSetBit(0); start >= 0; ) {
@@ -100,5 +106,6 @@ final class CodePrefetcher {
     }
     sampledProfile.wordIndexes = indexes.build().limit(MAX_PROFILE_LENGTH).toArray();
     sampledProfile = null;
+    return sampledWords;
   }
 }

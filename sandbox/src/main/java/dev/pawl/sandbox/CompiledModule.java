@@ -78,6 +78,30 @@ record CompiledModule(
     return (int) code[functionIndex];
   }
 
+  /** Returns the index of the function that contains {@code pc}. */
+  int findFunction(int pc) {
+    int index = Arrays.binarySearch(code, 0, functionTypeIds.length, pc);
+    return index >= 0 ? index : Math.max(-index - 2, 0);
+  }
+
+  /** Returns the index after the function's last word. */
+  int getFunctionEnd(int functionIndex) {
+    return functionIndex + 1 < functionTypeIds.length
+        ? getFunctionEntry(functionIndex + 1)
+        : code.length;
+  }
+
+  /**
+   * Returns the function that {@code call_indirect} calls, or {@code ABSENT} if it traps.
+   *
+   * @param target the word after the instruction
+   */
+  int findIndirectCallee(long target, int elementIndex) {
+    int[] table = tables[(int) (target >>> 32)];
+    int function = elementIndex >= 0 && elementIndex < table.length ? table[elementIndex] : ABSENT;
+    return function != ABSENT && functionTypeIds[function] == (int) target ? function : ABSENT;
+  }
+
   int getEntry(Callback callback) {
     return switch (callback) {
       case MESSAGE -> messageEntry;

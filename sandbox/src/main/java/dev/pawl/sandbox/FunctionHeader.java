@@ -24,6 +24,22 @@ final class FunctionHeader {
     return words;
   }
 
+  /**
+   * Returns the index of the first instruction of the function whose header is at {@code entry}.
+   */
+  static int getFirstPc(long[] code, int entry) {
+    return entry + 1 + getConstantCount(code[entry]);
+  }
+
+  static long getConstant(long[] code, int entry, int register) {
+    return code[getFirstPc(code, entry) - Instruction.FIRST_LOCAL + register];
+  }
+
+  /** Returns the fuel of initializing the constants and the locals. */
+  static int getSetupWords(long header) {
+    return (getConstantCount(header) + getLocalCount(header)) * Long.BYTES / Machine.BYTES_PER_WORD;
+  }
+
   static int getConstantCount(long header) {
     return (char) header;
   }

@@ -11,15 +11,12 @@ import static dev.pawl.sandbox.ModuleDefinition.ABSENT;
 import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.util.Arrays;
-import jdk.internal.misc.Unsafe;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Runs callbacks on one thread: drives {@link DispatchLoop} and executes what it leaves. */
 final class Interpreter implements GuestExecutor {
-  static final int MAX_CALL_DEPTH = 1024;
-
   private static final int ARGUMENTS_PER_WORD = 4;
-  private static final int CALL_WORDS = 4;
   private static final int RARE_NUMERIC_WORDS = 2;
 
   private record Suspension(CompiledModule module, @Nullable GuestHost host) {}
@@ -27,19 +24,21 @@ final class Interpreter implements GuestExecutor {
   private final Machine machine;
   private final WasiCalls wasi;
   private final CodePrefetcher prefetcher = new CodePrefetcher();
-
-  /** For each suspended caller, the index of its call instruction and its frame. */
-  private final int[] callPcs = new int[MAX_CALL_DEPTH];
-
-  private final long[] callerFrames = new long[MAX_CALL_DEPTH];
-  private int callDepth;
+  private final SavedFrames savedFrames = new SavedFrames();
+  private final @Nullable TierSelector tierSelector;
+  private @Nullable Translation translation;
   private long fuelLimit;
   private long fuelUsed;
   private @Nullable Trap trap;
   private @Nullable Suspension suspension;
 
-  /** The value stack is allocated in {@code arena}. */
   Interpreter(Arena arena) {
+    this(arena, null);
+  }
+
+  /** The value stack is allocated in {@code arena}. */
+  Interpreter(Arena arena, @Nullable TierSelector tierSelector) {
+    this.tierSelector = tierSelector;
     machine = new Machine(arena);
     wasi = new WasiCalls(machine);
   }
@@ -61,14 +60,22 @@ final class Interpreter implements GuestExecutor {
       suspension = null;
       return true;
     }
-    if (compiled.code() != machine.code) {
+    if (tierSelector != null) {
+      translation = tierSelector.selectTranslation(compiled);
+    }
+    if (compiled.code() != machine.code && translation == null) {
       prefetcher.prefetchCode(compiled);
     }
-    prefetcher.onStart(compiled, callback);
+    prefetcher.onStart(compiled, callback, tierSelector != null && tierSelector.needsSample());
+    boolean isSampled = prefetcher.isSampling();
     reset(compiled);
     setArgument(0, argument);
     prepareCall(entry, fuelLimit);
-    return runSlice(compiled, host, sliceFuel);
+    boolean hasEnded = runSlice(compiled, host, sliceFuel);
+    if (tierSelector != null && !isSampled) {
+      tierSelector.onFirstSliceEnd(fuelUsed);
+    }
+    return hasEnded;
   }
 
   @Override
@@ -107,6 +114,11 @@ final class Interpreter implements GuestExecutor {
     machine.frame = machine.getStackAddress();
   }
 
+  /** Sets the translation of the next callbacks' module, unless a {@link TierSelector} does. */
+  void setTranslation(@Nullable Translation translation) {
+    this.translation = translation;
+  }
+
   /** Sets a parameter of the next {@link #invoke}. */
   void setArgument(int index, long value) {
     UNSAFE.putLong(machine.getStackAddress() + (FIRST_LOCAL + index) * 8L, value);
@@ -131,7 +143,7 @@ final class Interpreter implements GuestExecutor {
     machine.horizon = entry;
     machine.reservedWords = getLimitWords();
     machine.frame = machine.getStackAddress();
-    callDepth = 0;
+    machine.callDepth = 0;
     wasi.reset();
     trap = null;
     suspension = null;
@@ -145,11 +157,24 @@ final class Interpreter implements GuestExecutor {
     machine.startSlice(sliceFuel);
     boolean hasEnded = true;
     try {
+      TranslatedCall translated =
+          translation == null || prefetcher.isSampling()
+              ? null
+              : new TranslatedCall(
+                  machine,
+                  module,
+                  translation,
+                  savedFrames,
+                  word -> executeWord(module, word, host));
       if (suspension == null) {
+        int entry = machine.pc;
         machine.chargeBytes((long) module.globals().length * Long.BYTES);
-        enterFunction(machine.pc);
+        enterFunction(entry);
+        if (translated != null) {
+          translated.runFunction(module.findFunction(entry));
+        }
       }
-      hasEnded = execute(module, host);
+      hasEnded = execute(module, host, translated);
     } catch (Trap e) {
       trap = e;
     } finally {
@@ -176,13 +201,14 @@ final class Interpreter implements GuestExecutor {
     String callStack =
         names == null
             ? null
-            : CallStack.describe(module, names, machine.pc - 1, callPcs, callDepth);
+            : CallStack.describe(module, names, machine.pc - 1, machine.callPcs, machine.callDepth);
     return (errorText.isEmpty() ? "" : "; standard error: " + errorText)
         + (callStack == null ? "" : "; call stack: " + callStack);
   }
 
   /** Returns true when the callback returns, or false at the end of the slice. */
-  private boolean execute(CompiledModule module, @Nullable GuestHost host) {
+  private boolean execute(
+      CompiledModule module, @Nullable GuestHost host, @Nullable TranslatedCall translated) {
     do {
       if (prefetcher.isSampling()) {
         prefetcher.runSampledBlock(machine);
@@ -193,29 +219,39 @@ final class Interpreter implements GuestExecutor {
       int op = Instruction.getOp(word);
       // Neither has a visible effect, so a later check of the fuel gives the same result.
       if (op == Op.CALL) {
-        callFunction(word, module.getFunctionEntry((int) machine.code[machine.pc]));
+        callFunction(word, (int) machine.code[machine.pc], translated);
         continue;
       }
-      if (op == Op.RETURN && callDepth > 0) {
+      if (op == Op.RETURN && machine.callDepth > 0) {
         returnToCaller(word);
         continue;
       }
       machine.charge(0);
       switch (op) {
-        case Op.CALL_HOST -> HostCalls.execute(machine, module, word, host);
-        case Op.CALL_WASI -> wasi.execute(word, host);
-        case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word));
+        case Op.CALL_INDIRECT -> callFunction(word, resolveIndirectCall(module, word), translated);
         case Op.RETURN -> {
-          prefetcher.onEnd();
+          BitSet sampledWords = prefetcher.finishSample();
+          if (sampledWords != null && tierSelector != null) {
+            tierSelector.onSample(module, sampledWords);
+          }
           return true;
         }
-        case Op.MEMORY_SIZE, Op.MEMORY_GROW, Op.MEMORY_COPY, Op.MEMORY_FILL, Op.MEMORY_INIT ->
-            BulkMemory.execute(machine, module, word);
-        default -> executeRare(word);
+        default -> executeWord(module, word, host);
       }
     } while (machine.pc <= machine.horizon);
     machine.charge(0);
     return false;
+  }
+
+  /** Executes any word that {@link DispatchLoop} leaves, except a guest's call or return. */
+  private void executeWord(CompiledModule module, long word, @Nullable GuestHost host) {
+    switch (Instruction.getOp(word)) {
+      case Op.CALL_HOST -> HostCalls.execute(machine, module, word, host);
+      case Op.CALL_WASI -> wasi.execute(word, host);
+      case Op.MEMORY_SIZE, Op.MEMORY_GROW, Op.MEMORY_COPY, Op.MEMORY_FILL, Op.MEMORY_INIT ->
+          BulkMemory.execute(machine, module, word);
+      default -> executeRare(word);
+    }
   }
 
   private void executeRare(long word) {
@@ -242,37 +278,32 @@ final class Interpreter implements GuestExecutor {
     }
   }
 
+  /** Returns the index of the callee. */
   private int resolveIndirectCall(CompiledModule module, long word) {
     long target = machine.code[machine.pc];
-    int[] table = module.tables()[(int) (target >>> 32)];
     long index = Integer.toUnsignedLong((int) machine.getRegister(getC(word)));
+    int function = module.findIndirectCallee(target, (int) index);
+    if (function != ABSENT) {
+      return function;
+    }
+    int[] table = module.tables()[(int) (target >>> 32)];
     if (index >= table.length) {
       throw new Trap("undefined element " + index + " in call_indirect");
     }
-    int function = table[(int) index];
-    if (function == ABSENT) {
+    if (table[(int) index] == ABSENT) {
       throw new Trap("uninitialized element " + index + " in call_indirect");
     }
-    if (module.functionTypeIds()[function] != (int) target) {
-      throw new Trap("indirect call type mismatch at element " + index);
-    }
-    return module.getFunctionEntry(function);
+    throw new Trap("indirect call type mismatch at element " + index);
   }
 
-  private void callFunction(long word, int entry) {
-    if (callDepth == MAX_CALL_DEPTH) {
-      throw new Trap("call stack exhausted: more than " + MAX_CALL_DEPTH + " nested calls");
-    }
+  private void callFunction(long word, int function, @Nullable TranslatedCall translated) {
     long[] code = machine.code;
     long callerFrame = machine.frame;
     int argumentCount = getD(word);
     int pc = machine.pc;
-    // The callee's lowest constant goes in the caller's first free register.
-    int lowestConstant = FIRST_LOCAL - FunctionHeader.getConstantCount(code[entry]);
-    long frame = callerFrame + (getB(word) - lowestConstant) * 8L;
-    machine.setFrame(frame);
-    callPcs[callDepth] = pc - 1;
-    callerFrames[callDepth++] = callerFrame;
+    int entry = (int) code[function];
+    machine.pushFrame(pc - 1, entry);
+    long frame = machine.frame;
     // Whole words, since a loop of varying length is mispredicted. The surplus goes to locals that
     // are cleared next, or to temporaries.
     for (long i = 0; i < argumentCount; i += ARGUMENTS_PER_WORD) {
@@ -283,37 +314,33 @@ final class Interpreter implements GuestExecutor {
       UNSAFE.putLong(target + 16, UNSAFE.getLong(callerFrame + (sources >>> 32 & 0xFFFF) * 8));
       UNSAFE.putLong(target + 24, UNSAFE.getLong(callerFrame + (sources >>> 48) * 8));
     }
-    machine.horizon -= CALL_WORDS + argumentCount / 2;
+    machine.horizon -= Machine.getCallWords(argumentCount);
     enterFunction(entry);
+    if (translated != null) {
+      translated.runFunction(function);
+    }
   }
 
   /** Initialises the constants and locals of the current frame, and jumps to the first word. */
   private void enterFunction(int entry) {
-    long[] code = machine.code;
-    long header = code[entry];
-    int constantCount = FunctionHeader.getConstantCount(header);
-    int localCount = FunctionHeader.getLocalCount(header);
-    machine.jump(entry + 1 + constantCount);
-    machine.chargeBytes((long) (constantCount + localCount) * Long.BYTES);
-    UNSAFE.copyMemory(
-        code,
-        Unsafe.ARRAY_LONG_BASE_OFFSET + (entry + 1) * 8L,
-        null,
-        machine.frame + (FIRST_LOCAL - constantCount) * 8L,
-        constantCount * 8L);
+    long header = machine.code[entry];
+    machine.jump(FunctionHeader.getFirstPc(machine.code, entry));
+    machine.charge(FunctionHeader.getSetupWords(header));
+    machine.loadConstants(entry);
     machine.clearRegisters(
-        FIRST_LOCAL + FunctionHeader.getParameterCount(header), FIRST_LOCAL + localCount);
+        FIRST_LOCAL + FunctionHeader.getParameterCount(header),
+        FIRST_LOCAL + FunctionHeader.getLocalCount(header));
     if (prefetcher.isSampling()) {
       prefetcher.addToSample(entry, machine.pc);
     }
   }
 
   private void returnToCaller(long word) {
-    int callPc = callPcs[--callDepth];
+    int callPc = machine.callPcs[--machine.callDepth];
     long call = machine.code[callPc];
     long results = machine.frame + getB(word) * 8L;
     int resultCount = getD(word);
-    machine.frame = callerFrames[callDepth];
+    machine.frame = machine.callerFrames[machine.callDepth];
     if (resultCount == 1) {
       machine.setRegister(getA(call), UNSAFE.getLong(results));
     } else if (resultCount > 1) {

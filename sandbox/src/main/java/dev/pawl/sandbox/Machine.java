@@ -22,7 +22,11 @@ final class Machine {
   static final Unsafe UNSAFE = Unsafe.getUnsafe();
 
   /** Copying this many bytes takes about as long as one instruction. */
-  private static final int BYTES_PER_WORD = 32;
+  static final int BYTES_PER_WORD = 32;
+
+  static final int MAX_CALL_DEPTH = 1024;
+
+  private static final int CALL_WORDS = 4;
 
   private static final int STACK_BYTES = 1 << 20;
   private static final int FRAME_BYTES = Instruction.REGISTER_COUNT * Long.BYTES;
@@ -51,6 +55,12 @@ final class Machine {
   /** The address of register 0 of the current function. */
   long frame;
 
+  /** For each suspended caller, the index of its call instruction and its frame. */
+  final int[] callPcs = new int[MAX_CALL_DEPTH];
+
+  final long[] callerFrames = new long[MAX_CALL_DEPTH];
+  int callDepth;
+
   Machine(Arena arena) {
     stack = arena.allocate(STACK_BYTES + FRAME_BYTES + SURPLUS_BYTES, 64);
   }
@@ -59,11 +69,40 @@ final class Machine {
     return stack.address();
   }
 
-  void setFrame(long address) {
-    if (address > stack.address() + STACK_BYTES) {
+  long getFreeStackBytes() {
+    return stack.address() + STACK_BYTES - frame;
+  }
+
+  /** Returns the fuel of a call, apart from its first word and the callee's setup. */
+  static int getCallWords(int argumentCount) {
+    return CALL_WORDS + argumentCount / 2;
+  }
+
+  /** Starts an uninitialized frame for the function at {@code entry}, called at {@code callPc}. */
+  void pushFrame(int callPc, int entry) {
+    if (callDepth == MAX_CALL_DEPTH) {
+      throw new Trap("call stack exhausted: more than " + MAX_CALL_DEPTH + " nested calls");
+    }
+    // The callee's lowest constant goes in the caller's first free register.
+    int lowestConstant = Instruction.FIRST_LOCAL - FunctionHeader.getConstantCount(code[entry]);
+    long distanceBytes = (Instruction.getB(code[callPc]) - lowestConstant) * 8L;
+    if (distanceBytes > getFreeStackBytes()) {
       throw new Trap("call stack exhausted: frames exceed " + STACK_BYTES + " bytes");
     }
-    frame = address;
+    callPcs[callDepth] = callPc;
+    callerFrames[callDepth++] = frame;
+    frame += distanceBytes;
+  }
+
+  /** Copies the constants of the function at {@code entry} to the current frame. */
+  void loadConstants(int entry) {
+    int constantCount = FunctionHeader.getConstantCount(code[entry]);
+    UNSAFE.copyMemory(
+        code,
+        Unsafe.ARRAY_LONG_BASE_OFFSET + (entry + 1) * 8L,
+        null,
+        frame + (Instruction.FIRST_LOCAL - constantCount) * 8L,
+        constantCount * 8L);
   }
 
   long getRegister(int register) {

@@ -201,6 +201,14 @@ final class Op {
     return op <= STORE_64;
   }
 
+  static boolean isStore(int op) {
+    return op >= STORE_8 && op <= STORE_64;
+  }
+
+  static boolean isUpdate(int op) {
+    return op >= UPDATE_32_ADD && op <= UPDATE_64_XOR;
+  }
+
   /** Returns the number of bytes that a load or store accesses, or 0 for any other opcode. */
   static int getAccessBytes(int op) {
     return switch (op) {

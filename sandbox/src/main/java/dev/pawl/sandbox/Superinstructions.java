@@ -1,5 +1,9 @@
 package dev.pawl.sandbox;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the instructions that replace an instruction and the only consumer of its result.
  *
@@ -13,7 +17,28 @@ package dev.pawl.sandbox;
 final class Superinstructions {
   static final int NONE = -1;
 
+  record Parts(int producer, int consumer) {}
+
+  /** Only translation needs the inverse of {@link #selectOp}. */
+  private static final class Inverse {
+    static final Map<Integer, Parts> PARTS_BY_OP = new HashMap<>();
+
+    static {
+      for (int producer = 0; producer < Op.CALL; producer++) {
+        for (int consumer = 0; consumer < Op.CALL; consumer++) {
+          int op = selectOp(Instruction.withD(producer, Instruction.ZERO), consumer);
+          PARTS_BY_OP.put(op, new Parts(producer, consumer));
+        }
+      }
+    }
+  }
+
   private Superinstructions() {}
+
+  /** Returns the two opcodes that {@code op} replaces, or null. */
+  static @Nullable Parts findParts(int op) {
+    return Inverse.PARTS_BY_OP.get(op);
+  }
 
   /** Returns the opcode of {@code consumer(producer(...), d)}, or {@link #NONE}. */
   static int selectOp(long producerWord, int consumer) {

@@ -2,6 +2,8 @@ package dev.pawl.sandbox;
 
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads WebAssembly and JavaScript guests and runs them on a deterministic interpreter.
@@ -12,8 +14,32 @@ public final class WasmRuntime implements GuestRuntime {
   public static final int MAX_MEMORY_BYTES = 16 << 20;
   public static final int MAX_WARM_UP_MESSAGE_COUNT = 100;
 
+  /** Translated functions exceed the size that HotSpot compiles by default. */
+  public static final List<String> COMPILED_TIER_JVM_OPTIONS =
+      List.of(
+          "-XX:-DontCompileHugeMethods",
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling," + ModuleTranslator.CLASS_NAME + "*::*,0.1");
+
   private static final FunctionType ONE_PARAMETER =
       new FunctionType(List.of(ValueType.I32), List.of());
+
+  private final @Nullable CompiledTier tier;
+
+  public WasmRuntime() {
+    this(null);
+  }
+
+  WasmRuntime(@Nullable CompiledTier tier) {
+    this.tier = tier;
+  }
+
+  /**
+   * Creates a runtime that translates up to {@code maxModuleCount} busy modules to JVM bytecode.
+   */
+  public static WasmRuntime createTiered(int maxModuleCount, Executor translationExecutor) {
+    return new WasmRuntime(new CompiledTier(maxModuleCount, translationExecutor, System::nanoTime));
+  }
 
   @Override
   public GuestModule load(byte[] wasm, ExecutionLevel level, byte[] config)
@@ -41,7 +67,7 @@ public final class WasmRuntime implements GuestRuntime {
 
   @Override
   public GuestExecutor createExecutor() {
-    return new Interpreter(Arena.ofAuto());
+    return new Interpreter(Arena.ofAuto(), tier == null ? null : new TierSelector(tier));
   }
 
   private static void checkAbi(ModuleDefinition module) throws InvalidModuleException {

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** What the engine can observe of one callback. A trap discards the outputs. */
-record Outcome(List<ByteBuffer> outputs, String trapMessage, long fuelUsed) {
+record Outcome(List<ByteBuffer> outputs, List<String> events, String trapMessage, long fuelUsed) {
   /** Runs {@code on_timer(0)} to its end, in slices. */
   static Outcome run(GuestExecutor executor, GuestModule module, long fuelLimit, long sliceFuel) {
     RecordingHost host = new RecordingHost();
@@ -15,7 +15,10 @@ record Outcome(List<ByteBuffer> outputs, String trapMessage, long fuelUsed) {
     Trap trap = executor.getTrap();
     return trap == null
         ? new Outcome(
-            host.outputs.stream().map(ByteBuffer::wrap).toList(), "", executor.getFuelUsed())
-        : new Outcome(List.of(), trap.getMessage(), executor.getFuelUsed());
+            host.outputs.stream().map(ByteBuffer::wrap).toList(),
+            host.events,
+            "",
+            executor.getFuelUsed())
+        : new Outcome(List.of(), host.events, trap.getMessage(), executor.getFuelUsed());
   }
 }

@@ -38,8 +38,20 @@ class SpecSuiteTest {
   /** Instances by name; the latest is also under "". A skipped module's value is null. */
   private final Map<String, Instance> instances = new HashMap<>();
 
+  private boolean isTranslated;
+
   @TestFactory
-  Stream<DynamicTest> passesEveryScript() throws IOException {
+  Stream<DynamicTest> compiledTierPassesEveryScript() throws IOException {
+    isTranslated = true;
+    return createScriptTests();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> interpreterPassesEveryScript() throws IOException {
+    return createScriptTests();
+  }
+
+  private Stream<DynamicTest> createScriptTests() throws IOException {
     assumeTrue(Files.isDirectory(SUITE_DIRECTORY), SUITE_DIRECTORY + " is absent");
     List<Path> scripts;
     try (Stream<Path> files = Files.list(SUITE_DIRECTORY)) {
@@ -62,7 +74,8 @@ class SpecSuiteTest {
     instances.clear();
     for (JsonNode command : new ObjectMapper().readTree(json.toFile()).get("commands")) {
       try {
-        COUNTS.merge(runCommand(command, json.getParent()), 1, Integer::sum);
+        String outcome = runCommand(command, json.getParent());
+        COUNTS.merge((isTranslated ? "compiled tier " : "interpreter ") + outcome, 1, Integer::sum);
       } catch (AssertionError | InvalidModuleException | RuntimeException e) {
         throw new AssertionError(script.getFileName() + " " + command + ": " + e, e);
       }
@@ -105,7 +118,7 @@ class SpecSuiteTest {
     return outcome;
   }
 
-  private static Instance instantiate(byte[] wasm) throws InvalidModuleException {
+  private Instance instantiate(byte[] wasm) throws InvalidModuleException {
     WorkBudget budget = new WorkBudget(wasm.length);
     ModuleDefinition definition = new ModuleDecoder(budget).decode(wasm);
     CompiledModule module =
@@ -116,6 +129,7 @@ class SpecSuiteTest {
             ExecutionLevel.START_FUNCTION);
     Interpreter runner = new Interpreter(Arena.ofAuto());
     runner.reset(module);
+    runner.setTranslation(isTranslated ? Translations.translateAll(module) : null);
     return new Instance(definition, module, runner);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * Compares the sandbox with V8, in a Node.js process.
+ * Compares the interpreter and the compiled tier with V8, in a Node.js process.
  *
  * <p>Each {@code on_timer(id)} of a guest is one case, and ends with its only output or a trap.
  */
@@ -38,6 +39,8 @@ final class V8Oracle implements AutoCloseable {
   /** Shared, so that each guest starts on the stale memory and registers of the last. */
   private final GuestExecutor executor = runtime.createExecutor();
 
+  private final Interpreter translatedExecutor = new Interpreter(Arena.ofAuto());
+
   /** Fails on the first callback whose result differs, and names it with {@code describeCase}. */
   void assertSameResults(Guest guest, IntFunction<String> describeCase)
       throws IOException, InvalidModuleException {
@@ -45,6 +48,7 @@ final class V8Oracle implements AutoCloseable {
     GuestModule module = runtime.load(guest.wasm());
     ByteBuffer reply = readBytes(readBytes(Integer.BYTES).getInt());
     RecordingHost host = new RecordingHost();
+    translatedExecutor.setTranslation(Translations.translateAll(module));
     for (int id = 0; id < guest.callbackCount(); id++) {
       Trap trap = executor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
       byte[] actual = trap == null ? host.outputs.removeLast() : null;
@@ -53,6 +57,13 @@ final class V8Oracle implements AutoCloseable {
         fail(
             "%s: V8 gives %s, the sandbox %s",
             describeCase.apply(id), format(expected), format(actual));
+      }
+      Trap translatedTrap =
+          translatedExecutor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
+      if (!String.valueOf(translatedTrap).equals(String.valueOf(trap))
+          || translatedExecutor.getFuelUsed() != executor.getFuelUsed()
+          || (trap == null && !Arrays.equals(host.outputs.removeLast(), expected))) {
+        fail("%s: the translation's output, trap or fuel differs", describeCase.apply(id));
       }
     }
     assertThat(reply.remaining()).as("bytes of further outputs").isZero();

@@ -237,11 +237,14 @@ final class NodeServer implements AutoCloseable {
   }
 
   private final class Environment implements NodeEnvironment {
-    private final GuestRuntime guestRuntime = new WasmRuntime();
     private final Executor backgroundExecutor =
         Executors.newFixedThreadPool(
             config.resources().getIoThreadCount(),
             Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
+    private final GuestRuntime guestRuntime =
+        config.resources().compiledModuleCount() > 0
+            ? WasmRuntime.createTiered(config.resources().compiledModuleCount(), backgroundExecutor)
+            : new WasmRuntime();
 
     @Override
     public Clock getClock() {

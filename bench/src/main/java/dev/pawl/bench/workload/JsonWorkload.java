@@ -7,14 +7,15 @@ import java.util.List;
 /**
  * The {@code json} workload: Rust guests that parse JSON, and decode and encode their whole state.
  */
-final class JsonWorkload extends VehicleWorkload {
+sealed class JsonWorkload extends VehicleWorkload permits ScriptWorkload {
   private static final List<JsonGuest> GUESTS = List.of(JsonGuest.values());
 
   JsonWorkload(long seed, int keyCount, int tenantCount) {
     super(seed, keyCount, tenantCount);
   }
 
-  private static JsonGuest getGuest(int tenant) {
+  /** Returns the guest whose incidents the tenant's vehicles report. */
+  JsonGuest getGuest(int tenant) {
     return GUESTS.get(tenant % GUESTS.size());
   }
 

@@ -10,7 +10,8 @@ public enum WorkloadKind {
   FANOUT,
   REWRITE,
   BURST,
-  JSON;
+  JSON,
+  SCRIPT;
 
   private static final int FLEET_TENANT_COUNT = 3_000;
   private static final int MIN_MEAN_KEYS_PER_TENANT = 20;
@@ -21,7 +22,11 @@ public enum WorkloadKind {
 
   /** Returns the default number of messages per second. */
   public long getDefaultRate() {
-    return this == REWRITE ? 50_000 : 400_000;
+    return switch (this) {
+      case REWRITE -> 50_000;
+      case SCRIPT -> 100_000;
+      default -> 400_000;
+    };
   }
 
   /** Returns the default timed duration, which for a burst includes its 60 s outage. */
@@ -36,9 +41,11 @@ public enum WorkloadKind {
     }
     int tenantCount =
         Math.clamp(keyCount / MIN_MEAN_KEYS_PER_TENANT, clientCount, FLEET_TENANT_COUNT);
-    return this == JSON
-        ? new JsonWorkload(seed, keyCount, tenantCount)
-        : new FleetWorkload(this, seed, keyCount, tenantCount);
+    return switch (this) {
+      case JSON -> new JsonWorkload(seed, keyCount, tenantCount);
+      case SCRIPT -> new ScriptWorkload(seed, keyCount, tenantCount);
+      default -> new FleetWorkload(this, seed, keyCount, tenantCount);
+    };
   }
 
   /** Returns the name on the command line. */

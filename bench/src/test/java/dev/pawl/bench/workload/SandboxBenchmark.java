@@ -15,10 +15,11 @@ import java.util.SplittableRandom;
  * Times the sandbox alone, on one thread, with a host that only copies bytes.
  *
  * <p>The arguments are a workload, a first tenant and a tenant count, up to 3,000 tenants in all.
- * Each callback's tenant is drawn uniformly.
+ * Each callback's tenant is drawn uniformly. {@code -Dpawl.compile=true} turns on the compiled
+ * tier, which needs about {@code -Dpawl.rounds=200} to warm up.
  */
 public final class SandboxBenchmark implements GuestHost {
-  private static final int ROUND_COUNT = 15;
+  private static final int ROUND_COUNT = Integer.getInteger("pawl.rounds", 15);
   private static final int KEY_COUNT = 60_000;
 
   private final Workload workload;
@@ -32,7 +33,7 @@ public final class SandboxBenchmark implements GuestHost {
   private SandboxBenchmark(WorkloadKind kind, int firstTenant, int tenantCount) {
     this.firstTenant = firstTenant;
     workload = kind.createWorkload(1, KEY_COUNT, 1);
-    callbacksPerRound = kind == WorkloadKind.JSON ? 8_000 : 200_000;
+    callbacksPerRound = workload instanceof JsonWorkload ? 8_000 : 200_000;
     states = new byte[tenantCount][0];
     payloads = new byte[callbacksPerRound * workload.getPayloadSize()];
   }
@@ -44,7 +45,10 @@ public final class SandboxBenchmark implements GuestHost {
   }
 
   private void runRounds() throws InvalidModuleException {
-    WasmRuntime runtime = new WasmRuntime();
+    WasmRuntime runtime =
+        Boolean.getBoolean("pawl.compile")
+            ? WasmRuntime.createTiered(states.length, Runnable::run)
+            : new WasmRuntime();
     GuestModule[] modules = new GuestModule[states.length];
     long loadStartNanos = System.nanoTime();
     for (int i = 0; i < modules.length; i++) {

@@ -3,6 +3,7 @@ package dev.pawl.server.config;
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.heap.HeapManager;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.OptionalLong;
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
  * @param isHeapPretouched whether the JVM maps its whole heap when it starts
  * @param mayPinThreads whether a small machine's busiest threads are bound to CPUs
+ * @param compiledModuleCount how many busy modules are translated to JVM bytecode
  * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
@@ -27,6 +29,7 @@ public record Resources(
     long instanceMemoryBytes,
     boolean isHeapPretouched,
     boolean mayPinThreads,
+    int compiledModuleCount,
     OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
@@ -96,6 +99,7 @@ public record Resources(
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         settings.find("pin-threads", Settings::parseBoolean).orElse(true),
+        settings.find("compiled-modules", createIntegerParser(0, 1024)).orElse(0),
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -174,6 +178,9 @@ public record Resources(
       options.add("-XX:MaxTenuringThreshold=1");
       options.addAll(NO_SPECULATION_OPTIONS);
       options.addAll(JUMP_TABLE_OPTIONS);
+      if (compiledModuleCount > 0) {
+        options.addAll(WasmRuntime.COMPILED_TIER_JVM_OPTIONS);
+      }
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
       }
