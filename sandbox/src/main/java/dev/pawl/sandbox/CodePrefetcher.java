@@ -21,9 +21,6 @@ final class CodePrefetcher {
   static final class Profile {
     /** The index of a word in each cache line that ran. */
     private volatile int @Nullable [] wordIndexes;
-
-    int callbackCount;
-    volatile @Nullable TieredCode tieredCode;
   }
 
   private final BitSet sampledWords = new BitSet();

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses how each callback of one thread runs, and reports on it to its {@link TieredCode}. */
+/** Chooses how each callback of one thread runs, and reports on it to the {@link CompiledTier}. */
 final class TierSelector {
   /** One in this many callbacks is sampled for a first profile, or runs on a candidate. */
   private static final int CALLBACKS_PER_TRIAL = 8;
@@ -14,7 +14,6 @@ final class TierSelector {
   /** A fixed period could keep selecting the same tenant. */
   private final SplittableRandom random = new SplittableRandom(1);
 
-  private @Nullable TieredCode code;
   private boolean needsSample;
   private boolean isTimed;
   private boolean isCandidate;
@@ -26,20 +25,20 @@ final class TierSelector {
 
   /** Returns the translation for a callback that is starting, or null to interpret all of it. */
   @Nullable Translation selectTranslation(CompiledModule module) {
-    code = tier.findCode(module);
-    needsSample = false;
-    if (code == null) {
+    if (!module.isCodeShared()) {
+      needsSample = false;
+      isTimed = false;
       return null;
     }
     int draw = random.nextInt(CALLBACKS_PER_TRIAL);
-    Translation candidate = code.getCandidate();
-    needsSample = draw == 0 && code.needsSamples();
+    Translation candidate = tier.getCandidate();
+    needsSample = draw == 0 && tier.needsSamples();
     isCandidate = draw == 0 && candidate != null;
     isTimed = draw <= 1 && candidate != null;
     if (isTimed) {
       startNanos = tier.getNowNanos();
     }
-    return isCandidate ? candidate : code.getActive();
+    return isCandidate ? candidate : tier.getActive();
   }
 
   boolean needsSample() {
@@ -47,14 +46,14 @@ final class TierSelector {
   }
 
   void onFirstSliceEnd(long fuelUsed) {
-    if (code != null && isTimed) {
-      code.addTiming(isCandidate, tier.getNowNanos() - startNanos, fuelUsed);
+    if (isTimed) {
+      tier.addTiming(isCandidate, tier.getNowNanos() - startNanos, fuelUsed);
     }
   }
 
   void onSample(CompiledModule module, BitSet words) {
-    if (code != null) {
-      code.addSample(module, words, tier.getNowNanos());
+    if (module.isCodeShared()) {
+      tier.addSample(module, words);
     }
   }
 }

@@ -16,10 +16,7 @@ public final class WasmRuntime implements GuestRuntime {
 
   /** Translated functions exceed the size that HotSpot compiles by default. */
   public static final List<String> COMPILED_TIER_JVM_OPTIONS =
-      List.of(
-          "-XX:-DontCompileHugeMethods",
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=CompileThresholdScaling," + ModuleTranslator.CLASS_NAME + "*::*,0.1");
+      List.of("-XX:-DontCompileHugeMethods");
 
   private static final FunctionType ONE_PARAMETER =
       new FunctionType(List.of(ValueType.I32), List.of());
@@ -34,11 +31,9 @@ public final class WasmRuntime implements GuestRuntime {
     this.tier = tier;
   }
 
-  /**
-   * Creates a runtime that translates up to {@code maxModuleCount} busy modules to JVM bytecode.
-   */
-  public static WasmRuntime createTiered(int maxModuleCount, Executor translationExecutor) {
-    return new WasmRuntime(new CompiledTier(maxModuleCount, translationExecutor, System::nanoTime));
+  /** Creates a runtime that translates the JavaScript engine to JVM bytecode. No result changes. */
+  public static WasmRuntime createWithCompiledTier(Executor translationExecutor) {
+    return new WasmRuntime(new CompiledTier(translationExecutor, System::nanoTime));
   }
 
   @Override

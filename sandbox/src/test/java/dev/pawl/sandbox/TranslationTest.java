@@ -19,9 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TranslationTest {
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
 
-  /** Runs its argument three calls deep, and emits the start of the memory. */
-  private static final String NESTED_CALLS =
-      """
+  private final GuestExecutor interpreter = new WasmRuntime().createExecutor();
+
+  /** The guest runs {@code body} three calls deep, and emits the start of its memory. */
+  private static GuestModule loadNested(String body) throws InvalidModuleException {
+    String fields =
+        """
       (type $unary (func (param i32) (result i32)))
       (table 4 funcref) (elem (i32.const 0) $inner $swap $recurse)
       (data $passive "passive")
@@ -41,12 +44,9 @@ class TranslationTest {
       (func (export "on_timer") (param i32)
         (i32.store (i32.const 12) (call $outer (i32.const 7)))
         (call $emit (i32.const 0) (i32.const 16)))
-      """;
-
-  private final GuestExecutor interpreter = new WasmRuntime().createExecutor();
-
-  private static GuestModule loadNested(String body) throws InvalidModuleException {
-    return Guests.load(1, NESTED_CALLS.formatted("i64 ".repeat(300), body), "");
+      """
+            .formatted("i64 ".repeat(300), body);
+    return Guests.load(1, fields, "");
   }
 
   /** Returns the outcome with {@code maxFuel}. */

@@ -242,8 +242,8 @@ final class NodeServer implements AutoCloseable {
             config.resources().getIoThreadCount(),
             Thread.ofPlatform().name("pawl-background-", 0).daemon().factory());
     private final GuestRuntime guestRuntime =
-        config.resources().compiledModuleCount() > 0
-            ? WasmRuntime.createTiered(config.resources().compiledModuleCount(), backgroundExecutor)
+        config.resources().compilesScripts()
+            ? WasmRuntime.createWithCompiledTier(backgroundExecutor)
             : new WasmRuntime();
 
     @Override

@@ -7,26 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code script} workload: a small JavaScript rule on the payloads of {@code json}. */
 final class ScriptWorkload extends JsonWorkload {
-  private static final String TEMPLATE =
-      """
-      export function onMessage(message, context) {
-        const report = message.json();
-        const state = context.state;
-        state.digest = (Math.imul((state.digest ?? 0) %s report.time, %s) %s %s) | 0;
-        state.max_speed_kph = Math.max(state.max_speed_kph ?? 0, report.speed_kph);
-        if (report.speed_kph > %s) {
-          context.emit(encodeAlert({ alert: "speeding", speed_kph: report.speed_kph }, report.sent_at));
-        }
-      }
-
-      function encodeAlert(alert, sendTime) {
-        const text = JSON.stringify(alert);
-        const bytes = new Uint8Array(text.length + 8);
-        for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
-        new DataView(bytes.buffer).setBigInt64(text.length, BigInt(sendTime), true);
-        return bytes;
-      }
-      """;
   private static final int LIMIT_KPH = 120;
   private static final List<String> OPERATORS = List.of("+", "-", "^");
 
@@ -58,7 +38,25 @@ final class ScriptWorkload extends JsonWorkload {
   @Override
   public byte[] createModule(int tenant, int moduleIndex) {
     Digest digest = createDigest(tenant);
-    return TEMPLATE
+    return """
+      export function onMessage(message, context) {
+        const report = message.json();
+        const state = context.state;
+        state.digest = (Math.imul((state.digest ?? 0) %s report.time, %s) %s %s) | 0;
+        state.max_speed_kph = Math.max(state.max_speed_kph ?? 0, report.speed_kph);
+        if (report.speed_kph > %s) {
+          context.emit(encodeAlert({ alert: "speeding", speed_kph: report.speed_kph }, report.sent_at));
+        }
+      }
+
+      function encodeAlert(alert, sendTime) {
+        const text = JSON.stringify(alert);
+        const bytes = new Uint8Array(text.length + 8);
+        for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
+        new DataView(bytes.buffer).setBigInt64(text.length, BigInt(sendTime), true);
+        return bytes;
+      }
+      """
         .formatted(
             digest.innerOperator, digest.factor, digest.outerOperator, digest.operand, LIMIT_KPH)
         .getBytes(US_ASCII);

@@ -47,7 +47,7 @@ public final class SandboxBenchmark implements GuestHost {
   private void runRounds() throws InvalidModuleException {
     WasmRuntime runtime =
         Boolean.getBoolean("pawl.compile")
-            ? WasmRuntime.createTiered(states.length, Runnable::run)
+            ? WasmRuntime.createWithCompiledTier(Runnable::run)
             : new WasmRuntime();
     GuestModule[] modules = new GuestModule[states.length];
     long loadStartNanos = System.nanoTime();

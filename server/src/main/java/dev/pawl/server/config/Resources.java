@@ -18,7 +18,7 @@ import java.util.OptionalLong;
  * @param instanceMemoryBytes the part of the heap past which instances are evicted
  * @param isHeapPretouched whether the JVM maps its whole heap when it starts
  * @param mayPinThreads whether a small machine's busiest threads are bound to CPUs
- * @param compiledModuleCount how many busy modules are translated to JVM bytecode
+ * @param compilesScripts whether the JavaScript engine is translated to JVM bytecode
  * @param logBytes the cap on the WAL that recovery needs; empty for the storage's default
  * @param historyBytes the cap on replay history; empty for the storage's default
  */
@@ -29,7 +29,7 @@ public record Resources(
     long instanceMemoryBytes,
     boolean isHeapPretouched,
     boolean mayPinThreads,
-    int compiledModuleCount,
+    boolean compilesScripts,
     OptionalLong logBytes,
     OptionalLong historyBytes,
     int historyHours) {
@@ -92,6 +92,16 @@ public record Resources(
           "instance-memory-mib %d exceeds %d, the most that memory-mib %d allows"
               .formatted(instanceMemoryBytes / MIB, heapBytes * 3 / 4 / MIB, memoryBytes / MIB));
     }
+    // Makes scripts' callbacks several times faster, so turn it on where they take much of a node's
+    // CPU. It is off because the interpreter is the smaller sandbox, and has no warm-up; see
+    // journal/compiled-tier.md.
+    boolean compilesScripts =
+        settings.find("compile-scripts", Settings::parseBoolean).orElse(false);
+    if (compilesScripts && memoryBytes < SMALL_FOOTPRINT_BYTES) {
+      throw settings.createError(
+          "compile-scripts needs a memory-mib of %d or more, but it is %d"
+              .formatted(SMALL_FOOTPRINT_BYTES / MIB, memoryBytes / MIB));
+    }
     return new Resources(
         coreCount,
         loopCount,
@@ -99,7 +109,7 @@ public record Resources(
         instanceMemoryBytes,
         settings.find("pretouch-heap", Settings::parseBoolean).orElse(false),
         settings.find("pin-threads", Settings::parseBoolean).orElse(true),
-        settings.find("compiled-modules", createIntegerParser(0, 1024)).orElse(0),
+        compilesScripts,
         findBytes(settings, "log-mib", MIN_LOG_MIB),
         findBytes(settings, "history-mib", 0),
         settings
@@ -178,7 +188,7 @@ public record Resources(
       options.add("-XX:MaxTenuringThreshold=1");
       options.addAll(NO_SPECULATION_OPTIONS);
       options.addAll(JUMP_TABLE_OPTIONS);
-      if (compiledModuleCount > 0) {
+      if (compilesScripts) {
         options.addAll(WasmRuntime.COMPILED_TIER_JVM_OPTIONS);
       }
       if ("Linux".equals(System.getProperty("os.name"))) {
