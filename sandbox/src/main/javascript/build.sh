@@ -19,6 +19,6 @@ mkdir -p "${output%/*}"
 clang-19 --target=wasm32-wasi -O2 -flto -w -mbulk-memory -mnontrapping-fptoint -nostartfiles \
   -DEMSCRIPTEN -DNDEBUG -D_GNU_SOURCE -DCONFIG_VERSION='"2025-04-26"' -I "$source_directory" -I ../../../../sdk/c \
   -Wl,--no-entry -Wl,--strip-all -Wl,--stack-first -Wl,-z,stack-size=524288 \
-  -o "$output" engine.c "$source_directory/quickjs.c" "$source_directory/cutils.c" \
+  -o "$output" engine.c "$source_directory/cutils.c" \
   "$source_directory/dtoa.c" "$source_directory/libregexp.c" "$source_directory/libunicode.c"
 chmod -x "$output"

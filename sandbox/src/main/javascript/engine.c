@@ -5,12 +5,18 @@
  * one script, whose image the callbacks start from. Most values are never freed, because a
  * callback's memory is discarded.
  */
+#include <stdbool.h>
 #include <stdlib.h>
 #include <string.h>
 
 #include "allocator.h"
 #include "pawl.h"
-#include "quickjs.h"
+
+/* The source, because the JSON codecs use its static functions. */
+#include "quickjs.c"
+
+#include "json_decoder.h"
+#include "json_encoder.h"
 
 #define HOST_FUNCTION(name) \
   static JSValue name(JSContext *js, JSValueConst receiver, int count, JSValueConst *arguments)
@@ -104,7 +110,7 @@ HOST_FUNCTION(read_source) {
   JSValue value = form == FORM_TEXT    ? JS_NewStringLen(js, data, size)
                   : form == FORM_BYTES ? JS_NewArrayBufferCopy(js, (uint8_t *)data, size)
                   : size == 0 && source == SOURCE_STATE ? JS_NewObject(js)
-                                                        : JS_ParseJSON(js, data, size, NAMES[source]);
+                                                        : decode_json(js, data, size, NAMES[source]);
   js_free(js, data);
   return value;
 }
@@ -118,8 +124,11 @@ static Bytes get_bytes(JSValueConst value) {
   return bytes;
 }
 
+HOST_FUNCTION(encode_plain_data) { return encode_plain_json(js, arguments[0]); }
+
 HOST_FUNCTION(write_state) {
   Bytes state = get_bytes(arguments[0]);
+  if (state.size == 2 && memcmp(state.data, "{}", 2) == 0) state.size = 0;
   pawl_state_resize(state.size);
   pawl_state_write(0, state.data, state.size);
   return JS_UNDEFINED;
@@ -169,6 +178,7 @@ HOST_FUNCTION(draw_random) {
 
 static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("read", 2, read_source),
+    JS_CFUNC_DEF("encodePlainData", 1, encode_plain_data),
     JS_CFUNC_DEF("writeState", 1, write_state),
     JS_CFUNC_DEF("emit", 1, emit_output),
     JS_CFUNC_DEF("send", 3, send_message),

@@ -1,7 +1,7 @@
 // The objects that scripts see, built on the functions of engine.c. pawl.d.ts documents them.
 (function (host) {
   "use strict";
-  const { read, writeState, emit, send, log, setTimer, cancelTimer } = host;
+  const { read, encodePlainData, writeState, emit, send, log, setTimer, cancelTimer } = host;
   const { stringify } = JSON;
   const [INPUT, STATE, CONFIG, KEY] = [0, 1, 2, 3];
   const [AS_JSON, AS_TEXT, AS_BYTES] = [0, 1, 2];
@@ -20,6 +20,8 @@
   }
 
   function encodeJson(value) {
+    const plainJson = encodePlainData(value);
+    if (plainJson !== undefined) return plainJson;
     isEncoding = true;
     try {
       return stringify(value) ?? throwError(`a value of type ${typeof value} has no JSON form`);
@@ -54,8 +56,13 @@
   }
 
   // JSON would silently turn these into plain objects, most of them empty.
-  const TypedArray = Object.getPrototypeOf(Uint8Array);
-  for (const type of [ArrayBuffer, DataView, Error, Map, Promise, RegExp, Set, TypedArray, WeakMap, WeakSet]) {
+  const { getPrototypeOf } = Object;
+  for (const type of [
+    ...[ArrayBuffer, SharedArrayBuffer, DataView, getPrototypeOf(Uint8Array), Error, Promise, RegExp],
+    ...[Map, Set, WeakMap, WeakSet, WeakRef, FinalizationRegistry],
+    { name: "Iterator", prototype: getPrototypeOf(getPrototypeOf([].keys())) },
+    { name: "AsyncGenerator", prototype: getPrototypeOf(async function* () {}).prototype },
+  ]) {
     Object.defineProperty(type.prototype, "toJSON", {
       configurable: true,
       writable: true,
@@ -133,10 +140,7 @@
 
   function finishCallback() {
     throwIfRejected();
-    if (state !== undefined) {
-      const text = encodeJson(state);
-      writeState(text === "{}" ? "" : text);
-    }
+    if (state !== undefined) writeState(encodeJson(state));
   }
 
   function describeError(error) {

@@ -14,7 +14,7 @@ final class RecordingHost implements GuestHost {
   final List<byte[]> outputs = new ArrayList<>();
   final List<String> events = new ArrayList<>();
   byte[] state = new byte[0];
-  private final byte[] input = "payload".getBytes(UTF_8);
+  byte[] input = "payload".getBytes(UTF_8);
   private final byte[] key = "bus-14".getBytes(UTF_8);
 
   @Override

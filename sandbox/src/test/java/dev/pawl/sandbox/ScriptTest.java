@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -94,6 +96,8 @@ class ScriptTest {
           context.state.last = message.bytes()      | TypedArray has no JSON form
           context.emit(message.bytes().buffer)      | ArrayBuffer has no JSON form
           context.emit([Promise.resolve(1)])        | Promise has no JSON form
+          context.emit(new Map().keys())            | Iterator has no JSON form
+          context.emit((async function* () {})())   | AsyncGenerator has no JSON form
           context.state.self = context.state        | circular reference
           context.state = 1                         | state must be an object
           context.stat = {}                         | not extensible
@@ -108,6 +112,24 @@ class ScriptTest {
           """)
   void failureTrapsWithTheReason(String body, String reason) throws InvalidModuleException {
     assertThat(run(loadBody(body), Callback.MESSAGE)).hasMessageContaining(reason);
+  }
+
+  @Test
+  void jsonCodecsMatchTheBuiltInOnes() throws Exception {
+    GuestModule module =
+        load(Files.readString(Path.of("src/test/resources/dev/pawl/sandbox/json-codecs.js")));
+    for (int seed = 0; seed < 500 * Integer.getInteger("pawl.differential.scale", 1); seed++) {
+      host.outputs.clear();
+      assertThat(executor.run(module, Callback.TIMER, seed, Long.MAX_VALUE, host)).isNull();
+      List<byte[]> texts = List.copyOf(host.outputs);
+      assertThat(getOutputs().get(0)).as("seed %d", seed).isEqualTo(getOutputs().get(1));
+      for (byte[] text : texts.subList(1, texts.size())) {
+        host.input = text;
+        assertThat(executor.run(module, Callback.MESSAGE, 0, Long.MAX_VALUE, host))
+            .as("seed %d", seed)
+            .isNull();
+      }
+    }
   }
 
   @Test
@@ -151,7 +173,7 @@ class ScriptTest {
       assertThat(
               HexFormat.of()
                   .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())))
-          .isEqualTo("b8e7b6b45531bc9f25652e248c5704e5480cfed42b636e2d8770f73a8939bbd2");
+          .isEqualTo("3fe397fe580dd52b0aff61340034cb240fbe2a1187ae0464e02b069a22a6d7df");
     }
   }
 }
