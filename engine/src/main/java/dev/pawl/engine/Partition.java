@@ -18,6 +18,8 @@ final class Partition implements StateMachine {
   /** Longer than a load, and than the interval at which blocked work uses its instances again. */
   private static final long BLOCKED_SWEEP_INTERVAL_NANOS = 50_000_000;
 
+  private static final long REMOVAL_CHECK_INTERVAL_NANOS = 1_000_000_000;
+
   private final int id;
   private final Replica replica;
   private final LoopServices loop;
@@ -28,6 +30,7 @@ final class Partition implements StateMachine {
   private @Nullable Leader leader;
   private boolean isWaitingToApply;
   private long lastSweepNanos;
+  private long lastRemovalCheckNanos;
 
   Partition(int id, Replica replica, LoopServices loop, Consumer<Partition> onClosed) {
     this.id = id;
@@ -43,6 +46,7 @@ final class Partition implements StateMachine {
             this::onStoreEvent);
     applier = new RecordApplier(state, replica);
     lastSweepNanos = loop.scheduler().getNowNanos();
+    lastRemovalCheckNanos = lastSweepNanos;
     timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
   }
 
@@ -128,6 +132,21 @@ final class Partition implements StateMachine {
     } else {
       boolean hasLeader = replica.getLeaderId() != Replica.NO_NODE;
       timerHold.onFollowerTurn(loop.scheduler().getNowNanos(), epochMillis, hasLeader);
+      unblockRemoval();
+    }
+  }
+
+  /**
+   * A follower that awaits a flush applies nothing, so on a full volume it would never reach the
+   * removal that frees space. The catalog tells it of that removal instead.
+   */
+  private void unblockRemoval() {
+    long nowNanos = loop.scheduler().getNowNanos();
+    if (nowNanos - lastRemovalCheckNanos >= REMOVAL_CHECK_INTERVAL_NANOS) {
+      lastRemovalCheckNanos = nowNanos;
+      if (state.awaitsFlush() && loop.directory().hasRemovedAnyOf(state)) {
+        replica.requestDeletionFlush();
+      }
     }
   }
 

@@ -42,6 +42,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   boolean isOutOfSpace;
   boolean isHandingOver;
   boolean isFlushRequested;
+  boolean isDeletionExpected;
 
   void commit() {
     while (!gate.isEmpty()) {
@@ -137,6 +138,12 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public void requestFlush() {
     isFlushRequested = true;
+  }
+
+  @Override
+  public void requestDeletionFlush() {
+    isDeletionExpected = true;
+    requestFlush();
   }
 
   @Override

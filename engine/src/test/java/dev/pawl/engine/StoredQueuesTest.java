@@ -175,6 +175,26 @@ class StoredQueuesTest {
   }
 
   @Example
+  void followerThatAwaitsAFlushLearnsOfARemovalFromTheCatalog() {
+    PartitionFixture follower = new PartitionFixture(1 << 20);
+    follower.isFlushEnabled = false;
+    String outcome = "APPLIED";
+    while (outcome.equals("APPLIED")) {
+      follower.advanceMillis(5);
+      outcome = follower.send(1, "k", "emit x;".repeat(100));
+    }
+    assertThat(outcome).isEqualTo("PENDING");
+    follower.partition.onLeadershipLost();
+    follower.advanceMillis(3_000);
+    assertThat(follower.replica.isDeletionExpected).isFalse();
+
+    follower.changeCatalog(catalog -> catalog.removeStream(1));
+    follower.advanceMillis(3_000);
+
+    assertThat(follower.replica.isDeletionExpected).isTrue();
+  }
+
+  @Example
   void partitionsOfALoopShareOneBoundOnUnflushedDeletions() {
     int outputCount = 20_000;
     for (int count = 0; count < outputCount; count += 100) {

@@ -185,8 +185,11 @@ final class Applier implements Replica {
 
   @Override
   public void requestFlush() {
-    flusher.requestFlush();
-    group.activate();
+    // A state machine may ask in every turn while it waits, which must not cause the next turn.
+    if (!flusher.isRequested()) {
+      flusher.requestFlush();
+      group.activate();
+    }
   }
 
   @Override

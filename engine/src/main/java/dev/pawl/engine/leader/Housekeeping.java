@@ -2,13 +2,11 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.Resource;
-import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.PartitionRequest.AwaitRevision;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
-import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -133,14 +131,12 @@ final class Housekeeping {
 
   /** Drops what the catalog no longer defines of one stream. The catalog must be current. */
   void dropUndefined(StreamState held) {
-    StreamDefinition definition = directory.getDefinitions().findStream(held.getId());
-    if (definition == null) {
+    if (!isDefined(held.getId())) {
       leader.log().append(RecordType.DROP_STREAM, held, 0, leader.log().readErasureMillis());
       return;
     }
     for (int moduleId : held.getModuleIds()) {
-      if (!SequenceRows.isOwnerId(moduleId)
-          && definition.modules().stream().noneMatch(module -> module.id() == moduleId)) {
+      if (!directory.isModuleDefined(held.getId(), moduleId)) {
         leader.log().append(RecordType.DROP_MODULE, held, moduleId, 0);
       }
     }

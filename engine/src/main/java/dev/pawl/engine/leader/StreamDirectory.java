@@ -4,6 +4,8 @@ import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -62,6 +64,27 @@ public final class StreamDirectory {
   public boolean pollWarm(long minRevision) {
     isWarm = isWarm || (revision >= minRevision && !provider.isLoading());
     return isWarm;
+  }
+
+  /** Returns whether the catalog has removed a stream or module that {@code state} still holds. */
+  public boolean hasRemovedAnyOf(PartitionState state) {
+    if (definitions == null || revision < state.getRevision()) {
+      return false;
+    }
+    return state.getStreams().list().stream()
+        .anyMatch(
+            held ->
+                getDefinitions().findStream(held.getId()) == null
+                    || !held.getModuleIds().stream()
+                        .allMatch(id -> isModuleDefined(held.getId(), id)));
+  }
+
+  /** The owner of a stream's sequence rows counts as one of its modules. */
+  boolean isModuleDefined(int streamId, int moduleId) {
+    StreamDefinition stream = getDefinitions().findStream(streamId);
+    return stream != null
+        && (SequenceRows.isOwnerId(moduleId)
+            || stream.modules().stream().anyMatch(module -> module.id() == moduleId));
   }
 
   Definitions getDefinitions() {
