@@ -12,7 +12,7 @@ Kafka connectors, timers, traps and replacements together on real processes. The
 |---|---|
 | A general linearizability search | Not built: a busy key has 100,000 operations, and a search is exponential |
 | Check while recording | Not built: a read can arrive before the output that explains it, so the code would be mostly bookkeeping |
-| Keep everything in memory, and check at the end | Chosen: about 300 bytes a message, and the checkers are functions of a history that tests can write by hand |
+| Keep everything in memory, and check at the end | Chosen: about 300 bytes a message, and the checkers are functions of a history that tests can construct |
 
 Every callback, including timers and upgrades, emits its inputs and the digest that it leaves. So the outputs give each instance's order, and a read's digest
 names the callback before it. Each request then only narrows the time bounds of one callback, and one pass decides whether the bounds fit the order.
@@ -308,16 +308,91 @@ No node logged an error. The run precedes the pipelined WAL, chunked intake and 
 Run 9 repeated that schedule on `f371a38`, which has all three, and also the intake tick, suspended callbacks and bulk sending. It had **no violation**: 3,900,586 messages were confirmed,
 140,779 rejected and 11,758 unknown, both readers got the same 9,251,683 outputs, and 780 administrative scenarios passed. It had no full disk, damaged file or Kafka connector.
 
-### Open review items
+## Sequences, forwarding and configuration
 
-These were found by reading, have no failing test, and no fix has been checked.
+A model that had written none of these features added them to `bin/audit`, and read the changes since `0b0103e` that are listed below.
 
-- No checker reads `Replay.skippedCount`, so the simulator and the fault runs may not notice a fetch of inputs that returns nothing.
-- In `OutputConsumer`, a catch-up read of an unreachable partition keeps its slot until it times out. Five of them delay an HTTP stream's other lagging partitions.
-- A partial client frame has no deadline, and a tenant's first charge only has to fit, so several stalled tenants can fill `frame_bytes`.
+| Promise | Check |
+|---|---|
+| A message with a sequence applies once, through the Java client and `POST /v1/messages`, however often and wherever it is repeated | `SEQUENCE_APPLIES_ONCE` |
+| Each `send` of a committed callback is delivered once, and in order for each pair of instances | `FORWARDED_ONCE`, `FORWARDING_ORDER` |
+| No callback sees an old configuration after another has seen the new one | `ATOMIC_CONFIGURATION` |
+
+Twelve tests give these checkers constructed histories.
+
+### Runs
+
+Run 10 had the setup of run 8, and 15 faults in 330 s: a pause while node 2's disk is copied; a power loss; a pause of 20 s; a 3 to 2 split; one node hears no peer; a disk with 20 operations a second, during which
+node 2 loses power and returns with the copy; a kill for 36 s, during which another node returns empty; all disks get 200 operations a second, and all nodes lose power; all are isolated; a planned stop; all are paused;
+all lose power, and one returns empty.
+
+Run 11 had three nodes and 15,000 messages/s for 170 s. Node 3 lost power for good. From 5 s later, each survivor in turn was killed and restarted: with its disk, with a copy from before node 3's loss, and empty.
+
+| | Run 10, `f06435e` | Run 11, `f06435e` |
+|---|---|---|
+| Java sources' messages: applied; duplicate; rejected; unknown | 2,873,534; 134,433; 175,748; 78,682 | 844,985; 75,295; 224,278; 79,962 |
+| Sequenced messages from Java: applied; duplicate | 467,895; 50,297 | 115,205; 11,733 |
+| HTTP batches: plain; sequenced | 9,900; 9,658 | 2,382; 2,416 |
+| Forwarded messages; changes of configuration | 925,845; 51 | 232,489; 20 |
+| Outputs, the same for both readers | 9,188,391 | 2,686,247 |
+| Administrative scenarios | 991 | 233 |
+| **Violations** | **0** | **0** |
+
+No node logged an error. In run 11, intake resumed each time with no operator. A named source stalled for 5 and 7 s with intact disks, 8 and 10 s with old ones, and 14 and 23 s with empty ones. A source waits for its slowest
+partition: after the last restart, the first replicas had recovered within 6 s. Of the replays, 8 of 241 and 11 of 150 reported a gap, as the manual allows after two lost disks.
+
+The same build ran the simulator on 8-core VMs:
+
+| `pawl verify simulate` | Seeds | Acknowledged | Faults | Violations |
+|---|---|---|---|---|
+| Default, which has demotion | 1 to 20,000 | 28,080,775 | 1,302,693 | 0 |
+| `--pipeline` | 1 to 20,000 | 3,315,819 | 1,304,472 | 0 |
+| `--data-loss` | 1 to 2,000 | 162,750 | 105,905 | 0 |
+
+### Review of changed tests
+
+| Change | Was the old one wrong, and is the new one as strict? |
+|---|---|
+| `98d9944`: the simulator's clean-up waits for recorded calls | Yes, and yes: an unrecorded removal had made a true answer inexplicable |
+| `9dc008e`: `ReplicaComparison` skips removed nodes | Yes, and yes. It now also requires three replicas, so it cannot pass by comparing too few |
+| `1f99459`: partitions become idle before their replicas are compared | Yes, and yes |
+| `4ad9ab0`: `TimeOrder` replaces `RECORDED_TIME` | Yes: a suspended callback keeps the time of its start. But the replacement was looser than needed, and now orders times per tenant |
+| `DamageTest`, `DiskDamageTest`, `ClientConnectionTest` | As strict or stricter |
+| `DiskSpaceTest` | Its lower bound had become one segment looser, and was restored |
+| `EnforcementTest` cuts a node's links earlier, and creates a stream before a token | Yes, and yes: `FindStream` may be stale by its contract |
+| `FinalAudit` exempts the stream of the merge probe | As strict for every other stream |
+
+No checker noticed a replay that fetches no inputs. The simulator's `ReplayCoverage` now does: with that bug planted, 19 of seeds 1 to 80 fail, and without it none of seeds 1 to 200.
+
+### Review of changes
+
+Reading found nothing in `4ad9ab0` (suspension), `760e98b`, `9029767`, `37216c6`, `a9cbd77`, `66154ff`, `0fd80f6`, `c37ee53` and `ab2b781`, nor in cold and merged deltas, live configuration,
+puts, usage totals, WASI and disk marks. These findings were fixed:
+
+| Finding | Fix |
+|---|---|
+| Redeploying a binary whose version had expired revived a dropped layout, and `UpgradePlan` then threw on the loop: 86 paths in 20,000 random histories | `e9d98f5` |
+| Six catalog voters in zones of 3, 2 and 1 nodes did not survive the loss of the largest, as five had | `f06435e` |
+| A read of outputs over HTTP could get 404 from a node's stale stream id | `27a74d5` |
+| A source group could get `SOURCE_EXPIRED` for a message that it could have repeated | `fb186e6` |
+| A sequence's flag could collide with an owner's id | `7945cb4` |
+| Forwarding's marks, outboxes and batches in flight had no total bound | `ee03d4d` |
+| A tenant at its quota could not delete an unconverted instance | `0791ce1` |
+| A follower with a full volume counted as responsive although it heard no leader | `Replicator.onResponse` |
+| A follower that awaited a flush on a full volume never reached the removal that frees space, and its loop did not park | `Partition.unblockRemoval`; tested with a fake replica only |
+
+Five of the six earlier open items are closed: the check of replays (`e62691b`), catch-up reads in `OutputConsumer` (`98d9944`), stalled client frames (`f6a2a13`), two damaged replicas (`c6c52e2`),
+and a log read across a relocation (`ab3908b`).
+
+`/readyz` fails on a full volume, so a load balancer may drop every node just when an operator wants to remove data. It stays so: a 200 from a cluster that refused every message was the reported fault,
+and a rolling restart must not proceed past such a node. The command line needs no load balancer, and the Helm chart's service also lists unready pods.
+
+## Open review items
+
+These were found by reading, and have no failing test. None gives a wrong result.
+
 - A repeated deploy is charged for a binary that is already loaded, so it can get `QUOTA_EXCEEDED`.
-- If two replicas have latent damage, `RebuildPoll` rebuilds neither.
-- A log read that spans a `Relocation` and the removal of the old segment may find no entry, which stops the node.
-
-No independent reader has checked `4ad9ab0` (suspension, which also replaces the simulator's `RECORDED_TIME` check), `760e98b`, `9029767`, `37216c6`, `a9cbd77`, `66154ff`, `0fd80f6`, `c37ee53`,
-`ab2b781`, or the changes to `DamageTest`, `DiskDamageTest` and `DiskSpaceTest`.
+- A node that hears of a newer cluster epoch refuses clients until its catalog catches up, but keeps its leaderships meanwhile.
+- Forwarded frames that wait for a congested partition are charged to no pool; only their senders' budgets bound them.
+- One slow frame extends the timeouts of all calls of its client, which HTTP shares among tenants.
+- A flush that waits for space holds up the other flushes of its loop. If its partition has none of the removed data, a removal's flush may wait behind it.
