@@ -13,7 +13,9 @@ final class Linger {
   private static final long DELAY_PER_PARTITION_NANOS = 100_000;
   private static final long MIN_BATCH_DELAY_NANOS = 2_000_000;
   private static final long MAX_BATCH_DELAY_NANOS = 4_000_000;
-  private static final double SATURATION_MESSAGES_PER_SECOND = 50_000;
+  private static final double SATURATION_MESSAGES_PER_SECOND = 10_000;
+
+ private static final double HEAVY_LOAD_MESSAGES_PER_SECOND = 50_000;
 
   /** A write and its answer cost up to 100 µs of CPU between virtual machines. */
   private static final long DELAY_PER_WRITE_NANOS = 125_000;
@@ -23,7 +25,7 @@ final class Linger {
   private final long maxDelayNanos;
   private long sampleStartNanos = System.nanoTime();
   private long sampleMessageCount;
-  private double load;
+  private double messagesPerSecond;
 
   Linger(Duration maxDelay) {
     maxDelayNanos = maxDelay.toNanos();
@@ -31,7 +33,7 @@ final class Linger {
 
   /** Returns whether the rate is so high that a send follows within microseconds. */
   boolean isHeavilyLoaded() {
-    return load >= 1;
+    return messagesPerSecond >= HEAVY_LOAD_MESSAGES_PER_SECOND;
   }
 
   /** Records a transmission of {@code messageCount} new messages, and returns the next delay. */
@@ -39,7 +41,7 @@ final class Linger {
     sampleMessageCount += messageCount;
     long elapsedNanos = nowNanos - sampleStartNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
-      load = Math.min(1, sampleMessageCount * 1e9 / elapsedNanos / SATURATION_MESSAGES_PER_SECOND);
+      messagesPerSecond = sampleMessageCount * 1e9 / elapsedNanos;
       sampleStartNanos = nowNanos;
       sampleMessageCount = 0;
     }
@@ -47,7 +49,7 @@ final class Linger {
         Math.max(
             MIN_BATCH_DELAY_NANOS,
             Math.min(MAX_BATCH_DELAY_NANOS, partitionCount * DELAY_PER_PARTITION_NANOS));
-    long batchDelayNanos = (long) (saturatedDelayNanos * load);
+    long batchDelayNanos = (long) (saturatedDelayNanos * Math.min(1, messagesPerSecond / SATURATION_MESSAGES_PER_SECOND));
     return Math.min(maxDelayNanos, Math.max(batchDelayNanos, writeCount * DELAY_PER_WRITE_NANOS));
   }
 }

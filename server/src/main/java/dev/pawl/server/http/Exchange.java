@@ -208,7 +208,7 @@ final class Exchange implements AutoCloseable {
     }
     ByteBuf body = response.content();
     if (body.readableBytes() <= MAX_WRITE_BYTES) {
-      writeHead(response);
+      connection.startWrite(addCommonHeaders(response));
       return;
     }
     writeHead(
@@ -323,6 +323,10 @@ final class Exchange implements AutoCloseable {
   }
 
   private void writeHead(HttpResponse response) throws IOException {
+    connection.write(addCommonHeaders(response), () -> isStreaming && isTokenValid.getAsBoolean());
+  }
+
+  private HttpResponse addCommonHeaders(HttpResponse response) {
     isReusable &= !isAwaitingContinue;
     response.headers().set(HttpHeaderNames.CONNECTION, isReusable ? "keep-alive" : "close");
     response
@@ -330,7 +334,7 @@ final class Exchange implements AutoCloseable {
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.DATE, HttpDate.formatNow())
         .set("x-content-type-options", "nosniff");
-    connection.write(response, () -> isStreaming && isTokenValid.getAsBoolean());
+    return response;
   }
 
   /** Raises the reserved memory to {@code sizeBytes}, or throws. */

@@ -1,5 +1,8 @@
 package dev.pawl.server.http;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Future;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -25,6 +28,9 @@ import java.util.function.BooleanSupplier;
 /**
  * Blocking reads and writes on a channel, for the connection's virtual thread. The channel is read
  * only on demand, so a client cannot send faster than its requests are handled.
+ *
+ * <p>Waking a thread costs more than the rest of a small request. So such a request neither waits for
+ * its response to be written, nor sets a timer of its own.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   sealed interface Event {}
@@ -35,6 +41,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   record Chunk(byte[] bytes, boolean isLast) implements Event {}
 
   private record EndOfInput() implements Event {}
+
+  private record TimerExpiry() implements Event {}
 
   /** Netty closes a channel that is read after the end of its input. */
   private static final class ReadGuard extends ChannelOutboundHandlerAdapter {
@@ -50,6 +58,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Duration writeTimeout;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
+  /** Serves every read until it expires, since their deadlines never decrease. */
+  private volatile @Nullable Future<?> readTimer;
+
+  private @Nullable ChannelFuture lastWrite;
+
   HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
     this.writeTimeout = writeTimeout;
@@ -60,6 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   HttpRequest readHead(long deadlineNanos) throws IOException {
     if (takeEvent(deadlineNanos) instanceof Head(HttpRequest request)) {
+      awaitWrite(() -> false);
       return request;
     }
     throw new IOException("the connection has no further request");
@@ -79,7 +93,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Like {@link #write(HttpObject)}, but asks {@code keepsWaiting} after each timeout. */
   void write(HttpObject message, BooleanSupplier keepsWaiting) throws IOException {
-    ChannelFuture written = channel.writeAndFlush(message);
+    startWrite(message);
+    awaitWrite(keepsWaiting);
+  }
+
+  /** Writes a response's last message. The next request, or the close, waits for that. */
+  void startWrite(HttpObject message) {
+    lastWrite = channel.writeAndFlush(message);
+  }
+
+  void closeAfterWrite() {
+    if (lastWrite != null) {
+      lastWrite.awaitUninterruptibly(writeTimeout.toMillis());
+    }
+    close();
+  }
+
+  private void awaitWrite(BooleanSupplier keepsWaiting) throws IOException {
+    ChannelFuture written = lastWrite;
+    if (written == null) {
+      return;
+    }
+    lastWrite = null;
     while (!written.awaitUninterruptibly(writeTimeout.toMillis())) {
       if (!keepsWaiting.getAsBoolean()) {
         break;
@@ -105,6 +140,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void close() {
+    Future<?> timer = readTimer;
+    if (timer != null) {
+      timer.cancel(false);
+    }
     var _ = channel.close();
   }
 
@@ -143,11 +182,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       channel.read();
     }
     try {
-      Event event = events.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (event == null) {
-        throw new SocketTimeoutException("nothing more arrived in time");
+      while (true) {
+        if (readTimer == null) {
+          readTimer = channel.eventLoop().schedule(() -> events.add(new TimerExpiry()), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+        Event event = events.take();
+        if (!(event instanceof TimerExpiry)) {
+          return event;
+        }
+        readTimer = null;
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw new SocketTimeoutException("nothing more arrived in time");
+        } else if (events.isEmpty()) {
+          channel.read();
+        }
       }
-      return event;
+    } catch (RejectedExecutionException e) {
+      throw new IOException("the node is stopping", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("the read was interrupted", e);

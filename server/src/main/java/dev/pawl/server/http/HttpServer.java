@@ -89,7 +89,7 @@ public final class HttpServer {
     } catch (IOException _) {
       // The client has disconnected or timed out, so no response can be sent.
     } finally {
-      connection.close();
+      connection.closeAfterWrite();
       connections.remove(connection);
     }
   }
