@@ -29,7 +29,7 @@ final class NamedSourceCommand {
   @Command(
       name = "delete",
       description =
-          "Forgets what a source has sent. Anything that is sent under its name later applies again.")
+          "Forgets what a source has sent. Stop its producer first: what that sends again will apply again.")
   @SuppressWarnings("NullAway.Init")
   static final class Delete extends OneStreamCommand {
     @Parameters(index = "1", paramLabel = "NAME", description = "The source.")

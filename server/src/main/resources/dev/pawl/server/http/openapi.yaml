@@ -76,7 +76,7 @@ paths:
     delete:
       operationId: deleteSource
       x-commands: [source delete]
-      summary: Forgets what a named source has sent. Anything that is sent under its name later applies again.
+      summary: Forgets what a named source has sent. Stop its producer first, since what that sends again will apply again.
       parameters:
         - { name: by_id, in: query, schema: { type: boolean, default: false }, description: "Takes the path's source as a listed id." }
       responses:
