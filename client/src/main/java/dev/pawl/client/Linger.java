@@ -15,7 +15,7 @@ final class Linger {
   private static final long MAX_BATCH_DELAY_NANOS = 4_000_000;
   private static final double SATURATION_MESSAGES_PER_SECOND = 10_000;
 
- private static final double HEAVY_LOAD_MESSAGES_PER_SECOND = 50_000;
+  private static final double HEAVY_LOAD_MESSAGES_PER_SECOND = 50_000;
 
   /** A write and its answer cost up to 100 µs of CPU between virtual machines. */
   private static final long DELAY_PER_WRITE_NANOS = 125_000;
@@ -49,7 +49,9 @@ final class Linger {
         Math.max(
             MIN_BATCH_DELAY_NANOS,
             Math.min(MAX_BATCH_DELAY_NANOS, partitionCount * DELAY_PER_PARTITION_NANOS));
-    long batchDelayNanos = (long) (saturatedDelayNanos * Math.min(1, messagesPerSecond / SATURATION_MESSAGES_PER_SECOND));
+    long batchDelayNanos =
+        (long)
+            (saturatedDelayNanos * Math.min(1, messagesPerSecond / SATURATION_MESSAGES_PER_SECOND));
     return Math.min(maxDelayNanos, Math.max(batchDelayNanos, writeCount * DELAY_PER_WRITE_NANOS));
   }
 }

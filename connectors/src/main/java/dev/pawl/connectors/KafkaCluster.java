@@ -34,6 +34,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * delivery guarantees depend.
  */
 record KafkaCluster(Map<String, Object> properties) {
+  /**
+   * A fetch for idle partitions holds up those of the same broker that were paused when it began.
+   */
+  private static final int DEFAULT_FETCH_WAIT_MILLIS = 50;
+
   private static final int DEFAULT_MAX_POLL_RECORDS = 5000;
   private static final int DEFAULT_MAX_REQUEST_BYTES = 16 << 20;
   private static final int DEFAULT_BATCH_BYTES = 256 << 10;
@@ -56,6 +61,7 @@ record KafkaCluster(Map<String, Object> properties) {
       IsolationLevel isolationLevel, Map<String, Object> overrides) {
     Map<String, Object> config = mergeProperties(overrides);
     config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, DEFAULT_MAX_POLL_RECORDS);
+    config.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, DEFAULT_FETCH_WAIT_MILLIS);
     config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolationLevel.toString());
     config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
     config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);

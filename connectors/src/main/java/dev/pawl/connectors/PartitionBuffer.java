@@ -1,6 +1,7 @@
 package dev.pawl.connectors;
 
 import dev.pawl.connectors.RecordRouter.Destination;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <em>lag</em>: they get them again from a second read. The source's thread calls it.
  */
 final class PartitionBuffer {
+  /** A stream that is answered sooner is only busy, and a second read would slow it down. */
+  private static final long SLOW_STREAM_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final SourceContext context;
   private final PartitionProgress progress;
   private final SourceOpener opener;
@@ -95,14 +99,18 @@ final class PartitionBuffer {
   boolean advance(long capacityBytes) {
     boolean mustDropRecords = bufferedBytes >= capacityBytes && sendersByStreamName.size() > 1;
     // Sent records cannot be dropped, so a slow stream must not fill the buffer with them.
-    long maxSentBytes = capacityBytes / 4;
+    long maxSentBytes =
+        context.router() instanceof RecordRouter.Fixed ? capacityBytes : capacityBytes / 4;
+    long nowNanos = System.nanoTime();
     bufferedBytes = 0;
     rereadPosition = LogPosition.NONE;
     for (var iterator = activeSenders.iterator(); iterator.hasNext(); ) {
       StreamSender sender = iterator.next();
       RecordQueue queue = sender.getQueue();
-      sender.advance(maxSentBytes);
-      if (mustDropRecords && (sender.isBackingOff() || queue.getSentBytes() >= maxSentBytes)) {
+      sender.advance(maxSentBytes, nowNanos);
+      boolean isSlow =
+          queue.getSentBytes() >= maxSentBytes && queue.getWaitNanos(nowNanos) > SLOW_STREAM_NANOS;
+      if (mustDropRecords && (sender.isBackingOff() || isSlow)) {
         queue.dropUnsent();
       }
       bufferedBytes += queue.getSizeBytes();

@@ -19,6 +19,7 @@ final class PendingRecord {
   final byte[] key;
   final Message message;
   final long sizeBytes;
+  long sentAtNanos;
   volatile boolean isAcknowledged;
 
   /** Throws {@link IllegalArgumentException} if Pawl would refuse the message for its size. */

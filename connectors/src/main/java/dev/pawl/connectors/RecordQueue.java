@@ -62,6 +62,11 @@ final class RecordQueue {
     return sentBytes;
   }
 
+  /** Returns for how long the oldest sent record has waited, or 0 if there is none. */
+  long getWaitNanos(long nowNanos) {
+    return sent.isEmpty() ? 0 : nowNanos - sent.getFirst().sentAtNanos;
+  }
+
   /** Returns the lowest position that is not acknowledged, or {@link LogPosition#NONE}. */
   long getFirstPosition() {
     PendingRecord first = sent.isEmpty() ? unsent.peekFirst() : sent.peekFirst();
@@ -83,8 +88,9 @@ final class RecordQueue {
   }
 
   /** Counts the first unsent record as sent. */
-  void markSent() {
+  void markSent(long nowNanos) {
     PendingRecord pending = unsent.removeFirst();
+    pending.sentAtNanos = nowNanos;
     unsentBytes -= pending.sizeBytes;
     sentBytes += pending.sizeBytes;
     sent.addLast(pending);

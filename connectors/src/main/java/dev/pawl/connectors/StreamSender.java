@@ -102,7 +102,7 @@ final class StreamSender {
    * Takes one step. Flush the dead letters before the next: if the stream is created meanwhile, a
    * later record moves the mark past them, and a restart would take them for duplicates.
    */
-  void advance(long maxSentBytes) {
+  void advance(long maxSentBytes, long nowNanos) {
     if (queue.removeAcknowledged()) {
       backoffMillis = MIN_BACKOFF_MILLIS;
     }
@@ -115,7 +115,7 @@ final class StreamSender {
                 resolving.stream().isDone() ? checkStream(resolving) : resolving;
             case Resolved resolved -> openSource(resolved);
             case Opening opening -> opening.source().isDone() ? checkMarks(opening) : opening;
-            case Sending sending -> sendRecords(sending, maxSentBytes);
+            case Sending sending -> sendRecords(sending, maxSentBytes, nowNanos);
           };
     } catch (PawlException e) {
       if (FATAL_CODES.contains(e.getCode())) {
@@ -175,7 +175,7 @@ final class StreamSender {
     return new Sending(opening.streamId(), source, highestMarkPosition, new AtomicReference<>());
   }
 
-  private State sendRecords(Sending sending, long maxSentBytes) {
+  private State sendRecords(Sending sending, long maxSentBytes, long nowNanos) {
     Failure failure = sending.firstFailure().get();
     if (failure != null) {
       throw failure.toException();
@@ -187,7 +187,7 @@ final class StreamSender {
       if (pending.position <= markPosition) {
         skipDuplicate(pending, LogPosition.getEpoch(markPosition));
       } else if (trySend(sending, pending)) {
-        queue.markSent();
+        queue.markSent(nowNanos);
       } else {
         break;
       }

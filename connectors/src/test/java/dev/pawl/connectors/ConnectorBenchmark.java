@@ -57,7 +57,7 @@ class ConnectorBenchmark {
   private static final int RECORDS_PER_KILL = 1_000_000;
   private static final int PARTITION_COUNT = Integer.getInteger("kafkaPartitions", 24);
   private static final String CONNECTOR_JVM_OPTIONS =
-      System.getProperty("connectorJvmOptions", "-XX:+UseG1GC -XX:MaxGCPauseMillis=20");
+      System.getProperty("connectorJvmOptions", "-XX:+UseParallelGC -XX:ParallelGCThreads=4");
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   /** How many records a connector had completed, at a time after its start. */

@@ -1,8 +1,5 @@
 package dev.pawl.server.http;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Future;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,16 +18,19 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking reads and writes on a channel, for the connection's virtual thread. The channel is read
  * only on demand, so a client cannot send faster than its requests are handled.
  *
- * <p>Waking a thread costs more than the rest of a small request. So such a request neither waits for
- * its response to be written, nor sets a timer of its own.
+ * <p>Waking a thread costs more than the rest of a small request. So such a request neither waits
+ * for its response to be written, nor sets a timer of its own.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   sealed interface Event {}
@@ -184,7 +184,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       while (true) {
         if (readTimer == null) {
-          readTimer = channel.eventLoop().schedule(() -> events.add(new TimerExpiry()), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+          readTimer =
+              channel
+                  .eventLoop()
+                  .schedule(
+                      () -> events.add(new TimerExpiry()),
+                      deadlineNanos - System.nanoTime(),
+                      TimeUnit.NANOSECONDS);
         }
         Event event = events.take();
         if (!(event instanceof TimerExpiry)) {
