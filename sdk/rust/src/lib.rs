@@ -4,6 +4,12 @@
 //! Only the [`state`] survives a callback: linear memory and statics start from the module's
 //! image every time. A panic or trap discards all effects of the callback and records a dead
 //! letter.
+//!
+//! The feature `serde` adds typed state, and the module `event_time`.
+
+#[cfg(feature = "serde")]
+pub mod event_time;
+pub mod state;
 
 /// The largest key, in bytes.
 pub const MAX_KEY_SIZE: usize = 1024;
@@ -38,8 +44,9 @@ mod host {
     }
 }
 
-// SAFETY, for every host call below: the host accesses only the range that it is given, which is
-// always a whole slice, and only during the call. It traps on any other invalid argument.
+// SAFETY, for every host call of this crate: the host accesses only the range that it is given,
+// which is always a whole slice, and only during the call. It traps on any other invalid
+// argument.
 
 /// Exports functions as callbacks. `on_message` is required, and the others are optional.
 ///
@@ -126,34 +133,6 @@ pub fn read_key() -> String {
     let mut key = [0; MAX_KEY_SIZE];
     let length = unsafe { host::key_read(key.as_mut_ptr(), key.len()) };
     String::from_utf8_lossy(&key[..length]).into_owned()
-}
-
-/// The instance's durable bytes, which start empty. A read or write outside them traps.
-pub mod state {
-    use super::host;
-
-    /// The largest state, in bytes.
-    pub const MAX_SIZE: usize = 65_536;
-
-    /// Returns the size in bytes.
-    pub fn size() -> usize {
-        unsafe { host::state_size() }
-    }
-
-    /// Sets the size, from 0 to [`MAX_SIZE`]. Added bytes are zero.
-    pub fn resize(size: usize) {
-        unsafe { host::state_resize(size) }
-    }
-
-    /// Fills `destination` with the bytes at `offset`.
-    pub fn read(offset: usize, destination: &mut [u8]) {
-        unsafe { host::state_read(destination.as_mut_ptr(), offset, destination.len()) }
-    }
-
-    /// Overwrites the bytes at `offset` with `source`.
-    pub fn write(offset: usize, source: &[u8]) {
-        unsafe { host::state_write(offset, source.as_ptr(), source.len()) }
-    }
 }
 
 /// Adds an output, which consumers receive after the callback's checkpoint commits.

@@ -31,9 +31,9 @@ public enum ErrorCode {
   INTERNAL,
   /** The stream has no module to apply the message. It had no effect. */
   NO_MODULE,
-  /** None of the instance's callbacks is still in history, so there is nothing to replay. */
+  /** History has none of the instance's callbacks to replay, or not all that a rebuild needs. */
   HISTORY_EXPIRED,
-  /** A resubmitted callback trapped again, so its dead letter remains under a new id. */
+  /** A callback trapped in a rebuild, or again as a dead letter, which remains under a new id. */
   CALLBACK_TRAPPED,
   /** The request would discard data, and must say that it may. It had no effect. */
   CONFIRMATION_REQUIRED,
