@@ -12,12 +12,19 @@ compile_guest() {
   chmod -x "$output_directory/$name.wasm"
 }
 
-for detector in fuel_theft driver_fatigue route_deviation; do
-  compile_guest "fleet_$detector" fleet.c "$root/examples/$detector.c" tenant_mix.c
+compile_both_layouts() {
+  base_name=$1
+  shift
+  compile_guest "$base_name" "$@"
   # Rust's default layout: a 1 MiB stack below the data, which makes 17 pages.
-  compile_guest "fleet_${detector}_17_pages" fleet.c "$root/examples/$detector.c" tenant_mix.c \
-    -Wl,-z,stack-size=1048576
+  compile_guest "${base_name}_17_pages" "$@" -Wl,-z,stack-size=1048576
+}
+
+for detector in fuel_theft driver_fatigue route_deviation; do
+  compile_both_layouts "fleet_$detector" fleet.c "$root/examples/$detector.c" tenant_mix.c
+  compile_both_layouts "pipeline_$detector" -DHAS_DEPOTS fleet.c "$root/examples/$detector.c" tenant_mix.c
 done
+compile_guest depot depot.c
 compile_guest zipf zipf.c
 compile_guest hostile hostile.c
 

@@ -7,6 +7,12 @@
 #define GOLDEN_GAMMA 0x9e3779b97f4a7c15ull
 #define CHUNK_WORDS 128
 
+/* What a vehicle of the pipeline workload forwards for each report. */
+typedef struct {
+  uint64_t digest_change;
+  uint64_t send_time;
+} DepotMessage;
+
 /* Folds `word` into an order-sensitive digest. */
 static inline uint64_t fold_word(uint64_t digest, uint64_t word) {
   return __builtin_rotateleft64((digest ^ word) * GOLDEN_GAMMA, 29);

@@ -64,7 +64,15 @@ void on_message(void) {
   for (int index = 0; index < PAYLOAD_WORDS; index++) {
     if (index != SEND_TIME_WORD) digest = fold_word(digest, payload.words[index]);
   }
-  header.digest = mix_for_tenant(digest);
+  digest = mix_for_tenant(digest);
+#ifdef HAS_DEPOTS
+  /* A vehicle's depot is named by the last two digits of its key. */
+  char key[10] = {0};
+  pawl_key_read(key, sizeof key);
+  DepotMessage message = {digest - header.digest, payload.send_time};
+  pawl_send("depots", 6, key + 8, 2, &message, sizeof message);
+#endif
+  header.digest = digest;
   toggle_mask(header.detector, DETECTOR_WORDS, header.digest);
   pawl_state_write(0, &header, sizeof header);
   if (payload.rewrites_state) {

@@ -7,6 +7,7 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the instances of a workload's tenants, and passes them to the checker. */
 record InstanceReader(PawlClient client, Workload workload, Tenants tenants, Checker checker) {
@@ -14,11 +15,14 @@ record InstanceReader(PawlClient client, Workload workload, Tenants tenants, Che
 
   /** Call it once, after the checker has every output. */
   Verification verify(KeyPlacement placement) {
-    Concurrently.forEach(placement.listRanges(), LIST_CONCURRENCY, this::checkRange);
-    return checker.finish();
+    Depots depots = workload.hasDepots() ? new Depots(workload.getTenantCount()) : null;
+    Concurrently.forEach(
+        placement.listRanges(), LIST_CONCURRENCY, range -> checkRange(range, depots));
+    Verification vehicles = checker.finish();
+    return depots == null ? vehicles : vehicles.merge(depots.verify(client.getAdmin(), tenants));
   }
 
-  private void checkRange(KeyPlacement.Range range) {
+  private void checkRange(KeyPlacement.Range range, @Nullable Depots depots) {
     List<String> moduleNames = workload.getModuleNames();
     int streamId = tenants.getStreamId(range.tenant());
     for (int moduleIndex = 0; moduleIndex < moduleNames.size(); moduleIndex++) {
@@ -28,6 +32,9 @@ record InstanceReader(PawlClient client, Workload workload, Tenants tenants, Che
         InstancePage page = PawlClient.await(client.call(range.partition(), request));
         for (Instance instance : page.instances()) {
           checker.checkInstance(range.tenant(), moduleIndex, instance.key(), instance.state());
+          if (depots != null) {
+            depots.addVehicle(range.tenant(), instance);
+          }
         }
         pageToken = page.nextPageToken();
       } while (pageToken.length > 0);

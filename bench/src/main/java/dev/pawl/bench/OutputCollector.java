@@ -22,6 +22,7 @@ final class OutputCollector {
   private final PawlClient client;
   private final Checker checker;
   private final Set<String> tenantNames;
+  private final String timedStream;
 
   /** Carries the cursor from one run to the next, so that no output is read twice. */
   private ConsumerOptions options;
@@ -29,6 +30,7 @@ final class OutputCollector {
   OutputCollector(PawlClient client, Tenants tenants, Checker checker) {
     this.client = client;
     this.checker = checker;
+    timedStream = tenants.getLastStream();
     tenantNames =
         tenants.getOwnedTenants().stream().map(tenants::getName).collect(Collectors.toSet());
     options =
@@ -63,8 +65,11 @@ final class OutputCollector {
   private void recordOutputs(List<Output> outputs, TrafficRecorder recorder) {
     long nowNanos = Timeline.getNowNanos();
     for (Output output : outputs) {
-      if (tenantNames.contains(output.tenant())) {
+      boolean isOwned = tenantNames.contains(output.tenant());
+      if (isOwned && output.stream().equals(Tenants.STREAM)) {
         checker.addOutput(output);
+      }
+      if (isOwned && output.stream().equals(timedStream)) {
         recorder.recordOutput(GuestMath.getSendTime(output.payload()), nowNanos);
       }
     }

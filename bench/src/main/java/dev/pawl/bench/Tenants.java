@@ -50,14 +50,26 @@ final class Tenants {
 
   private void deployTenant(int tenant) {
     String name = createTenant(Integer.toString(tenant));
+    if (workload.hasDepots()) {
+      Depots.deployModule(admin, name);
+      deleteDefaultSubscription(admin.describeStream(name, Depots.STREAM).id());
+    }
     List<String> moduleNames = workload.getModuleNames();
     for (int index = 0; index < moduleNames.size(); index++) {
       byte[] wasm = workload.createModule(tenant, index);
       admin.deployModule(name, STREAM, moduleNames.get(index), wasm, /* resetState= */ false);
     }
     streamIds[tenant] = admin.describeStream(name, STREAM).id();
-    admin.deleteSubscription(
-        streamIds[tenant], Subscription.DEFAULT_NAME, /* discardsUnread= */ true);
+    deleteDefaultSubscription(streamIds[tenant]);
+  }
+
+  private void deleteDefaultSubscription(int streamId) {
+    admin.deleteSubscription(streamId, Subscription.DEFAULT_NAME, /* discardsUnread= */ true);
+  }
+
+  /** Returns the stream of the workload's last stage. */
+  String getLastStream() {
+    return workload.hasDepots() ? Depots.STREAM : STREAM;
   }
 
   /** Creates a tenant that {@link #removeAll} removes, and returns its full name. */

@@ -15,11 +15,18 @@ final class FleetWorkload extends VehicleWorkload {
 
   private final boolean isFanout;
   private final boolean rewritesState;
+  private final boolean hasDepots;
 
   FleetWorkload(WorkloadKind kind, long seed, int keyCount, int tenantCount) {
     super(seed, keyCount, tenantCount);
     this.isFanout = kind == WorkloadKind.FANOUT;
     this.rewritesState = kind == WorkloadKind.REWRITE;
+    this.hasDepots = kind == WorkloadKind.PIPELINE;
+  }
+
+  @Override
+  public boolean hasDepots() {
+    return hasDepots;
   }
 
   @Override
@@ -35,7 +42,7 @@ final class FleetWorkload extends VehicleWorkload {
   public byte[] createModule(int tenant, int moduleIndex) {
     boolean hasRustLayout = tenant / DETECTORS.size() % 3 == 0;
     String name =
-        "fleet_"
+        (hasDepots ? "pipeline_" : "fleet_")
             + getDetector(tenant, moduleIndex).getFileName()
             + (hasRustLayout ? "_17_pages" : "");
     return getProgram(tenant).linkInto(GuestBinaries.readBenchmarkGuest(name));

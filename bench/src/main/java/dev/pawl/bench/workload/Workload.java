@@ -22,6 +22,11 @@ public interface Workload {
   /** Returns the WebAssembly binary of one of a tenant's modules. */
   byte[] createModule(int tenant, int moduleIndex);
 
+  /** Returns whether each module forwards every message to a second stage; see {@code depot.c}. */
+  default boolean hasDepots() {
+    return false;
+  }
+
   /** Creates the share of the traffic that goes to {@code keys}. */
   KeySelector createKeySelector(int[] keys);
 

@@ -11,7 +11,8 @@ public enum WorkloadKind {
   REWRITE,
   BURST,
   JSON,
-  SCRIPT;
+  SCRIPT,
+  PIPELINE;
 
   private static final int FLEET_TENANT_COUNT = 3_000;
   private static final int MIN_MEAN_KEYS_PER_TENANT = 20;

@@ -77,7 +77,9 @@ class WorkloadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "BURST", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"BURST", "PIPELINE"},
+      mode = EnumSource.Mode.EXCLUDE)
   void modelMatchesGuestIncludingBacklog(WorkloadKind kind) throws Exception {
     Workload workload = createWorkload(kind);
     List<Integer> ordinals = new ArrayList<>(IntStream.range(0, 4_000).boxed().toList());
