@@ -25,9 +25,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * deliver sequences out of order, regroup their batches after a failure, and repeat old reports.
  */
 final class PipelineRecorder {
-  private static final String FIRST_STREAM = "reports";
-  private static final String SECOND_STREAM = "depots";
-  private static final String MODULE = "relay";
+  static final String FIRST_STREAM = "reports";
+  static final String SECOND_STREAM = "depots";
+  static final String MODULE = "relay";
   private static final int KEYS_PER_GATEWAY = 2000;
   private static final int BATCH_SIZE = 100;
   private static final int REPEATS_PER_BATCH = 10;
@@ -57,8 +57,8 @@ final class PipelineRecorder {
     this.token = token;
     checker = new PipelineChecker(workload.history.violations);
     configChecker = new ConfigChecker(workload.history.violations);
-    secondStreamId = deployRelay(SECOND_STREAM);
-    firstStreamId = deployRelay(FIRST_STREAM);
+    secondStreamId = deployRelay(workload, SECOND_STREAM);
+    firstStreamId = deployRelay(workload, FIRST_STREAM);
   }
 
   /** Runs one gateway, which draws an interface and a node for each attempt. */
@@ -122,9 +122,18 @@ final class PipelineRecorder {
         });
   }
 
-  private int deployRelay(String stream) {
-    byte[] wasm = GuestCompiler.compileResource("relay.wat", Map.of());
-    workload.client.getAdmin().deployModule(workload.tenant, stream, MODULE, wasm, false);
+  /** Returns a binary that differs by {@code buildNumber}, and behaves the same for each. */
+  static byte[] compileRelay(int buildNumber) {
+    return GuestCompiler.compileResource(
+        "relay.wat", Map.of("BUILD_NUMBER", String.valueOf(buildNumber)));
+  }
+
+  /** Returns the id of the new stream. */
+  static int deployRelay(Workload workload, String stream) {
+    workload
+        .client
+        .getAdmin()
+        .deployModule(workload.tenant, stream, MODULE, compileRelay(0), false);
     return workload.client.findStream(workload.tenant, stream).id();
   }
 
@@ -147,19 +156,24 @@ final class PipelineRecorder {
     return reports;
   }
 
-  /** Returns whether all reports were acknowledged. */
-  private boolean sendBatch(Producer producer, List<Report> batch) {
+  /** Sends through a new source, and returns each report's result. */
+  static List<SendResult> sendSequenced(Producer producer, int streamId, List<Report> batch) {
     SequencedSource source = producer.createSequencedSource();
     List<CompletableFuture<SendResult>> futures =
         batch.stream()
             .map(
                 report ->
                     source.send(
-                        firstStreamId,
+                        streamId,
                         report.sequence(),
                         Message.of(report.getKey(), report.encodePayload())))
             .toList();
-    List<SendResult> results = futures.stream().map(CompletableFuture::join).toList();
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Returns whether all reports were acknowledged. */
+  private boolean sendBatch(Producer producer, List<Report> batch) {
+    List<SendResult> results = sendSequenced(producer, firstStreamId, batch);
     for (SendResult result : results) {
       workload.history.incrementCounter("sequenced." + result.status());
       Failure failure = result.failure();

@@ -36,6 +36,12 @@ enum Promise {
   ATOMIC_REPLACEMENT,
   /** Once a configuration is confirmed, or any key has run with it, none runs with an older one. */
   ATOMIC_CONFIGURATION,
+  /** No key returns to an earlier version, and a promotion or an abort reaches every key. */
+  ROLLOUT_IS_IN_FORCE,
+  /** A rebuild with equivalent code leaves a state as it is. */
+  REBUILD_MATCHES,
+  /** An erased key has no instance or output, even after a resend, and other keys keep theirs. */
+  ERASURE_IS_EXACT,
   /** Every reader gets the same outputs with the same ids, once and in order. */
   ORDERED_OUTPUTS,
   /** A reader that retains nothing gets every output after its cursor, or an error. */

@@ -94,6 +94,10 @@ final class Recording implements AutoCloseable {
     startLoop("replayer", 200, admin::replayInstance);
     startLoop("deployer", settings.deployInterval().toMillis(), admin::replaceModule);
     startLoop("configurer", settings.deployInterval().toMillis() / 2, pipeline::changeConfig);
+    startLoop("rebuilder", 1000, new RebuildRecorder(workload)::rebuildStage);
+    startLoop(
+        "rollout", settings.deployInterval().toMillis(), new RolloutRecorder(workload)::runRollout);
+    startLoop("eraser", 500, new ErasureRecorder(workload)::eraseKey);
     startAdministration();
     writers.add(startThread("lagging-reader", new LaggingReader(workload)::readOutputs));
     WatchdogRecorder watchdog = new WatchdogRecorder(workload, WatchdogRecorder.TIMEOUT);

@@ -28,6 +28,11 @@ record Report(int keyIndex, int sequence) {
     return wrapBytes(output).getInt(PAYLOAD_BYTES + Integer.BYTES);
   }
 
+  /** Returns the callback count that an instance of either stage has stored. */
+  static int decodeState(byte[] state) {
+    return state.length == 0 ? 0 : wrapBytes(state).getInt(0);
+  }
+
   static byte[] encodeConfig(int number) {
     return wrapBytes(new byte[Integer.BYTES]).putInt(number).array();
   }

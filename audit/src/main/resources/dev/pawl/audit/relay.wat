@@ -12,6 +12,7 @@
   (import "pawl" "emit" (func $emit (param i32 i32)))
   (import "pawl" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
   (memory (export "memory") 1)
+  (global i32 (i32.const BUILD_NUMBER))
   (data (i32.const 64) "depots")
 
   (func (export "on_message")
