@@ -4,6 +4,7 @@ import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import java.util.ArrayList;
@@ -62,6 +63,11 @@ final class FakeCatalog implements Definitions {
     List<ModuleDefinition.Version> versions = new ArrayList<>(module.versions());
     versions.add(createVersion.apply(module.getCurrentVersion().number() + 1));
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
+  }
+
+  void setRollout(int streamId, Rollout rollout) {
+    define(
+        streamId, false, List.of(findStream(streamId).modules().getFirst().withRollout(rollout)));
   }
 
   void loseCurrentVersion(int streamId) {

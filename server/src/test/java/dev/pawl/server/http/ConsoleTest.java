@@ -109,6 +109,34 @@ class ConsoleTest extends HttpTestBase {
   }
 
   @Test
+  void comparesTheVersionsOfARolloutAsTheApiAndTheMetricsDo() throws Exception {
+    Caller caller = createTenant("canary");
+    String path = "/modules/echo";
+    HTTP.send(
+        caller.createRequest("PUT", path + "?percent=20", WatCompiler.compile(LOG_AND_TRAP_WAT)),
+        HttpResponse.BodyHandlers.discarding());
+    assertProblem(caller.call("POST", path + "/promote?percent=101", ""), 400, "INVALID_ARGUMENT");
+    caller.callSuccessfully("POST", path + "/promote?percent=60", "");
+    while (caller.getJson(path + "/stats").at("/rollout/state").asText().equals("running")) {
+      caller.callSuccessfully("POST", "/messages", createBatch(50));
+    }
+    assertThat(caller.callSuccessfully("POST", path + "/abort", "")).contains("\"changed\":false");
+
+    signIn(caller.token());
+    browser.findElement("nav a[href='#streams']").click();
+
+    browser.waitForText("#rollouts", "stopped at 60% of the keys, because version 2 trapped in");
+    browser.waitForText("#rollouts tbody tr:nth-child(2) [data-title=Traps]", "(100.00%)");
+    StringBuilder metrics = new StringBuilder();
+    for (int nodeId : cluster.getNodeIds()) {
+      metrics.append(
+          new Caller(nodeId, operator.token(), "").callSuccessfully("GET", "/metrics", ""));
+    }
+    assertThat(metrics)
+        .containsPattern("pawl_rollout_traps_total\\{tenant=\"canary\".*version=\"2\"} [1-9]");
+  }
+
+  @Test
   void keepsKeysPayloadsAndLogsAsText() throws Exception {
     Caller caller = createTenant("markup");
     try (PawlClient client = cluster.connect()) {

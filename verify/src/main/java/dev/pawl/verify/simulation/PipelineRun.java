@@ -1,13 +1,11 @@
 package dev.pawl.verify.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
-import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
@@ -180,20 +178,7 @@ final class PipelineRun {
   private void checkReplay(PipelineMessage message, Partitioner partitioner) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
     ReplayInstance request = new ReplayInstance(streamId, MODULE, message.key);
-    List<Object> answers = new ArrayList<>();
-    client.callWithRetries(
-        partitioner.getPartition(streamId, message.key.getBytes(UTF_8)),
-        request,
-        replay -> {
-          Invariant.REPLAY_MATCHES.require(replay.isMatch(), "%s does not match", request);
-          answers.add(replay);
-        },
-        failure -> {
-          Client.requireExpected(
-              request, failure, ErrorCode.HISTORY_EXPIRED, ErrorCode.HISTORY_DAMAGED);
-          answers.add(failure);
-        });
-    waiter.waitUntil(() -> !answers.isEmpty(), () -> "no answer to " + request);
+    client.checkReplay(request, partitioner, waiter);
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -52,6 +54,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Send sequenced messages through streams that forward to each other.")
   private boolean isPipeline;
 
+  @Option(
+      names = "--rollout",
+      description = "Promote, abort and stop gradual rollouts of a module.")
+  private boolean isRollout;
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
@@ -68,8 +75,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (seedCount < 1) {
       throw new ParameterException(commandLine, "--seeds must be at least 1, but is " + seedCount);
     }
-    if (isPipeline && losesMajorities) {
-      throw new ParameterException(commandLine, "--pipeline and --data-loss exclude each other");
+    if (Collections.frequency(List.of(isPipeline, isRollout, losesMajorities), true) > 1) {
+      throw new ParameterException(
+          commandLine, "--pipeline, --rollout and --data-loss exclude each other");
     }
     long firstSeed =
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -86,6 +94,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private SimulationResult runSeed(long seed) {
+    if (isRollout) {
+      return Simulation.runRolloutSeed(seed);
+    }
     return isPipeline
         ? Simulation.runPipelineSeed(seed)
         : Simulation.runSeed(seed, losesMajorities);
@@ -106,7 +117,9 @@ public final class SimulateCommand implements Callable<Integer> {
           failure.invariant(),
           failure.message(),
           result.seed(),
-          losesMajorities ? " --data-loss" : isPipeline ? " --pipeline" : "");
+          losesMajorities
+              ? " --data-loss"
+              : isPipeline ? " --pipeline" : isRollout ? " --rollout" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

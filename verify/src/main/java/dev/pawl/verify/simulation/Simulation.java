@@ -59,6 +59,7 @@ public final class Simulation {
 
   private final @Nullable DataLossRun dataLossRun;
   private @Nullable PipelineRun pipelineRun;
+  private @Nullable RolloutRun rolloutRun;
 
   private Simulation(long seed, boolean losesMajorities) {
     this.environment = new Environment(seed);
@@ -98,6 +99,15 @@ public final class Simulation {
     return run(seed, simulation);
   }
 
+  /** Runs the workload of a {@link RolloutRun}, under the ordinary faults. */
+  public static SimulationResult runRolloutSeed(long seed) {
+    Simulation simulation = new Simulation(seed, false);
+    simulation.rolloutRun =
+        new RolloutRun(
+            simulation.environment, simulation.cluster, simulation.operator, simulation::waitUntil);
+    return run(seed, simulation);
+  }
+
   private static SimulationResult run(long seed, Simulation simulation) {
     SimulationResult.Failure failure = simulation.findFailure();
     return new SimulationResult(
@@ -112,6 +122,8 @@ public final class Simulation {
   private long countAcknowledgedMessages() {
     if (pipelineRun != null) {
       return pipelineRun.getAcknowledgedCount();
+    } else if (rolloutRun != null) {
+      return rolloutRun.getAcknowledgedCount();
     }
     return dataLossRun != null
         ? dataLossRun.getAcknowledgedCount()
@@ -148,6 +160,9 @@ public final class Simulation {
       return;
     } else if (pipelineRun != null) {
       pipelineRun.run();
+      return;
+    } else if (rolloutRun != null) {
+      rolloutRun.run(faults);
       return;
     }
     Workload workload = new Workload(environment, cluster, createStreams(), history);

@@ -38,6 +38,7 @@ final class SoakRun {
       List<String> violations) {}
 
   private static final Duration MAX_QUIET_TIME = Duration.ofSeconds(30);
+  private static final int MAX_EXTRA_SECONDS = 180;
 
   private final LocalCluster cluster;
   private final Map<ErrorCode, Long> refusalCounts = new ConcurrentHashMap<>();
@@ -86,6 +87,10 @@ final class SoakRun {
       }
       try {
         p99Millis = honest.measureP99Millis(duration);
+        // On a slow machine, a short run may end before any tenant has reached a limit.
+        for (int count = 0; refusalCounts.isEmpty() && count < MAX_EXTRA_SECONDS; count++) {
+          honest.measureP99Millis(Duration.ofSeconds(1));
+        }
       } finally {
         isDone = true;
       }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   private static final int SEED_COUNT = 80;
   private static final int DATA_LOSS_SEED_COUNT = 20;
+  private static final int ROLLOUT_SEED_COUNT = 12;
   private static final int PIPELINE_SEED_COUNT = 30;
 
   static LongStream getSeeds() {
@@ -48,6 +49,19 @@ class SimulationTest {
     SimulationResult result = Simulation.runPipelineSeed(seed);
 
     assertThat(result.failure()).as("pawl verify simulate --pipeline --seed %d", seed).isNull();
+    assertThat(result.acknowledgedCount()).isPositive();
+  }
+
+  static LongStream getRolloutSeeds() {
+    return LongStream.rangeClosed(1, ROLLOUT_SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getRolloutSeeds")
+  void keepsEveryInvariantInRollouts(long seed) {
+    SimulationResult result = Simulation.runRolloutSeed(seed);
+
+    assertThat(result.failure()).as("pawl verify simulate --rollout --seed %d", seed).isNull();
     assertThat(result.acknowledgedCount()).isPositive();
   }
 

@@ -1,0 +1,81 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RolloutCommandsTest extends ClientCommandsTestBase {
+  @Test
+  void largerShareIncludesTheSmallerAndStatsCompareBothVersions() throws IOException {
+    assertThat(deployAppender('?', "--percent", "30").out()).contains("30% of the keys");
+    sendCsv(0, 37).assertSuccess();
+    List<String> firstKeys = listKeysOnVersion(2);
+
+    assertThat(firstKeys).hasSizeBetween(5, 18);
+    assertThat(getStats().get("versions").findValues("output_count"))
+        .map(JsonNode::asInt)
+        .containsExactly(37 - firstKeys.size(), firstKeys.size());
+    assertThat(run("instance", "list", module, "--outdated", "--json").parseRows()).isEmpty();
+
+    run("module", "promote", module, "--percent", "70").assertSuccess();
+    assertThat(listKeysOnVersion(2)).containsAll(firstKeys).hasSizeBetween(19, 32);
+    assertThat(run("module", "promote", module).out())
+        .startsWith("The rollout")
+        .contains("is complete");
+    assertThat(run("module", "promote", module).out()).startsWith("Nothing changed");
+    assertThat(listKeysOnVersion(2)).hasSize(37);
+    assertThat(run("module", "abort", module).err()).contains("pawl module rollback");
+  }
+
+  @Test
+  void refusesWhatWouldGiveAKeyASecondBoundary() throws IOException {
+    assertThat(run("module", "promote", module).err()).contains("has no rollout");
+    assertThat(deployAppender('?', "--percent", "0").err()).contains("from 1 to 100");
+    assertThat(deployAppender('?', "--percent", "5", "--reset-state").err())
+        .contains("applies to all keys");
+    deployAppender('?', "--percent", "30").assertSuccess();
+
+    assertThat(deployAppender('?', "--percent", "30").out()).startsWith("Nothing changed");
+    assertThat(run("module", "promote", module, "--percent", "20").err()).contains("cannot shrink");
+    assertThat(
+            List.of(
+                deployAppender('#'),
+                run("module", "rollback", module, "2"),
+                run("module", "config", "set", module, writeFile("config", "a").toString())))
+        .allSatisfy(result -> assertThat(result.err()).contains("is rolling version 2 out"));
+
+    assertThat(run("module", "abort", module).out()).contains("Version 3 restores version 1");
+    assertThat(run("module", "abort", module).out()).startsWith("Nothing changed");
+    assertThat(run("module", "promote", module).err()).contains("was aborted");
+  }
+
+  @Test
+  void trappingVersionStopsByItselfAndSaysWhy() throws Exception {
+    deployAppender('{', "--percent", "30").assertSuccess();
+    sendCsv(0, 740).assertSuccess();
+    while (getStats().at("/rollout/state").asText().equals("running")) {
+      Thread.sleep(100);
+    }
+
+    assertThat(run("module", "stats", module).out())
+        .contains("stopped by itself at 30%: version 2 trapped in");
+    assertThat(run("module", "promote", module).err())
+        .contains("was stopped: version 2 trapped in");
+    sendCsv(0, 777).assertSuccess();
+    assertThat(listKeysOnVersion(3)).hasSize(37);
+  }
+
+  private JsonNode getStats() throws IOException {
+    return run("module", "stats", module, "--json").parseRecord();
+  }
+
+  private List<String> listKeysOnVersion(int version) throws IOException {
+    return run("instance", "list", module, "--json").parseRows().stream()
+        .filter(row -> row.get("module_version").asInt() == version)
+        .map(row -> row.get("key").asText())
+        .toList();
+  }
+}

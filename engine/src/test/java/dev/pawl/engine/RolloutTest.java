@@ -1,0 +1,118 @@
+package dev.pawl.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
+import dev.pawl.protocol.PartitionRequest.ModuleUsage;
+import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.RolloutCounts;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Version 2, which converts states, is rolling out to 10% of the keys. */
+class RolloutTest {
+  private static final Rollout ROLLOUT = new Rollout(2, 1, 10, Rollout.State.RUNNING, null);
+  private static final String INCLUDED = listKeys(10).findFirst().orElseThrow();
+  private static final String EXCLUDED = listKeys(11).findFirst().orElseThrow();
+
+  private final PartitionFixture fixture = new PartitionFixture(1 << 20);
+
+  @BeforeEach
+  void startRollout() {
+    List.of(INCLUDED, EXCLUDED).forEach(key -> fixture.send(1, key, "append a"));
+    fixture.catalog.replaceModule(1, "append b");
+    fixture.changeCatalog(catalog -> catalog.setRollout(1, ROLLOUT));
+  }
+
+  @Test
+  void sharesAreEvenAndTheSameInEveryRelease() {
+    assertThat(List.of(1, 50, 100))
+        .allSatisfy(percent -> assertThat(listKeys(percent).count()).isBetween(900L, 1_100L));
+    assertThat(List.of(INCLUDED, EXCLUDED)).containsExactly("key-58", "key-118");
+  }
+
+  @Test
+  void onlyTheShareConvertsUntilItGrows() {
+    assertThat(List.of(INCLUDED, EXCLUDED)).map(fixture::getState).containsExactly("ab", "a");
+    assertThat(fixture.getUsage().failedUpgradeCount()).isZero();
+
+    fixture.changeCatalog(catalog -> catalog.setRollout(1, ROLLOUT.withPercent(11)));
+
+    assertThat(List.of(INCLUDED, EXCLUDED)).map(fixture::getState).containsOnly("ab");
+  }
+
+  @Test
+  void putStateHasTheVersionOfItsKey() {
+    List<InstanceState> states =
+        Stream.of(INCLUDED, EXCLUDED).map(key -> new InstanceState(key, new byte[1])).toList();
+
+    fixture.call(new PutInstances(1, "m", states, null));
+
+    assertThat(List.of(INCLUDED, EXCLUDED))
+        .map(key -> fixture.getInstance(key).moduleVersion())
+        .containsExactly(2, 1);
+  }
+
+  @Test
+  void countsSurviveRestartsAndAreHiddenFromOtherTenants() {
+    fixture.send(1, INCLUDED, "trap no");
+    fixture.flush();
+    fixture.send(1, EXCLUDED, "emit x; emit y");
+    fixture.restart();
+
+    RolloutCounts counts = listUsage().getFirst().rolloutCounts();
+    assertThat(counts.previous())
+        .extracting("callbackCount", "trapCount", "outputCount")
+        .containsExactly(1L, 0L, 2L);
+    assertThat(counts.next())
+        .extracting("callbackCount", "trapCount", "outputCount")
+        .containsExactly(2L, 1L, 0L);
+    fixture.principal = new Principal(2, Principal.Role.ADMIN);
+    assertThat(listUsage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadLettersOfTheNewVersionNeverRefuseOtherKeys(boolean isAborted) {
+    fixture.catalog.setQuotas(
+        Quotas.DEFAULT.withLimits(List.of(new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, 4_000))));
+    assertThat(fixture.getState(INCLUDED)).isEqualTo("ab");
+    if (isAborted) {
+      Version first = fixture.catalog.findStream(1).modules().getFirst().getVersion(1);
+      fixture.catalog.addVersion(
+          1, number -> new Version(number, first.sha256(), 0, 0, 1, 0, 0, 1, false));
+    }
+    fixture.changeCatalog(
+        catalog -> catalog.setRollout(1, isAborted ? ROLLOUT.toRolledBack(null) : ROLLOUT));
+
+    List<String> outcomes =
+        IntStream.range(0, 50).mapToObj(_ -> fixture.send(1, INCLUDED, "trap no")).toList();
+
+    assertThat(outcomes.getLast()).contains("QUOTA_EXCEEDED");
+    assertThat(listUsage().getFirst().areDeadLettersExcessive()).isTrue();
+    assertThat(fixture.send(1, EXCLUDED, "trap no")).isEqualTo("APPLIED");
+  }
+
+  private List<ModuleUsage> listUsage() {
+    int moduleId = fixture.catalog.findStream(1).modules().getFirst().id();
+    return fixture.call(new GetModuleUsage(List.of(new ModuleId(1, moduleId)))).modules();
+  }
+
+  private static Stream<String> listKeys(int percent) {
+    return IntStream.range(0, 100_000)
+        .mapToObj(index -> "key-" + index)
+        .filter(key -> Rollout.computeKeyPercent(key.getBytes(UTF_8), 0, key.length()) == percent);
+  }
+}
