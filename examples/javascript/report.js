@@ -1,0 +1,29 @@
+// The telemetry report, as in ../detector.h. Every detector starts with this file.
+
+const REPORT_SIZE = 112;
+const MAX_WAYPOINT_COUNT = 6;
+const MIN_DRIVING_SPEED_KPH = 5;
+const MAX_SPEED_KPH = 250;
+
+const toUint16 = (value) => value & 0xffff;
+const toInt16 = (value) => (value << 16) >> 16;
+const divideIntegers = (dividend, divisor) => Math.trunc(dividend / divisor);
+
+// Typed arrays are little-endian in the sandbox.
+function parseReport(message) {
+  const { buffer, length } = message.bytes();
+  if (length < REPORT_SIZE) throw new Error(`payload is shorter than a telemetry report of ${REPORT_SIZE} bytes`);
+  const view = new DataView(buffer);
+  return {
+    timeSeconds: view.getUint32(0, true),
+    odometerMeters: view.getUint32(4, true),
+    latitudeMicrodegrees: view.getInt32(8, true),
+    longitudeMicrodegrees: view.getInt32(12, true),
+    speedKph: view.getUint16(16, true),
+    silenceTimeoutSeconds: view.getUint16(18, true),
+    waypointCount: view.getUint16(20, true),
+    fuelDeciliters: new Uint16Array(buffer, 22, 9),
+    steeringDegrees: new Int8Array(buffer, 40, 24),
+    waypointMicrodegrees: new Int32Array(buffer, 64, 2 * MAX_WAYPOINT_COUNT),
+  };
+}
