@@ -15,6 +15,7 @@ final class CodePrefetcher {
   private static final int SMALL_MODULE_WORDS = 1024;
   private static final int CALLBACKS_PER_SAMPLE = 509;
   private static final int MAX_SAMPLED_WORDS = 1 << 16;
+  private static final int MAX_SAMPLED_SCRIPT_WORDS = 1 << 20;
   private static final int MAX_PROFILE_LENGTH = 2048;
 
   /** A module's latest sample, shared by all threads. */
@@ -25,7 +26,7 @@ final class CodePrefetcher {
 
   private final BitSet sampledWords = new BitSet();
   private @Nullable Profile sampledProfile;
-  private int sampledWordCount;
+  private int remainingSampleWords;
   private int callbacksUntilSample = CALLBACKS_PER_SAMPLE;
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads alive.
@@ -57,12 +58,12 @@ final class CodePrefetcher {
       callbacksUntilSample = CALLBACKS_PER_SAMPLE;
       sampledProfile = module.profile();
       sampledWords.clear();
-      sampledWordCount = 0;
+      remainingSampleWords = module.isCodeShared() ? MAX_SAMPLED_SCRIPT_WORDS : MAX_SAMPLED_WORDS;
     }
   }
 
   boolean isSampling() {
-    return sampledProfile != null && sampledWordCount < MAX_SAMPLED_WORDS;
+    return sampledProfile != null && remainingSampleWords > 0;
   }
 
   /** Runs the dispatch loop with no fuel, so that it stops at the next taken jump. */
@@ -82,7 +83,7 @@ final class CodePrefetcher {
 
   void addToSample(int startIndex, int endIndex) {
     sampledWords.set(startIndex, endIndex);
-    sampledWordCount += endIndex - startIndex;
+    remainingSampleWords -= endIndex - startIndex;
   }
 
   /**

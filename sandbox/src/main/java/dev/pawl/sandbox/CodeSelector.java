@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
 /** Chooses the code to translate: what the most samples ran, within bounds on the bytecode. */
 final class CodeSelector {
   /** The JVM's limit is 65,535. */
-  private static final int MAX_METHOD_BYTES = 60_000;
+  private static final int MAX_METHOD_BYTES = 64_000;
+
+  private static final int MAX_METHOD_INSTRUCTION_COUNT = 2_500;
 
   private static final int MAX_CLASS_BYTES = 1 << 20;
   private static final int MAX_DECODED_WORDS = 1 << 18;
@@ -21,7 +23,7 @@ final class CodeSelector {
   private static final int MAX_INSTRUCTION_COUNT = 24_000;
 
   /** The instructions of {@code function} to translate, in ascending order. */
-  record Selection(DecodedFunction function, List<DecodedInstruction> instructions) {
+  record Selection(DecodedFunction function, List<DecodedInstruction> instructions, int byteCount) {
     /** Returns an upper bound on the fuel of entering the function and running each once. */
     int getMaxWords() {
       int wordCount = FunctionHeader.getSetupWords(function.code[function.entry]);
@@ -43,7 +45,7 @@ final class CodeSelector {
     List<Selection> selections = new ArrayList<>();
     int decodedWordCount = 0;
     int instructionCount = 0;
-    int classBytes = 0;
+    long classBytes = 0;
     int dispatchBytes = 0;
     for (int index : listSampledFunctions(module, sampleCounts)) {
       decodedWordCount += module.getFunctionEnd(index) - module.getFunctionEntry(index);
@@ -56,7 +58,7 @@ final class CodeSelector {
       }
       Selection selection = selectInstructions(function, sampleCounts);
       instructionCount += selection.instructions.size();
-      classBytes += estimateBytes(selection);
+      classBytes += selection.byteCount;
       dispatchBytes += 11 + 7 * function.getParameterCount();
       if (instructionCount > MAX_INSTRUCTION_COUNT
           || classBytes > MAX_CLASS_BYTES
@@ -83,47 +85,13 @@ final class CodeSelector {
             .filter(instruction -> sampleCounts[instruction.pc] > 0)
             .sorted(comparingInt(instruction -> -sampleCounts[instruction.pc]))
             .toList();
-    for (int count = ranking.size(); ; count = count * 9 / 10) {
-      Selection selection =
-          new Selection(
-              function,
-              ranking.stream()
-                  .limit(count)
-                  .sorted(comparingInt(instruction -> instruction.pc))
-                  .toList());
-      if (estimateBytes(selection) <= MAX_METHOD_BYTES) {
-        return selection;
+    for (int count = Math.min(ranking.size(), MAX_METHOD_INSTRUCTION_COUNT); ; count = count * 9 / 10) {
+      List<DecodedInstruction> instructions =
+          ranking.stream().limit(count).sorted(comparingInt(instruction -> instruction.pc)).toList();
+      int byteCount = ModuleTranslator.measureMethod(function, instructions);
+      if (byteCount <= MAX_METHOD_BYTES || count == 0) {
+        return new Selection(function, instructions, byteCount);
       }
     }
-  }
-
-  /** Estimates the size of the method, assuming the long jumps that a large one needs. */
-  private static int estimateBytes(Selection selection) {
-    BitSet selectedPcs = new BitSet();
-    selection.instructions.forEach(instruction -> selectedPcs.set(instruction.pc));
-    Set<Integer> exitPcs = new HashSet<>(Set.of(selection.function.getFirstPc()));
-    int byteCount = 0;
-    for (DecodedInstruction instruction : selection.instructions) {
-      boolean callsOut = instruction.op >= Op.CALL;
-      byteCount += Op.getAccessBytes(instruction.op) > 0 ? 85 : 12;
-      byteCount += callsOut ? 30 + 6 * instruction.inputs.size() : 0;
-      byteCount += 4 * instruction.jumpTargets.size();
-      for (int target : Set.copyOf(instruction.jumpTargets)) {
-        byteCount += target <= instruction.pc ? 24 : 12;
-        if (target <= instruction.pc || !selectedPcs.get(target)) {
-          exitPcs.add(target);
-        }
-      }
-      if (instruction.canFallThrough() && (callsOut || !selectedPcs.get(instruction.nextPc))) {
-        exitPcs.add(instruction.nextPc);
-      }
-    }
-    return byteCount
-        + 8 * exitPcs.size()
-        + exitPcs.stream()
-            .map(selection.function::getLiveRegisters)
-            .distinct()
-            .mapToInt(live -> 12 + 3 * live.cardinality())
-            .sum();
   }
 }

@@ -1,5 +1,8 @@
 package dev.pawl.sandbox;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.counting;
+import static java.util.Comparator.comparing;
 import static dev.pawl.sandbox.MethodLocals.CALL;
 import static dev.pawl.sandbox.MethodLocals.HORIZON;
 
@@ -19,10 +22,14 @@ final class ExitTranslator {
   private static final JavaMethod SAVE_FRAME = JavaMethod.find(TranslatedCall.class, "saveFrame");
   private static final JavaMethod ON_TRAP = JavaMethod.find(TranslatedCall.class, "onTrap");
 
+  /** An exit makes no more calls, so it reuses this slot. */
+  private static final int EXIT_INDEX = MethodLocals.STACK_BUDGET;
+
   private final CodeBuilder code;
   private final DecodedFunction function;
   private final MethodLocals locals;
   private final Map<Integer, Label> labelsByPc = new HashMap<>();
+  private final Map<List<Integer>, Label> labelsBySavedRegisters = new HashMap<>();
 
   ExitTranslator(CodeBuilder code, DecodedFunction function, MethodLocals locals) {
     this.code = code;
@@ -49,31 +56,45 @@ final class ExitTranslator {
 
   /** Emits the paths of all labels, and appends their descriptions to {@code exits}. */
   void emitExits(List<Translation.Exit> exits) {
-    Map<BitSet, Label> labelsByLiveRegisters = new LinkedHashMap<>();
+    Map<Integer, Long> exitCountsByRegister =
+        labelsByPc.keySet().stream()
+            .flatMap(pc -> function.getLiveRegisters(pc).stream().boxed())
+            .collect(groupingBy(register -> register, counting()));
     int previousPc = function.entry;
     for (DecodedInstruction instruction : function.instructions) {
       Label label = labelsByPc.get(instruction.pc);
       if (label != null) {
-        BitSet live = function.getLiveRegisters(instruction.pc);
-        code.labelBinding(label).loadConstant(exits.size());
-        code.goto_(labelsByLiveRegisters.computeIfAbsent(live, _ -> code.newLabel()));
-        exits.add(new Translation.Exit(function.entry, previousPc, instruction.pc, live));
+        // The registers that are usually live come last, so that most exits share their tails.
+        List<Integer> registers =
+            function.getLiveRegisters(instruction.pc).stream()
+                .boxed()
+                .sorted(comparing(register -> exitCountsByRegister.getOrDefault(register, 0L)))
+                .toList();
+        code.labelBinding(label).loadConstant(exits.size()).istore(EXIT_INDEX);
+        emitSave(registers);
+        exits.add(new Translation.Exit(function.entry, previousPc, instruction.pc, registers));
       }
       previousPc = instruction.pc;
     }
-    labelsByLiveRegisters.forEach((live, label) -> emitSave(label, live.stream().toArray()));
   }
 
-  /** The exit's index is on the stack. */
-  private void emitSave(Label label, int[] registers) {
-    code.labelBinding(label).aload(CALL);
-    for (int first = 0; first < registers.length; first += SavedFrames.GROUP_SIZE) {
-      for (int index = first; index < first + SavedFrames.GROUP_SIZE; index++) {
-        locals.emitLoad(
-            index < registers.length ? registers[index] : Instruction.ZERO, TypeKind.LONG);
-      }
-      SAVE_VALUES.emitCall(code);
+  private void emitSave(List<Integer> registers) {
+    Label tail = labelsBySavedRegisters.get(registers);
+    if (tail != null) {
+      code.goto_(tail);
+      return;
     }
-    SAVE_FRAME.emitCall(code.swap().iload(HORIZON)).lconst_0().lreturn();
+    labelsBySavedRegisters.put(registers, code.newBoundLabel());
+    if (registers.isEmpty()) {
+      SAVE_FRAME.emitCall(code.aload(CALL).iload(EXIT_INDEX).iload(HORIZON)).lconst_0().lreturn();
+      return;
+    }
+    int count = (registers.size() - 1) % SavedFrames.GROUP_SIZE + 1;
+    code.aload(CALL);
+    for (int index = count - SavedFrames.GROUP_SIZE; index < count; index++) {
+      locals.emitLoad(index < 0 ? Instruction.ZERO : registers.get(index), TypeKind.LONG);
+    }
+    SAVE_VALUES.emitCall(code);
+    emitSave(registers.subList(count, registers.size()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.pawl.sandbox;
 
+import java.util.function.IntPredicate;
 import static dev.pawl.sandbox.Instruction.FIRST_LOCAL;
 import static dev.pawl.sandbox.Instruction.getA;
 import static dev.pawl.sandbox.Instruction.getB;
@@ -39,7 +40,7 @@ final class FunctionTranslator {
 
   private final CodeBuilder code;
   private final DecodedFunction function;
-  private final Set<Integer> translatedFunctions;
+  private final IntPredicate isTranslated;
   private final MethodLocals locals;
   private final ExitTranslator exits;
   private final NumericTranslator numeric;
@@ -47,11 +48,11 @@ final class FunctionTranslator {
   private final int calleeSlot;
   private final Map<Integer, Label> labelsByPc = new HashMap<>();
 
-  /** {@code translatedFunctions} has the indexes of the functions that get a method. */
-  FunctionTranslator(CodeBuilder code, DecodedFunction function, Set<Integer> translatedFunctions) {
+  /** {@code isTranslated} tells whether the function with a given index gets a method. */
+  FunctionTranslator(CodeBuilder code, DecodedFunction function, IntPredicate isTranslated) {
     this.code = code;
     this.function = function;
-    this.translatedFunctions = translatedFunctions;
+    this.isTranslated = isTranslated;
     locals = new MethodLocals(code, function);
     exits = new ExitTranslator(code, function, locals);
     numeric = new NumericTranslator(code, locals, exits);
@@ -180,7 +181,7 @@ final class FunctionTranslator {
 
   private void translateCall(DecodedInstruction instruction) {
     int callee = (int) function.code[instruction.pc + 1];
-    if (!translatedFunctions.contains(callee)) {
+    if (!isTranslated.test(callee)) {
       code.goto_(exits.getLabel(instruction.pc));
       return;
     }

@@ -1,5 +1,8 @@
 package dev.pawl.sandbox;
 
+import java.lang.classfile.Attributes;
+import java.lang.classfile.MethodModel;
+import java.util.function.IntPredicate;
 import static dev.pawl.sandbox.MethodLocals.CALL;
 import static dev.pawl.sandbox.MethodLocals.HORIZON;
 import static dev.pawl.sandbox.MethodLocals.STACK_BUDGET;
@@ -62,6 +65,19 @@ final class ModuleTranslator {
         instantiate(classBytes), methodIndexes, List.copyOf(exits), maxUncheckedWords);
   }
 
+  /** Returns the bytes of bytecode that {@code instructions} take if all callees are translated. */
+  static int measureMethod(DecodedFunction function, List<DecodedInstruction> instructions) {
+    ClassFile format = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+    byte[] classBytes;
+    try {
+      classBytes = format.build(TYPE, builder -> addFunction(builder, function, instructions, _ -> true, new ArrayList<>()));
+    } catch (IllegalArgumentException e) { // The method exceeds the JVM's limit.
+      return Integer.MAX_VALUE;
+    }
+    MethodModel method = format.parse(classBytes).methods().getFirst();
+    return method.findAttribute(Attributes.code()).orElseThrow().codeLength();
+  }
+
   static JavaMethod getFunctionMethod(int functionIndex, int parameterCount) {
     return describeMethod("function" + functionIndex, Collections.nCopies(parameterCount, CD_long));
   }
@@ -91,14 +107,13 @@ final class ModuleTranslator {
             .map(selection -> selection.function().index)
             .collect(Collectors.toSet());
     for (Selection selection : selections) {
-      DecodedFunction function = selection.function();
-      addMethod(
-          builder,
-          getFunctionMethod(function.index, function.getParameterCount()),
-          code ->
-              new FunctionTranslator(code, function, functionIndexes)
-                  .translate(selection.instructions(), exits));
+      addFunction(builder, selection.function(), selection.instructions(), functionIndexes::contains, exits);
     }
+  }
+
+  private static void addFunction(ClassBuilder builder, DecodedFunction function, List<DecodedInstruction> instructions, IntPredicate isTranslated, List<Translation.Exit> exits) {
+    addMethod(builder, getFunctionMethod(function.index, function.getParameterCount()),
+        code -> new FunctionTranslator(code, function, isTranslated).translate(instructions, exits));
   }
 
   private static void addMethod(

@@ -11,7 +11,7 @@ import java.util.List;
  * budget of {@link TranslatedCall} bounds their size.
  */
 final class SavedFrames {
-  /** A frame's values are padded to a multiple of this. */
+  /** A frame's values are padded at the start to a multiple of this. */
   static final int GROUP_SIZE = 4;
 
   private final List<Exit> exits = new ArrayList<>();
@@ -32,7 +32,7 @@ final class SavedFrames {
     values[valueCount++] = fourth;
   }
 
-  /** Ends a frame, whose live registers have been added in ascending order. */
+  /** Ends a frame, whose live registers have been added in order. */
   void addFrame(Exit exit) {
     exits.add(exit);
   }
@@ -41,15 +41,12 @@ final class SavedFrames {
   void restoreFrames(Machine machine) {
     while (true) {
       Exit exit = exits.removeLast();
-      BitSet live = exit.liveRegisters();
-      valueCount -= Math.ceilDiv(live.cardinality(), GROUP_SIZE) * GROUP_SIZE;
+      List<Integer> live = exit.liveRegisters();
       machine.loadConstants(exit.entry());
-      int index = valueCount;
-      for (int register = live.nextSetBit(0);
-          register >= 0;
-          register = live.nextSetBit(register + 1)) {
-        machine.setRegister(register, values[index++]);
+      for (int index = 0; index < live.size(); index++) {
+        machine.setRegister(live.get(index), values[valueCount - live.size() + index]);
       }
+      valueCount -= Math.ceilDiv(live.size(), GROUP_SIZE) * GROUP_SIZE;
       if (exits.isEmpty()) {
         return;
       }

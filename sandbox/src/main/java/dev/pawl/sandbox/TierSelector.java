@@ -6,13 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses how each callback of one thread runs, and reports on it to the {@link CompiledTier}. */
 final class TierSelector {
-  /** One in this many callbacks is sampled for a first profile, or runs on a candidate. */
-  private static final int CALLBACKS_PER_TRIAL = 8;
+  /** A burst lets a candidate warm the CPU's caches, as the code that it competes with has. */
+  private static final int CALLBACKS_PER_BURST = 16;
+
+  /** One in this many bursts is sampled for a first profile, or runs on a candidate. */
+  private static final int BURSTS_PER_TRIAL = 8;
+
+  /** Keeps a slice under a millisecond even while the JVM still interprets the translation. */
+  private static final int MAX_TIMED_WORDS = 12_000;
 
   private final CompiledTier tier;
 
-  /** A fixed period could keep selecting the same tenant. */
-  private final SplittableRandom random = new SplittableRandom(1);
+  private int callbackIndex;
 
   private boolean needsSample;
   private boolean isTimed;
@@ -30,15 +35,21 @@ final class TierSelector {
       isTimed = false;
       return null;
     }
-    int draw = random.nextInt(CALLBACKS_PER_TRIAL);
+    callbackIndex = (callbackIndex + 1) % (CALLBACKS_PER_BURST * BURSTS_PER_TRIAL);
+int burstIndex = callbackIndex / CALLBACKS_PER_BURST;
     Translation candidate = tier.getCandidate();
-    needsSample = draw == 0 && tier.needsSamples();
-    isCandidate = draw == 0 && candidate != null;
-    isTimed = draw <= 1 && candidate != null;
+    needsSample = burstIndex == 0 && tier.needsSamples();
+    isCandidate = burstIndex == 0 && candidate != null;
+    isTimed = burstIndex <= 1 && candidate != null;
     if (isTimed) {
       startNanos = tier.getNowNanos();
     }
     return isCandidate ? candidate : tier.getActive();
+  }
+
+  /** Returns how much of each slice of the current callback may run as translated code. */
+  int getMaxTranslatedWords() {
+    return isTimed ? MAX_TIMED_WORDS : TranslatedCall.MAX_WORDS;
   }
 
   boolean needsSample() {

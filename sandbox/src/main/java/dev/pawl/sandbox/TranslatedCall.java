@@ -24,7 +24,7 @@ final class TranslatedCall {
   private static final int MAX_STACK_BUDGET = 128 << 10;
 
   /** Keeps a horizon within an int. */
-  private static final int MAX_WORDS = 1 << 28;
+  static final int MAX_WORDS = 1 << 28;
 
   /** A horizon or a count of remaining words that fails every check. */
   private static final int EXHAUSTED = -(1 << 30);
@@ -36,6 +36,7 @@ final class TranslatedCall {
   private final Translation translation;
   private final LongConsumer interpreter;
   private final SavedFrames savedFrames;
+  private final long minRemainingWords;
   private final List<Integer> trappedEntries = new ArrayList<>();
 
   /** The machine's horizon minus that of the translated code. */
@@ -50,11 +51,17 @@ final class TranslatedCall {
   /** The fuel that the last function to return has left. */
   int remainingWords;
 
-  /** {@code interpreter} executes a word that has no effect on the flow of control. */
+  /**
+   * Creates the link for a slice that is starting.
+   *
+   * @param maxWords after this much fuel, the rest of the slice is interpreted
+   * @param interpreter executes a word that has no effect on the flow of control
+   */
   TranslatedCall(
       Machine machine,
       CompiledModule module,
       Translation translation,
+      int maxWords,
       SavedFrames savedFrames,
       LongConsumer interpreter) {
     this.machine = machine;
@@ -62,6 +69,7 @@ final class TranslatedCall {
     this.translation = translation;
     this.savedFrames = savedFrames;
     this.interpreter = interpreter;
+    minRemainingWords = Math.max(machine.getRemainingWords() - maxWords, translation.maxUncheckedWords());
     globals = machine.globals;
     memoryBytes = machine.memory.getBytes();
     mappedFlags = machine.memory.getMappedFlags();
@@ -74,8 +82,7 @@ final class TranslatedCall {
   void runFunction(int function) {
     int methodIndex = translation.methodIndexes()[function];
     long sliceWords = machine.horizon - machine.pc;
-    long safeWords = machine.getRemainingWords() - translation.maxUncheckedWords();
-    long wordCount = Math.min(Math.min(sliceWords, safeWords), MAX_WORDS);
+    long wordCount = Math.min(sliceWords, machine.getRemainingWords() - minRemainingWords);
     if (methodIndex == ABSENT || wordCount < 0) {
       return;
     }
@@ -158,9 +165,8 @@ final class TranslatedCall {
     return (int) (machine.horizon - withheldWords);
   }
 
-  TranslatedCall saveValues(long first, long second, long third, long fourth) {
+  void saveValues(long first, long second, long third, long fourth) {
     savedFrames.addValues(first, second, third, fourth);
-    return this;
   }
 
   /** Ends a function's exit, and makes its caller exit too. */

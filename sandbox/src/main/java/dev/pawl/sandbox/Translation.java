@@ -22,5 +22,5 @@ record Translation(
    *
    * @param previousPc the instruction before {@code pc}, which is the call if a callee has exited
    */
-  record Exit(int entry, int previousPc, int pc, BitSet liveRegisters) {}
+  record Exit(int entry, int previousPc, int pc, List<Integer> liveRegisters) {}
 }

@@ -16,7 +16,7 @@ public final class WasmRuntime implements GuestRuntime {
 
   /** Translated functions exceed the size that HotSpot compiles by default. */
   public static final List<String> COMPILED_TIER_JVM_OPTIONS =
-      List.of("-XX:-DontCompileHugeMethods");
+      List.of("-XX:-DontCompileHugeMethods", "-XX:MaxNodeLimit=240000", "-XX:NodeLimitFudgeFactor=6000");
 
   private static final FunctionType ONE_PARAMETER =
       new FunctionType(List.of(ValueType.I32), List.of());
