@@ -3,10 +3,7 @@ package dev.pawl.sandbox;
 import static java.util.Comparator.comparingInt;
 
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Chooses the code to translate: what the most samples ran, within bounds on the bytecode. */
@@ -85,9 +82,14 @@ final class CodeSelector {
             .filter(instruction -> sampleCounts[instruction.pc] > 0)
             .sorted(comparingInt(instruction -> -sampleCounts[instruction.pc]))
             .toList();
-    for (int count = Math.min(ranking.size(), MAX_METHOD_INSTRUCTION_COUNT); ; count = count * 9 / 10) {
+    for (int count = Math.min(ranking.size(), MAX_METHOD_INSTRUCTION_COUNT);
+        ;
+        count = count * 9 / 10) {
       List<DecodedInstruction> instructions =
-          ranking.stream().limit(count).sorted(comparingInt(instruction -> instruction.pc)).toList();
+          ranking.stream()
+              .limit(count)
+              .sorted(comparingInt(instruction -> instruction.pc))
+              .toList();
       int byteCount = ModuleTranslator.measureMethod(function, instructions);
       if (byteCount <= MAX_METHOD_BYTES || count == 0) {
         return new Selection(function, instructions, byteCount);

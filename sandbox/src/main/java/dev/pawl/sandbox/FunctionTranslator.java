@@ -1,6 +1,5 @@
 package dev.pawl.sandbox;
 
-import java.util.function.IntPredicate;
 import static dev.pawl.sandbox.Instruction.FIRST_LOCAL;
 import static dev.pawl.sandbox.Instruction.getA;
 import static dev.pawl.sandbox.Instruction.getB;
@@ -22,7 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Translates the selected instructions of one function to a JVM method. A path to any other

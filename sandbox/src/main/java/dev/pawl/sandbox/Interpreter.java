@@ -163,7 +163,11 @@ final class Interpreter implements GuestExecutor {
               : new TranslatedCall(
                   machine,
                   module,
-                  translation, tierSelector == null ? TranslatedCall.MAX_WORDS : tierSelector.getMaxTranslatedWords(), savedFrames,
+                  translation,
+                  tierSelector == null
+                      ? TranslatedCall.MAX_WORDS
+                      : tierSelector.getMaxTranslatedWords(),
+                  savedFrames,
                   word -> executeWord(module, word, host));
       if (suspension == null) {
         int entry = machine.pc;

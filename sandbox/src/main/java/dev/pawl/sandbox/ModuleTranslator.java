@@ -1,8 +1,5 @@
 package dev.pawl.sandbox;
 
-import java.lang.classfile.Attributes;
-import java.lang.classfile.MethodModel;
-import java.util.function.IntPredicate;
 import static dev.pawl.sandbox.MethodLocals.CALL;
 import static dev.pawl.sandbox.MethodLocals.HORIZON;
 import static dev.pawl.sandbox.MethodLocals.STACK_BUDGET;
@@ -12,10 +9,12 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.pawl.sandbox.CodeSelector.Selection;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.constant.ClassDesc;
@@ -27,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -70,7 +70,11 @@ final class ModuleTranslator {
     ClassFile format = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
     byte[] classBytes;
     try {
-      classBytes = format.build(TYPE, builder -> addFunction(builder, function, instructions, _ -> true, new ArrayList<>()));
+      classBytes =
+          format.build(
+              TYPE,
+              builder ->
+                  addFunction(builder, function, instructions, _ -> true, new ArrayList<>()));
     } catch (IllegalArgumentException e) { // The method exceeds the JVM's limit.
       return Integer.MAX_VALUE;
     }
@@ -107,13 +111,26 @@ final class ModuleTranslator {
             .map(selection -> selection.function().index)
             .collect(Collectors.toSet());
     for (Selection selection : selections) {
-      addFunction(builder, selection.function(), selection.instructions(), functionIndexes::contains, exits);
+      addFunction(
+          builder,
+          selection.function(),
+          selection.instructions(),
+          functionIndexes::contains,
+          exits);
     }
   }
 
-  private static void addFunction(ClassBuilder builder, DecodedFunction function, List<DecodedInstruction> instructions, IntPredicate isTranslated, List<Translation.Exit> exits) {
-    addMethod(builder, getFunctionMethod(function.index, function.getParameterCount()),
-        code -> new FunctionTranslator(code, function, isTranslated).translate(instructions, exits));
+  private static void addFunction(
+      ClassBuilder builder,
+      DecodedFunction function,
+      List<DecodedInstruction> instructions,
+      IntPredicate isTranslated,
+      List<Translation.Exit> exits) {
+    addMethod(
+        builder,
+        getFunctionMethod(function.index, function.getParameterCount()),
+        code ->
+            new FunctionTranslator(code, function, isTranslated).translate(instructions, exits));
   }
 
   private static void addMethod(

@@ -3,7 +3,6 @@ package dev.pawl.sandbox;
 import dev.pawl.sandbox.Translation.Exit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**

@@ -1,7 +1,6 @@
 package dev.pawl.sandbox;
 
 import java.util.BitSet;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses how each callback of one thread runs, and reports on it to the {@link CompiledTier}. */
@@ -36,7 +35,7 @@ final class TierSelector {
       return null;
     }
     callbackIndex = (callbackIndex + 1) % (CALLBACKS_PER_BURST * BURSTS_PER_TRIAL);
-int burstIndex = callbackIndex / CALLBACKS_PER_BURST;
+    int burstIndex = callbackIndex / CALLBACKS_PER_BURST;
     Translation candidate = tier.getCandidate();
     needsSample = burstIndex == 0 && tier.needsSamples();
     isCandidate = burstIndex == 0 && candidate != null;

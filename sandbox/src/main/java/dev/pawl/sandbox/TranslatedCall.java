@@ -69,7 +69,8 @@ final class TranslatedCall {
     this.translation = translation;
     this.savedFrames = savedFrames;
     this.interpreter = interpreter;
-    minRemainingWords = Math.max(machine.getRemainingWords() - maxWords, translation.maxUncheckedWords());
+    minRemainingWords =
+        Math.max(machine.getRemainingWords() - maxWords, translation.maxUncheckedWords());
     globals = machine.globals;
     memoryBytes = machine.memory.getBytes();
     mappedFlags = machine.memory.getMappedFlags();

@@ -1,6 +1,5 @@
 package dev.pawl.sandbox;
 
-import java.util.BitSet;
 import java.util.List;
 
 /**

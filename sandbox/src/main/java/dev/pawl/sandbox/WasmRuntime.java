@@ -14,10 +14,6 @@ public final class WasmRuntime implements GuestRuntime {
   public static final int MAX_MEMORY_BYTES = 16 << 20;
   public static final int MAX_WARM_UP_MESSAGE_COUNT = 100;
 
-  /** Translated functions exceed the size that HotSpot compiles by default. */
-  public static final List<String> COMPILED_TIER_JVM_OPTIONS =
-      List.of("-XX:-DontCompileHugeMethods", "-XX:MaxNodeLimit=240000", "-XX:NodeLimitFudgeFactor=6000");
-
   private static final FunctionType ONE_PARAMETER =
       new FunctionType(List.of(ValueType.I32), List.of());
 

@@ -65,10 +65,13 @@ class DetectorScriptsTest {
         case 3 -> trip.park(first, count);
         case 4 -> trip.resend(first - random.nextInt(2_000), count, first);
         case 5 -> trip.setShort(first, count, TelemetryReport.SILENCE_TIMEOUT_OFFSET, 0);
-        default -> trip.shiftTime(first, count, random.nextInt(-40_000, 40_000) >> random.nextInt(9));
+        default ->
+            trip.shiftTime(first, count, random.nextInt(-40_000, 40_000) >> random.nextInt(9));
       }
     }
-    for (int first = 0; first < trip.reports.size() - 20; first += random.nextInt(10, first < 4_000 ? 600 : 40)) {
+    for (int first = 0;
+        first < trip.reports.size() - 20;
+        first += random.nextInt(10, first < 4_000 ? 600 : 40)) {
       Glitch.values()[random.nextInt(Glitch.values().length)].addTo(trip, first);
     }
     return trip;

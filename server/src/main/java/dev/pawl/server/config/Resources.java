@@ -3,7 +3,6 @@ package dev.pawl.server.config;
 import static dev.pawl.server.config.Settings.createIntegerParser;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.heap.HeapManager;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -70,6 +69,15 @@ public record Resources(
    */
   private static final List<String> JUMP_TABLE_OPTIONS =
       List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-UseSwitchProfiling");
+
+  /**
+   * The translated JavaScript engine has methods of up to 64 KB, which HotSpot would not compile.
+   */
+  private static final List<String> LARGE_METHOD_OPTIONS =
+      List.of(
+          "-XX:-DontCompileHugeMethods",
+          "-XX:MaxNodeLimit=240000",
+          "-XX:NodeLimitFudgeFactor=6000");
 
   static Resources parse(Settings settings) {
     int coreCount =
@@ -189,7 +197,7 @@ public record Resources(
       options.addAll(NO_SPECULATION_OPTIONS);
       options.addAll(JUMP_TABLE_OPTIONS);
       if (compilesScripts) {
-        options.addAll(WasmRuntime.COMPILED_TIER_JVM_OPTIONS);
+        options.addAll(LARGE_METHOD_OPTIONS);
       }
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
