@@ -21,6 +21,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Principal;
 import dev.pawl.storage.WriteBatch;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,22 @@ class ErasureTest {
         .map(output -> new String(output.payload(), UTF_8))
         .containsExactly("0", "1", "2", "3", "4", "5");
     assertThat(fixture.getUsage().backlogBytes()).isZero();
+  }
+
+  @Test
+  void erasureThatNeverCommitsLosesNoForwardedMessage() {
+    fixture.isForwardFrameLost = _ -> true;
+    fixture.send(1, KEY, "send next d append a");
+    fixture.send(1, "other", "send next d append b");
+    ChangeId changeId = fixture.call(new BeginPartitionChange());
+    fixture.replica.canCommit = false;
+    fixture.submitChange(new EraseKey(1, KEY), changeId);
+    List<String> frames = new ArrayList<>();
+    fixture.isForwardFrameLost = frame -> frames.add(new String(frame, UTF_8));
+
+    fixture.advanceMillis(5_000);
+
+    assertThat(frames).isNotEmpty().allMatch(frame -> frame.contains("append a"));
   }
 
   @Test

@@ -38,6 +38,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   LongPredicate lacksInputs = _ -> false;
   long lostInputsIndex = -1;
   long writtenBytes;
+  boolean canCommit = true;
   boolean hasCapacity = true;
   boolean isOutOfSpace;
   boolean isHandingOver;
@@ -45,7 +46,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   boolean isDeletionExpected;
 
   void commit() {
-    while (!gate.isEmpty()) {
+    while (canCommit && !gate.isEmpty()) {
       gate.remove().onCommitted();
     }
   }

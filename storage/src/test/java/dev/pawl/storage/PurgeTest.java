@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches all files of a simulated disk for erased data. */
@@ -98,14 +99,15 @@ class PurgeTest {
 
   /** Smaller entries end closer to a segment's limit, and so overwrite less of the old file. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recycledSegmentsLoseTheirOldContent(boolean staysBusy) {
-    node.getDisk().setConfig(new StorageConfig(Duration.ZERO, 0, 16 << 20));
+  @CsvSource({"0, 0", "0, 15", "5, 0"})
+  void recycledSegmentsLoseTheirOldContent(int historyMinutes, int entriesPerSecond) {
+    Duration historyAge = Duration.ofMinutes(historyMinutes);
+    node.getDisk().setConfig(new StorageConfig(historyAge, 16 << 20, 16 << 20));
     for (int count = 0; count < 100; count++) {
       appendReleased(1, SECRET.repeat(2_000));
     }
-    for (int second = 0; second < PURGE_DELAY.toSeconds(); second++) {
-      for (int count = 0; staysBusy && count < 3; count++) {
+    for (int second = 0; second < historyAge.plus(PURGE_DELAY).toSeconds(); second++) {
+      for (int count = 0; count < entriesPerSecond; count++) {
         appendReleased(1, "other");
       }
       node.runFor(Duration.ofSeconds(1));

@@ -98,6 +98,11 @@ public final class ClusterCommand {
     for (int nodeId : nodeIds) {
       getOut().printf("Replicas no longer wait for node %d.%n", nodeId);
     }
+    if (acceptsDataLoss) {
+      getOut()
+          .println(
+              "Any damaged-N/ directory is deleted after history-hours. Move it elsewhere to keep it.");
+    }
   }
 
   private PrintWriter getOut() {

@@ -10,6 +10,7 @@ import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
 import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedLog;
+import dev.pawl.replication.GatedAction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ErasureSweep {
   private final ErasureFilter filter;
   private final RetainedLog retained;
   private final Deque<Scan> scans = new ArrayDeque<>();
+  private boolean areErasuresCommitted;
 
   /** {@code lastErasure} is the stream's newest. */
   ErasureSweep(LeaderContext leader, Erasure lastErasure) {
@@ -151,6 +153,10 @@ final class ErasureSweep {
 
     @Override
     public void readPage(Consumer<Runnable> callback) {
+      if (!areErasuresCommitted) {
+        awaitCommit(() -> callback.accept(() -> areErasuresCommitted = true));
+        return;
+      }
       nextIndex = Math.max(nextIndex, queue.getFirstIndex());
       Consumer<List<byte[]>> onRead = messages -> callback.accept(() -> eraseMessages(messages));
       if (queue.findInMemory(nextIndex) == null) {
@@ -162,6 +168,22 @@ final class ErasureSweep {
                 .mapToObj(index -> requireNonNull(queue.findInMemory(index)))
                 .toList());
       }
+    }
+
+    /** Delivery skips an erased message at once, which the loss of the erasure would not undo. */
+    private void awaitCommit(Runnable callback) {
+      leader
+          .log()
+          .releaseAfterCommit(
+              new GatedAction() {
+                @Override
+                public void onCommitted() {
+                  callback.run();
+                }
+
+                @Override
+                public void onOutcomeUnknown() {}
+              });
     }
 
     private void eraseMessages(List<byte[]> messages) {

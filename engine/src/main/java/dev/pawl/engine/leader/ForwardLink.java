@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxMessage;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Outboxes;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Sends a partition's outbox queues that go to one other partition, or to itself, to the node that
@@ -32,6 +34,7 @@ final class ForwardLink {
   private final LeaderContext leader;
   private final int partition;
   private final OutboxWaits waits;
+  private final Supplier<ErasureFilter> committedFilter;
   private final Map<OutboxQueue.Id, Delivery> deliveriesById = new LinkedHashMap<>();
   private final Deque<Delivery> readyDeliveries = new ArrayDeque<>();
   private final InFlightBytes inFlight = new InFlightBytes();
@@ -45,7 +48,12 @@ final class ForwardLink {
   /** Whether an event may have let a ready delivery send. */
   private boolean hasNewWork;
 
-  ForwardLink(LeaderContext leader, int partition, OutboxWaits waits) {
+  ForwardLink(
+      LeaderContext leader,
+      int partition,
+      OutboxWaits waits,
+      Supplier<ErasureFilter> committedFilter) {
+    this.committedFilter = committedFilter;
     this.leader = leader;
     this.partition = partition;
     this.waits = waits;
@@ -150,7 +158,7 @@ final class ForwardLink {
 
   private void writeMessage(Delivery delivery, byte[] message) {
     addInFlightBytes(delivery, OutboxMessage.getChargedBytes(message));
-    if (leader.state().getErasures().getFilter().isErased(delivery.queue.getId(), message)) {
+    if (committedFilter.get().isErased(delivery.queue.getId(), message)) {
       delivery.skipNext(message, getNowNanos());
       return;
     }

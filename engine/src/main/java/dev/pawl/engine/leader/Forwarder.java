@@ -1,6 +1,7 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.replication.GatedAction;
 import java.util.ArrayList;
@@ -22,12 +23,18 @@ final class Forwarder {
   /** The queues with messages that have not been passed to the commit gate. */
   private List<OutboxQueue> ungatedQueues;
 
+  private ErasureFilter gatedFilter;
+
+  /** A skipped message is lost for good, so an erasure must not apply before its commit. */
+  private ErasureFilter committedFilter;
+
   private long committedPosition;
   private long nextPollNanos = Long.MAX_VALUE;
 
   Forwarder(LeaderContext leader) {
     this.leader = leader;
     waits = new OutboxWaits(leader.partitionId());
+    gatedFilter = committedFilter = leader.state().getErasures().getFilter();
     ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
     leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
   }
@@ -41,9 +48,12 @@ final class Forwarder {
    * catalog.
    */
   void gateNewMessages() {
-    if (ungatedQueues.isEmpty() || leader.loop().directory().getRevision() < 0) {
+    ErasureFilter filter = leader.state().getErasures().getFilter();
+    if ((ungatedQueues.isEmpty() && filter.equals(gatedFilter))
+        || leader.loop().directory().getRevision() < 0) {
       return;
     }
+    gatedFilter = filter;
     List<OutboxQueue> queues = ungatedQueues;
     ungatedQueues = new ArrayList<>();
     long position = leader.state().getPosition();
@@ -54,6 +64,7 @@ final class Forwarder {
               @Override
               public void onCommitted() {
                 committedPosition = position;
+                committedFilter = filter;
                 queues.forEach(Forwarder.this::onMessagesCommitted);
               }
 
@@ -70,7 +81,7 @@ final class Forwarder {
   }
 
   private ForwardLink addLink(int partition) {
-    links.add(new ForwardLink(leader, partition, waits));
+    links.add(new ForwardLink(leader, partition, waits, () -> committedFilter));
     return links.getLast();
   }
 
