@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import dev.pawl.input.ParallelValidation;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.input.Advice;
@@ -29,6 +31,8 @@ import picocli.CommandLine.TypeConversionException;
 /** The picocli mixin that says how to read an input of messages. */
 final class InputOptions {
   private static final int BUFFER_SIZE = 64 << 10;
+  private static final int MIN_PART_BYTES = 8 << 20;
+  private static final int MAX_PART_COUNT = 8;
   private static final int MAX_LEADING_WHITESPACE_CHARS = 4096;
   private static final Advice ADVICE =
       new Advice(
@@ -107,13 +111,24 @@ final class InputOptions {
     InputStream input = isStandardInput(file) ? System.in : Files.newInputStream(file);
     try {
       // A compressed file that is still being written fails its own checksum.
-      return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-          ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
+      return isCompressed(file) ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
           : open(input, mayGrow, isVerbatim);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
     }
+  }
+
+  /** Returns the row count of a large file, if a check on several threads finds it valid. */
+  OptionalLong tryValidateInParallel(Path file, boolean mayGrow) throws IOException {
+    int partCount = Math.clamp(Files.size(file) / MIN_PART_BYTES, 1, Math.min(MAX_PART_COUNT, Runtime.getRuntime().availableProcessors()));
+    return isCompressed(file) || !encoding.equals(UTF_8)
+        ? OptionalLong.empty()
+        : ParallelValidation.tryCountRows(file, partCount, input -> open(input, mayGrow, /* isVerbatim= */ false));
+  }
+
+  private static boolean isCompressed(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
   }
 
   void setSequenceField(String name) {

@@ -1,5 +1,6 @@
 package dev.pawl.cli;
 
+import java.util.OptionalLong;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
@@ -198,6 +199,10 @@ final class SendCommand extends OneStreamCommand {
 
   /** Reads the whole file, so that a bad line leaves nothing half sent. Returns its row count. */
   private long validateFile() throws IOException {
+    OptionalLong parallelCount = input.tryValidateInParallel(file, mayGrow());
+    if (parallelCount.isPresent()) {
+      return parallelCount.getAsLong();
+    }
     AtomicLong rowCount = new AtomicLong();
     try (var _ = Progress.start(getErr(), () -> "%,d rows checked".formatted(rowCount.get()));
         RowReader reader = openInput()) {

@@ -28,6 +28,7 @@ public final class CsvRowReader implements RowReader {
   private @Nullable CsvRecord lastTitle;
   private @Nullable CsvRecord lastRow;
   private int titleCount;
+  private boolean hasSecondHeader;
 
   /** {@code keySource} is not an envelope. */
   public CsvRowReader(BufferedReader input, KeySource keySource, CsvOptions options, Advice advice)
@@ -54,6 +55,10 @@ public final class CsvRowReader implements RowReader {
     return titleCount;
   }
 
+  boolean hasSecondHeader() {
+ return hasSecondHeader;
+}
+
   /** If the input may grow, this throws {@link IncompleteRowException} at a row that may too. */
   @Override
   public @Nullable InputRow readRow() throws IOException {
@@ -69,6 +74,7 @@ public final class CsvRowReader implements RowReader {
         return createRow(record);
       }
       requireNoRepeatedTitle();
+ hasSecondHeader = true;
       readHeader(record);
     }
     return null;
