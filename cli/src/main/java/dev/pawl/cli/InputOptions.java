@@ -1,7 +1,5 @@
 package dev.pawl.cli;
 
-import dev.pawl.input.ParallelValidation;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.input.Advice;
@@ -11,6 +9,7 @@ import dev.pawl.input.ExtraFields;
 import dev.pawl.input.InputText;
 import dev.pawl.input.JsonRowReader;
 import dev.pawl.input.KeySource;
+import dev.pawl.input.ParallelValidation;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
@@ -22,6 +21,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -111,7 +111,8 @@ final class InputOptions {
     InputStream input = isStandardInput(file) ? System.in : Files.newInputStream(file);
     try {
       // A compressed file that is still being written fails its own checksum.
-      return isCompressed(file) ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
+      return isCompressed(file)
+          ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
           : open(input, mayGrow, isVerbatim);
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -121,10 +122,15 @@ final class InputOptions {
 
   /** Returns the row count of a large file, if a check on several threads finds it valid. */
   OptionalLong tryValidateInParallel(Path file, boolean mayGrow) throws IOException {
-    int partCount = Math.clamp(Files.size(file) / MIN_PART_BYTES, 1, Math.min(MAX_PART_COUNT, Runtime.getRuntime().availableProcessors()));
+    int partCount =
+        Math.clamp(
+            Files.size(file) / MIN_PART_BYTES,
+            1,
+            Math.min(MAX_PART_COUNT, Runtime.getRuntime().availableProcessors()));
     return isCompressed(file) || !encoding.equals(UTF_8)
         ? OptionalLong.empty()
-        : ParallelValidation.tryCountRows(file, partCount, input -> open(input, mayGrow, /* isVerbatim= */ false));
+        : ParallelValidation.tryCountRows(
+            file, partCount, input -> open(input, mayGrow, /* isVerbatim= */ false));
   }
 
   private static boolean isCompressed(Path file) {

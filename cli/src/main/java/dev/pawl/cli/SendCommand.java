@@ -1,6 +1,5 @@
 package dev.pawl.cli;
 
-import java.util.OptionalLong;
 import dev.pawl.client.EphemeralSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
@@ -16,6 +15,7 @@ import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -56,8 +56,8 @@ public final class CsvRowReader implements RowReader {
   }
 
   boolean hasSecondHeader() {
- return hasSecondHeader;
-}
+    return hasSecondHeader;
+  }
 
   /** If the input may grow, this throws {@link IncompleteRowException} at a row that may too. */
   @Override
@@ -74,7 +74,7 @@ public final class CsvRowReader implements RowReader {
         return createRow(record);
       }
       requireNoRepeatedTitle();
- hasSecondHeader = true;
+      hasSecondHeader = true;
       readHeader(record);
     }
     return null;

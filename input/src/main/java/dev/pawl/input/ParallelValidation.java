@@ -19,9 +19,9 @@ import org.apache.commons.io.input.BoundedInputStream;
  * Validates a UTF-8 file in parts, on several threads. Each part is read after the file's first
  * lines, which supply the header.
  *
- * <p>The parts are cut at line breaks, which need not end a row. But the first part that ends inside
- * a row is invalid, so if all are valid, every cut was between rows. In any other case there is no
- * verdict, and only a read from the start can give one.
+ * <p>The parts are cut at line breaks, which need not end a row. But the first part that ends
+ * inside a row is invalid, so if all are valid, every cut was between rows. In any other case there
+ * is no verdict, and only a read from the start can give one.
  */
 public final class ParallelValidation {
   public interface ReaderFactory {
@@ -34,7 +34,8 @@ public final class ParallelValidation {
   private ParallelValidation() {}
 
   /** Returns the number of rows if all are valid, and otherwise nothing. */
-  public static OptionalLong tryCountRows(Path file, int partCount, ReaderFactory readers) throws IOException {
+  public static OptionalLong tryCountRows(Path file, int partCount, ReaderFactory readers)
+      throws IOException {
     long sizeBytes = Files.size(file);
     byte[] head = readLines(file, 0);
     boolean hasWideCharacters = IntStream.range(0, head.length).anyMatch(index -> head[index] == 0);
@@ -54,7 +55,15 @@ public final class ParallelValidation {
       long headCount = countRows(readers, head, file, 0, 0);
       return headCount == 0
           ? OptionalLong.empty()
-          : OptionalLong.of(headCount + IntStream.range(0, partCount).parallel().mapToLong(index -> countRows(readers, head, file, cuts[index], cuts[index + 1]) - headCount).sum());
+          : OptionalLong.of(
+              headCount
+                  + IntStream.range(0, partCount)
+                      .parallel()
+                      .mapToLong(
+                          index ->
+                              countRows(readers, head, file, cuts[index], cuts[index + 1])
+                                  - headCount)
+                      .sum());
     } catch (PawlException | IncompleteRowException | UncheckedIOException _) {
       return OptionalLong.empty();
     }
@@ -71,9 +80,11 @@ public final class ParallelValidation {
     }
   }
 
-  private static long countRows(ReaderFactory readers, byte[] head, Path file, long start, long end) {
+  private static long countRows(
+      ReaderFactory readers, byte[] head, Path file, long start, long end) {
     try (InputStream range = openRange(file, start, end);
-        RowReader reader = readers.open(new SequenceInputStream(new ByteArrayInputStream(head), range))) {
+        RowReader reader =
+            readers.open(new SequenceInputStream(new ByteArrayInputStream(head), range))) {
       long count = 0;
       while (reader.readRow() != null) {
         count++;
@@ -88,6 +99,9 @@ public final class ParallelValidation {
   }
 
   private static InputStream openRange(Path file, long start, long end) throws IOException {
-    return BoundedInputStream.builder().setInputStream(Channels.newInputStream(Files.newByteChannel(file).position(start))).setMaxCount(end - start).get();
+    return BoundedInputStream.builder()
+        .setInputStream(Channels.newInputStream(Files.newByteChannel(file).position(start)))
+        .setMaxCount(end - start)
+        .get();
   }
 }

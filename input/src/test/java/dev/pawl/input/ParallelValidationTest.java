@@ -20,14 +20,21 @@ class ParallelValidationTest {
 
   @Test
   void countsEveryRowOnce() throws IOException {
-    assertThat(validateCsv("id,note\n" + "bus,parked\n".repeat(ROW_COUNT) + "bus,last")).hasValue(ROW_COUNT + 1);
+    assertThat(validateCsv("id,note\n" + "bus,parked\n".repeat(ROW_COUNT) + "bus,last"))
+        .hasValue(ROW_COUNT + 1);
     assertThat(validateJson("{\"id\": 1}\n".repeat(ROW_COUNT))).hasValue(ROW_COUNT);
   }
 
   @Test
   void acceptsNoFileWithABadRowInAnyPart() throws IOException {
     for (int index = 0; index <= ROW_COUNT; index += ROW_COUNT / 8) {
-      assertThat(validateCsv("id,note\n" + "bus,parked\n".repeat(index) + "bus\n" + "bus,parked\n".repeat(ROW_COUNT - index))).isEmpty();
+      assertThat(
+              validateCsv(
+                  "id,note\n"
+                      + "bus,parked\n".repeat(index)
+                      + "bus\n"
+                      + "bus,parked\n".repeat(ROW_COUNT - index)))
+          .isEmpty();
     }
   }
 
@@ -41,14 +48,20 @@ class ParallelValidationTest {
 
   private OptionalLong validateCsv(String text) throws IOException {
     CsvOptions options = new CsvOptions(null, null, false, false, false, null);
-    return validate(text, input -> new CsvRowReader(new BufferedReader(InputText.decode(input, UTF_8)), KEY, options, ADVICE));
+    return validate(
+        text,
+        input ->
+            new CsvRowReader(
+                new BufferedReader(InputText.decode(input, UTF_8)), KEY, options, ADVICE));
   }
 
   private OptionalLong validateJson(String text) throws IOException {
     return validate(text, input -> new JsonRowReader(InputText.decode(input, UTF_8), KEY, ADVICE));
   }
 
-  private OptionalLong validate(String text, ParallelValidation.ReaderFactory readers) throws IOException {
-    return ParallelValidation.tryCountRows(Files.writeString(directory.resolve("input"), text), 4, readers);
+  private OptionalLong validate(String text, ParallelValidation.ReaderFactory readers)
+      throws IOException {
+    return ParallelValidation.tryCountRows(
+        Files.writeString(directory.resolve("input"), text), 4, readers);
   }
 }

@@ -18,6 +18,14 @@ public final class Tenant {
   private static final long REPLICATION_FUEL_PER_SECOND = 16_000_000;
 
   private static final long SECOND_NANOS = 1_000_000_000;
+
+  /**
+   * A throttled tenant resumes at multiples of this, on all loops together. Otherwise each of its
+   * messages would take a turn and a commit of its own. It is below every burst, so no rate is
+   * lost.
+   */
+  private static final long THROTTLE_STEP_NANOS = 10_000_000;
+
   private static final int LOG_LINES_PER_SECOND = 100;
 
   private final int id;
@@ -115,10 +123,11 @@ public final class Tenant {
     fuelRate.charge(unsettledFuel, nowNanos);
     messageRate.charge(unsettledMessageCount, nowNanos);
     unsettledFuel = unsettledMessageCount = 0;
-    readyNanos =
-        Math.max(
-            replicationRate.getReadyNanos(),
-            Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos()));
+    long quotaNanos = Math.max(fuelRate.getReadyNanos(), messageRate.getReadyNanos());
+    if (quotaNanos > nowNanos && quotaNanos < nowNanos + SECOND_NANOS) {
+      quotaNanos = Math.ceilDiv(quotaNanos, THROTTLE_STEP_NANOS) * THROTTLE_STEP_NANOS;
+    }
+    readyNanos = Math.max(replicationRate.getReadyNanos(), quotaNanos);
   }
 
   /** Returns whether the tenant may log a line now, and charges it if so. */
@@ -129,7 +138,7 @@ public final class Tenant {
   /** Returns why the tenant's work cannot wait any longer. */
   Failure explainDelay(long nowNanos) {
     // A throttled tenant is briefly ready after each pause, and an unthrottled one has its burst.
-    long recentNanos = nowNanos - SECOND_NANOS / 100;
+    long recentNanos = nowNanos - THROTTLE_STEP_NANOS * 3 / 2;
     if (messageRate.getReadyNanos() > recentNanos) {
       return describeQuota("messages-per-second", quotas.messagesPerSecond());
     }
