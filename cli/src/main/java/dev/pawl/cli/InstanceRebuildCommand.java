@@ -1,6 +1,7 @@
 package dev.pawl.cli;
 
 import dev.pawl.client.Admin;
+import dev.pawl.client.ModuleStats;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.RebuildSummary;
 import dev.pawl.protocol.Failure;
@@ -61,7 +62,10 @@ final class InstanceRebuildCommand extends ClientCommand {
   }
 
   private RebuildSummary rebuildAll(Admin admin, Printer printer) {
-    long totalCount = admin.getUsage(name.tenant(), name.stream()).instanceCount();
+    long totalCount =
+        admin.getModuleStats(name.tenant(), name.stream(), name.module()).versions().stream()
+            .mapToLong(ModuleStats.VersionStats::instanceCount)
+            .sum();
     AtomicLong doneCount = new AtomicLong();
     Supplier<String> status = () -> Progress.formatBar(doneCount.get(), totalCount, "instances");
     try (Progress progress =

@@ -7,6 +7,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the recomputation of states from their inputs. */
@@ -82,6 +84,11 @@ class RebuildTest {
 
   private void deployVersion(String script) {
     fixture.changeCatalog(catalog -> catalog.replaceModule(1, script));
+  }
+
+  private void setQuota(Quotas.Kind kind, long value) {
+    Quotas.Limit limit = new Quotas.Limit(kind, value);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
   }
 
   private void putState(String key, String state) {
@@ -174,6 +181,62 @@ class RebuildTest {
     assertThat(fixture.listDeadLetters()).hasSize(1);
   }
 
+  /** The messages are at 0 and 10 s, and the rebuild at 20 s. The timer appends a T. */
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 5000, aTbT, 0",
+    "5000, 7000, aTbT, 0",
+    "5000, 3000, aTbT, 0",
+    "5000, 60000, ab, 1",
+    "60000, 5000, aTbT, 0"
+  })
+  void firesTimersAtTheCurrentVersionsDeadlines(
+      int oldDelayMillis, int newDelayMillis, String expectedState, int expectedTimerCount) {
+    deployVersion("timer 100 " + oldDelayMillis);
+    for (String letter : List.of("a", "b")) {
+      fixture.send(1, "k", "append " + letter + "; $version");
+      fixture.advanceMillis(10_000);
+    }
+    List<String> outputs = fixture.readOutputs();
+    deployVersion("timer 100 " + newDelayMillis);
+
+    assertThat(rebuildInstance("k").after().timers()).hasSize(expectedTimerCount);
+    fixture.advanceMillis(1_000);
+
+    assertThat(fixture.getState("k")).isEqualTo(expectedState);
+    assertThat(fixture.readOutputs()).isEqualTo(outputs);
+    fixture.advanceMillis(60_000);
+    assertThat(rebuildInstance("k").isChanged()).isFalse();
+  }
+
+  @Test
+  void refusesAVersionWhoseTimerRepeatsEveryMillisecondOfALongHistory() {
+    fixture.send(1, "k", "append a; $version");
+    setQuota(Quotas.Kind.FUEL_PER_SECOND, 1L << 40);
+    fixture.advanceMillis(1_100_000);
+    deployVersion("timer 101 0");
+
+    assertThat(getRefusal("k")).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void givesUpIfMessagesArriveAsFastAsItRunsThem() {
+    setQuota(Quotas.Kind.FUEL_PER_SECOND, 1L << 40);
+    fixture.send(1, "k", "append a");
+    RebuildClient client = startRebuild("k");
+
+    for (int turn = 0;
+        turn < 100_000 && fixture.getOutcome(client.requestId).equals("PENDING");
+        turn++) {
+      for (int index = 0; index < 30; index++) {
+        fixture.submit(1, "k", "burn 100000");
+      }
+      fixture.runTurns(1);
+    }
+
+    assertThat(fixture.getOutcome(client.requestId)).contains("QUOTA_EXCEEDED", "cannot catch up");
+  }
+
   @Test
   void includesAResubmittedDeadLetterOnce() {
     deployVersion("trap bug");
@@ -241,6 +304,20 @@ class RebuildTest {
   }
 
   @Test
+  void usesNoInputFromBeforeAnErasure() {
+    fixture.send(1, "k", "append secret");
+    fixture.replica.isHistoryPaused = true;
+    RebuildClient client = startRebuild("k");
+
+    fixture.call(new EraseKey(1, "k"));
+    fixture.send(1, "k", "append new");
+    fixture.replica.isHistoryPaused = false;
+
+    assertThat(awaitFailure(client).code()).isEqualTo(ErrorCode.GENERATION_MISMATCH);
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("new");
+  }
+
+  @Test
   void abortsIfTheModuleIsReplacedMeanwhile() {
     fixture.send(1, "k", "append a");
     RebuildClient client = startRebuild("k");
@@ -260,8 +337,7 @@ class RebuildTest {
         .contains("CALLBACK_TRAPPED", "version 2", "unparsable");
 
     deployVersion("append larger");
-    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.STATE_BYTES, 1);
-    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    setQuota(Quotas.Kind.STATE_BYTES, 1);
 
     assertThat(getRefusal("k")).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
     assertThat(fixture.getUsage().stateBytes()).isEqualTo(1);

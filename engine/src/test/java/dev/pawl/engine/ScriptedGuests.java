@@ -86,7 +86,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
         switch (callback) {
           case MESSAGE ->
               new String(input, UTF_8).replace("$version", ((Module) module).upgradeScript());
-          case TIMER -> argument < 0 ? "trap timer" : "emit timer" + argument;
+          case TIMER -> getTimerScript(argument);
           case UPGRADE -> ((Module) module).upgradeScript().replace("$previous", "v" + argument);
         };
     requiredFuel = 100;
@@ -99,6 +99,14 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     } catch (Trap trap) {
       return trap;
     }
+  }
+
+  private static String getTimerScript(int id) {
+    return switch (id) {
+      case 100 -> "append T; emit T";
+      case 101 -> "timer 101 0";
+      default -> id < 0 ? "trap timer" : "emit timer" + id;
+    };
   }
 
   private void execute(String[] words, GuestHost host) {

@@ -183,7 +183,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * An instance just before and just after its rebuild. In a dry run, both have one generation.
    *
    * @param inputCount the messages and timers that ran again
-   * @param skippedCount those that had become dead letters, and timers that this version never set
+   * @param skippedCount those that had become dead letters, and timers that were not due with this
+   *     version
    */
   record Rebuilt(Instance before, Instance after, long inputCount, long skippedCount)
       implements RebuildResult {

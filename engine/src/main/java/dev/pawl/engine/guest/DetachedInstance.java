@@ -111,11 +111,14 @@ public final class DetachedInstance {
     return timers;
   }
 
-  /** Removes the timer {@code id}, and returns whether it was set. */
-  public boolean removeTimer(int id) {
+  /**
+   * Removes the timer {@code id} if it is due at {@code timeMillis}, and returns whether it was.
+   */
+  public boolean removeDueTimer(int id, long timeMillis) {
     int lastOffset = timers.length - Timers.TIMER_BYTES;
     for (int offset = 0; offset <= lastOffset; offset += Timers.TIMER_BYTES) {
-      if (Bytes.getInt(timers, offset) == id) {
+      if (Bytes.getInt(timers, offset) == id
+          && Bytes.getLong(timers, offset + Integer.BYTES) <= timeMillis) {
         System.arraycopy(timers, lastOffset, timers, offset, Timers.TIMER_BYTES);
         timers = Arrays.copyOf(timers, lastOffset);
         return true;

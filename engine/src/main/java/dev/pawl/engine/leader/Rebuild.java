@@ -115,6 +115,8 @@ final class Rebuild {
       if (instance == null || !leader.canRunCallbacks()) {
         copies.forEach(next -> findInstance(module, next.encodeKey()));
         return Task.Progress.BLOCKED;
+      } else if (batch.planDueTimer(copy, module)) {
+        break;
       }
       // The store's keys include those of instances that were deleted since the last flush.
       if (Instances.exists(instance) || request.key() != null) {

@@ -12,8 +12,6 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
@@ -39,7 +37,7 @@ final class RebuildBatch {
 
   private final LeaderContext leader;
   private final SequencedMap<String, RebuiltInstance> copiesByKey = new LinkedHashMap<>();
-  private final Deque<PlannedCallback> plannedCallbacks = new ArrayDeque<>();
+  private @Nullable PlannedCallback plannedCallback;
   private @Nullable RebuildHistory history;
   private long sizeBytes;
   private boolean isTruncated;
@@ -80,7 +78,7 @@ final class RebuildBatch {
     for (int count = 0;
         count < EVENTS_PER_STEP && leader.loop().scheduler().canRun(tenant);
         count++) {
-      if (plannedCallbacks.isEmpty()) {
+      if (plannedCallback == null) {
         truncateToLimit();
         HistoryEvent event = history.pollEvent();
         if (event == null && history.isWaiting()) {
@@ -90,9 +88,10 @@ final class RebuildBatch {
           return Task.Progress.DONE;
         }
         countEvent(event);
-        planCallbacks(event, module);
+        addEvent(event, module);
       }
-      if (!plannedCallbacks.isEmpty() && runCallback(tenant, module) == Task.Progress.BLOCKED) {
+      if (plannedCallback != null
+          && runCallback(plannedCallback, tenant, module) == Task.Progress.BLOCKED) {
         return Task.Progress.BLOCKED;
       }
     }
@@ -108,38 +107,48 @@ final class RebuildBatch {
     remainingCatchUpCount += isOld ? CATCH_UP_EVENTS_PER_OLD_EVENT : -1;
   }
 
-  private void planCallbacks(HistoryEvent event, ActiveModule module) {
-    RebuiltInstance copy = requireNonNull(copiesByKey.get(event.key()));
-    int oldSizeBytes = copy.getSizeBytes();
-    for (Invocation invocation : copy.planCallbacks(event, module)) {
-      plannedCallbacks.add(new PlannedCallback(copy, invocation.setRouter(DISCARDING_ROUTER)));
+  /** Returns whether a copy that has caught up must first fire a timer, in {@link #catchUp}. */
+  boolean planDueTimer(RebuiltInstance copy, ActiveModule module) {
+    boolean isDue = findFailure(copy) == null && copy.advanceTime(leader.log().readTimeMillis());
+    if (isDue) {
+      planCallback(copy, module, copy.getSizeBytes());
     }
-    onCopyChanged(copy, oldSizeBytes);
+    return isDue;
   }
 
-  private Task.Progress runCallback(Tenant tenant, ActiveModule module) {
-    RebuiltInstance copy = plannedCallbacks.element().copy();
-    Invocation invocation = plannedCallbacks.element().invocation();
-    int oldSizeBytes = copy.getSizeBytes();
-    return new DetachedRunner(leader.loop(), tenant, module)
-        .runCallback(
-            copy.getInstance(),
-            invocation,
-            result -> {
-              plannedCallbacks.remove();
-              if (result.trap() != null) {
-                plannedCallbacks.clear();
-                copy.onTrap(invocation, result.trap());
-              }
-              onCopyChanged(copy, oldSizeBytes);
-            });
-  }
-
-  private void onCopyChanged(RebuiltInstance copy, int oldSizeBytes) {
+  /** Continues with a copy that has changed since it had {@code oldSizeBytes}. */
+  private void planCallback(RebuiltInstance copy, ActiveModule module, int oldSizeBytes) {
+    Invocation invocation = copy.pollCallback(module);
+    plannedCallback =
+        invocation == null
+            ? null
+            : new PlannedCallback(copy, invocation.setRouter(DISCARDING_ROUTER));
     sizeBytes += copy.getSizeBytes() - oldSizeBytes;
     if (copy.findFailure() != null) {
       requireNonNull(history).discardKey(copy.getKey());
     }
+  }
+
+  private void addEvent(HistoryEvent event, ActiveModule module) {
+    RebuiltInstance copy = requireNonNull(copiesByKey.get(event.key()));
+    int oldSizeBytes = copy.getSizeBytes();
+    copy.addEvent(event);
+    planCallback(copy, module, oldSizeBytes);
+  }
+
+  private Task.Progress runCallback(PlannedCallback callback, Tenant tenant, ActiveModule module) {
+    RebuiltInstance copy = callback.copy();
+    int oldSizeBytes = copy.getSizeBytes();
+    return new DetachedRunner(leader.loop(), tenant, module)
+        .runCallback(
+            copy.getInstance(),
+            callback.invocation(),
+            result -> {
+              if (result.trap() != null) {
+                copy.onTrap(callback.invocation(), result.trap());
+              }
+              planCallback(copy, module, oldSizeBytes);
+            });
   }
 
   private void truncateToLimit() {

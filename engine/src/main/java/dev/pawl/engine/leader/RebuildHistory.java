@@ -3,7 +3,6 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
-import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.HistoryParser;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -128,9 +127,7 @@ final class RebuildHistory {
 
   private boolean isNeeded(HistoryEvent event) {
     Location first = startsByKey.get(event.key());
-    return first != null
-        && !event.location().isBefore(first)
-        && !(event instanceof Start start && start.isRebuild());
+    return first != null && !event.location().isBefore(first);
   }
 
   private void continueSearch(StartSearch current) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.HistoryEvent.Location;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
@@ -15,21 +16,38 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.Callback;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One instance of a {@link RebuildBatch}. It decides which callbacks each recorded event needs. */
 final class RebuiltInstance {
   /** Also covers the key's entries in the maps of the batch and its history. */
-  private static final int OVERHEAD_BYTES = 384;
+  private static final int OVERHEAD_BYTES = 512;
+
+  /** Ends the rebuild of a version whose timers repeat faster than they run. */
+  private static final int MAX_UNRECORDED_FIRING_COUNT = 1_000_000;
 
   private final String key;
   private final int version;
+  private final RecordedTimers recordedTimers = new RecordedTimers();
   private @Nullable DetachedInstance instance;
   private @Nullable Failure failure;
+  private @Nullable Location start;
+  private @Nullable HistoryEvent pendingEvent;
+
+  /** The version whose layout the state has. */
+  private int stateVersion;
+
+  /** Of the last callback. */
+  private long timeMillis;
+
+  /** Unrecorded timers fire if they are due before this time. */
+  private long horizonMillis;
+
+  private int unrecordedFiringCount;
+  private long derivedSeedCount;
   private long inputCount;
   private long skippedCount;
 
@@ -47,75 +65,130 @@ final class RebuiltInstance {
     return module.getTargetVersion(encodeKey());
   }
 
-  /** Takes the instance's next event, and returns the callbacks to run on {@link #getInstance}. */
-  List<Invocation> planCallbacks(HistoryEvent event, ActiveModule module) {
-    return switch (event) {
-      case Start _ when instance != null ->
+  /** Takes the instance's next event. The caller then runs all of {@link #pollCallback}. */
+  void addEvent(HistoryEvent event) {
+    switch (event) {
+      case Start first when start == null -> {
+        instance = new DetachedInstance(first.state(), first.timers());
+        recordedTimers.applyEvent(first);
+        start = first.location();
+        stateVersion =
+            first.state().length + first.timers().length == 0 ? version : first.moduleVersion();
+        timeMillis = first.timeMillis();
+      }
+      case Start later when !later.isRebuild() ->
           refuse(
               ErrorCode.GENERATION_MISMATCH,
               "the instance was reset, deleted or replaced during the rebuild");
-      case Start start -> {
-        instance = new DetachedInstance(start.state(), start.timers());
-        boolean isEmpty = start.state().length + start.timers().length == 0;
-        yield isEmpty ? List.of() : planConversions(start, module);
+      case Start earlierRebuild -> {
+        pendingEvent = earlierRebuild;
+        horizonMillis = earlierRebuild.timeMillis();
       }
-      case RecordedCallback recorded ->
-          // The copy has had the layout of its version from the start.
-          recorded.invocation().getCallback() == Callback.UPGRADE
-              ? List.of()
-              : planRepetition(recorded);
+      case RecordedCallback callback -> {
+        pendingEvent = callback;
+        horizonMillis = callback.invocation().getTimeMillis();
+      }
       case MissingInput _ -> throw new IllegalArgumentException("cannot run " + event);
-    };
+    }
+  }
+
+  /** Lets time pass after the last event, and returns whether that has made a callback due. */
+  boolean advanceTime(long nowMillis) {
+    horizonMillis = nowMillis;
+    return findDueTimer() != null;
+  }
+
+  /** Returns the next callback to run on {@link #getInstance}, or null if none is due. */
+  @Nullable Invocation pollCallback(ActiveModule module) {
+    if (failure != null) {
+      return null;
+    } else if (stateVersion != version) {
+      return planConversion(module);
+    }
+    Timer timer = findDueTimer();
+    if (timer != null) {
+      return planFiring(timer);
+    }
+    HistoryEvent event = pendingEvent;
+    pendingEvent = null;
+    if (event != null) {
+      recordedTimers.applyEvent(event);
+    }
+    return event instanceof RecordedCallback callback ? planRepetition(callback) : null;
   }
 
   /** A state that was put has the layout of the version that was current then. */
-  private List<Invocation> planConversions(Start put, ActiveModule module) {
-    List<Invocation> conversions = new ArrayList<>();
-    for (int reached = put.moduleVersion(); reached != version; ) {
-      UpgradePlan.Step step =
-          module.hasVersion(reached)
-              ? module.getUpgradePlan(version).getNextStep(reached, reached)
-              : new UpgradePlan.Stay();
-      switch (step) {
-        case UpgradePlan.Stay _ -> {
-          return refuse(
+  private @Nullable Invocation planConversion(ActiveModule module) {
+    UpgradePlan.Step step =
+        module.hasVersion(stateVersion)
+            ? module.getUpgradePlan(version).getNextStep(stateVersion, stateVersion)
+            : new UpgradePlan.Stay();
+    switch (step) {
+      case UpgradePlan.Stay _ ->
+          refuse(
               ErrorCode.HISTORY_EXPIRED,
-              "the instance starts from a state that was put on version %d, which no retained on_upgrade converts to version %d"
-                  .formatted(put.moduleVersion(), version));
-        }
-        case UpgradePlan.Adopt(int next) -> reached = next;
-        case UpgradePlan.Convert(int next, int previous) -> {
-          conversions.add(
-              new Invocation()
-                  .setEvent(Callback.UPGRADE, previous, encodeKey())
-                  .setRecordedValues(next, put.timeMillis(), deriveSeed(put, -next)));
-          reached = next;
-        }
+              "the instance starts from a put, and no retained on_upgrade converts version %d to version %d"
+                  .formatted(stateVersion, version));
+      case UpgradePlan.Adopt(int next) -> stateVersion = next;
+      case UpgradePlan.Convert(int next, int previous) -> {
+        stateVersion = next;
+        return createInvocation(Callback.UPGRADE, previous);
       }
     }
-    return conversions;
+    return pollCallback(module);
+  }
+
+  private @Nullable Timer findDueTimer() {
+    Timer timer = recordedTimers.findUnrecordedTimer(getInstance());
+    return timer != null && getFiringMillis(timer) < horizonMillis ? timer : null;
+  }
+
+  private long getFiringMillis(Timer timer) {
+    return Math.max(timer.deadlineMillis(), timeMillis + 1);
+  }
+
+  private @Nullable Invocation planFiring(Timer timer) {
+    if (++unrecordedFiringCount > MAX_UNRECORDED_FIRING_COUNT) {
+      refuse(
+          ErrorCode.TOO_LARGE,
+          "version %d sets over %d timers that are not in the instance's history"
+              .formatted(version, MAX_UNRECORDED_FIRING_COUNT));
+      return null;
+    }
+    timeMillis = getFiringMillis(timer);
+    return createInvocation(Callback.TIMER, timer.id());
+  }
+
+  private Invocation createInvocation(Callback callback, int argument) {
+    return new Invocation()
+        .setEvent(callback, argument, encodeKey())
+        .setRecordedValues(stateVersion, timeMillis, deriveSeed());
   }
 
   /** A recorded firing consumes its timer, even if it trapped, so that no timer fires again. */
-  private List<Invocation> planRepetition(RecordedCallback recorded) {
+  private @Nullable Invocation planRepetition(RecordedCallback recorded) {
     Invocation invocation = recorded.invocation();
-    boolean isUnsetTimer =
+    if (invocation.getCallback() == Callback.UPGRADE) {
+      return null; // The copy has had the layout of its version from the start.
+    }
+    boolean isTimerNotDue =
         invocation.getCallback() == Callback.TIMER
             && !invocation.isResubmitted()
-            && !getInstance().removeTimer(invocation.getArgument());
-    if (isUnsetTimer || recorded.isTrapped()) {
+            && !getInstance().removeDueTimer(invocation.getArgument(), invocation.getTimeMillis());
+    if (isTimerNotDue || recorded.isTrapped()) {
       skippedCount++;
-      return List.of();
+      return null;
     }
     inputCount++;
-    long seed = invocation.getSeed() == 0 ? deriveSeed(recorded, inputCount) : invocation.getSeed();
-    return List.of(invocation.setRecordedValues(version, invocation.getTimeMillis(), seed));
+    timeMillis = invocation.getTimeMillis();
+    long seed = invocation.getSeed() == 0 ? deriveSeed() : invocation.getSeed();
+    return invocation.setRecordedValues(version, timeMillis, seed);
   }
 
   /** A callback that drew no random value has no recorded seed. Every rebuild derives the same. */
-  private static long deriveSeed(HistoryEvent event, long ordinal) {
-    long entrySeed = SplitMix.mix(event.location().entryIndex());
-    return SplitMix.mix(SplitMix.mix(entrySeed + event.location().recordIndex()) + ordinal);
+  private long deriveSeed() {
+    long entrySeed = SplitMix.mix(requireNonNull(start).entryIndex());
+    return SplitMix.mix(SplitMix.mix(entrySeed + start.recordIndex()) + ++derivedSeedCount);
   }
 
   /** The input was acknowledged and is no dead letter, so a state without it would lose it. */
@@ -130,11 +203,11 @@ final class RebuiltInstance {
                 reason));
   }
 
-  /** Ends the rebuild of this instance, and returns that no callback is left to run. */
-  private List<Invocation> refuse(ErrorCode code, String message) {
+  /** Ends the rebuild of this instance. */
+  private void refuse(ErrorCode code, String message) {
     failure = Failure.of(code, message);
     instance = null;
-    return List.of();
+    pendingEvent = null;
   }
 
   @Nullable Failure findFailure() {
@@ -151,6 +224,7 @@ final class RebuiltInstance {
   int getSizeBytes() {
     return OVERHEAD_BYTES
         + 2 * key.length()
+        + recordedTimers.getSizeBytes()
         + (failure == null ? 0 : 2 * failure.message().length())
         + (instance == null ? 0 : instance.getState().length + instance.getEncodedTimers().length);
   }

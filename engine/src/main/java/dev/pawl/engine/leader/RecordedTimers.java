@@ -1,0 +1,49 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.Delta;
+import dev.pawl.engine.log.HistoryEvent;
+import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
+import dev.pawl.engine.log.HistoryEvent.Start;
+import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.log.Timers;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.WireReader;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers that an instance had at a point of its history. The history tells when each of them
+ * fired. A rebuild must itself fire any other timer that its version sets.
+ */
+final class RecordedTimers {
+  private byte[] timers = Bytes.EMPTY;
+
+  void applyEvent(HistoryEvent event) {
+    if (event instanceof Start start) {
+      timers = start.timers().clone();
+    } else if (event instanceof RecordedCallback callback && !callback.isMergedWithNext()) {
+      WireReader effects = new WireReader(callback.effects());
+      Delta.skip(effects);
+      timers = Delta.redo(effects, timers);
+    }
+  }
+
+  /** Returns the earliest timer of {@code copy} that the instance did not have, or null. */
+  @Nullable Timer findUnrecordedTimer(DetachedInstance copy) {
+    if (Arrays.equals(timers, copy.getEncodedTimers())) {
+      return null;
+    }
+    List<Timer> recorded = Timers.toList(Slice.of(timers));
+    return copy.getTimers().stream()
+        .filter(timer -> !recorded.contains(timer))
+        .findFirst()
+        .orElse(null);
+  }
+
+  int getSizeBytes() {
+    return timers.length;
+  }
+}
