@@ -52,7 +52,7 @@ class SchedulerTest implements Clock {
     tenant.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit)), nowNanos);
     int callbackCount = 0;
 
-    for (; nowNanos < 180_000_000; nowNanos += 100_000) {
+    for (; nowNanos <= 180_000_000; nowNanos += 100_000) {
       scheduler.readClock();
       for (; scheduler.canRun(tenant); callbackCount++) {
         scheduler.chargeCallback(tenant, 500, 500);
