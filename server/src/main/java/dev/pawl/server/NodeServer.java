@@ -53,7 +53,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a {@link Node} to real threads, sockets and files. */
-final class NodeServer implements AutoCloseable {
+public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
@@ -76,7 +76,8 @@ final class NodeServer implements AutoCloseable {
   private final Node node;
 
   /** Recovers the node's storage. */
-  NodeServer(NodeConfig config, Clock clock, Consumer<Throwable> onFatalError) throws IOException {
+  public NodeServer(NodeConfig config, Clock clock, Consumer<Throwable> onFatalError)
+      throws IOException {
     this.config = config;
     this.clock = clock;
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
@@ -124,7 +125,7 @@ final class NodeServer implements AutoCloseable {
   }
 
   /** Opens the ports and starts the loops. */
-  void start() throws IOException {
+  public void start() throws IOException {
     transport.start(new NodeFrameHandler());
     for (int index = 0; index < loops.size(); index++) {
       NodeLoop nodeLoop = node.getLoop(index);

@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
 /** The machine's clocks. Thread-safe. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
 
   @Override

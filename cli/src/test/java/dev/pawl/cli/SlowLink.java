@@ -1,4 +1,4 @@
-package dev.pawl.server;
+package dev.pawl.cli;
 
 import java.io.IOException;
 import java.net.InetAddress;
