@@ -21,6 +21,7 @@
     <module>control</module>
     <module>client</module>
     <module>input</module>
+    <module>backup</module>
     <module>server</module>
     <module>connectors</module>
     <module>bench</module>
@@ -100,6 +101,18 @@
         <groupId>dev.pawl</groupId>
         <artifactId>pawl-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pawl</groupId>
+        <artifactId>pawl-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
+      <artifactId>pawl-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
       <artifactId>pawl-input</artifactId>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.backup.DamagedBackupException;
 import dev.pawl.bench.BenchCommand;
 import dev.pawl.cli.cluster.ClusterCommand;
 import dev.pawl.cli.cluster.NodeCommand;
@@ -69,6 +70,7 @@ public final class Pawl {
           KeyCommand.class,
           DeadLetterCommand.class,
           LogsCommand.class,
+          BackupCommand.class,
           ConnectorCommand.class,
           GenerateCompletion.class,
           HelpCommand.class);
@@ -169,6 +171,7 @@ public final class Pawl {
           ErrorCode.PERMISSION_DENIED + ": cannot access " + e.getFile();
       case IllegalArgumentException e -> ErrorCode.INVALID_ARGUMENT + ": " + e.getMessage();
       case IOException e -> "IO_ERROR: " + e.getMessage();
+      case DamagedBackupException e -> "BACKUP_DAMAGED: " + e.getMessage();
       case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
       case CompletionException e when e.getCause() != null -> describeFailure(e.getCause());
       case ExecutionException e when e.getCause() != null -> describeFailure(e.getCause());

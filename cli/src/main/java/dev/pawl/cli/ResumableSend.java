@@ -9,6 +9,7 @@ import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
@@ -16,6 +17,7 @@ import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -94,29 +96,33 @@ final class ResumableSend {
 
   /** Reads up to the last mark, and returns the rows until there that are not applied yet. */
   private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
-    PriorityQueue<SourceMark> unmatchedMarks =
-        new PriorityQueue<>(Comparator.comparingLong(SourceMark::sequence));
-    long[] markedSequences = new long[partitioner.partitionCount()];
+    PriorityQueue<MarkedMessage> unmatchedMarks =
+        new PriorityQueue<>(Comparator.comparingLong(MarkedMessage::sequence));
+    Map<Integer, SourceMark> marksByPartition = new HashMap<>();
     lastSequencesByUnopenedPartition.clear();
-    for (int partition = 1; partition <= markedSequences.length; partition++) {
+    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
       SourceMark mark = source.findMark(partition);
-      markedSequences[partition - 1] = mark == null ? Sources.NO_SEQUENCE : mark.sequence();
       if (mark == null) {
         lastSequencesByUnopenedPartition.put(partition, Sources.NO_SEQUENCE);
-      } else if (mark.sequence() != Sources.NO_SEQUENCE) {
-        unmatchedMarks.add(mark);
+      } else {
+        marksByPartition.put(partition, mark);
       }
     }
+    // Several partitions may have the same filter.
+    marksByPartition.values().stream()
+        .flatMap(mark -> mark.listMessages().stream())
+        .distinct()
+        .forEach(unmatchedMarks::add);
     List<CheckedRow> heldRows = new ArrayList<>();
     long heldBytes = 0;
     long appliedCount = 0;
-    for (SourceMark nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
+    for (MarkedMessage nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
       InputRow row = readMarkedRow(reader, nextMark);
       if (row == null) {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
       CheckedRow checked = addChecksum(row);
-      if (row.sequence() > markedSequences[partitioner.getPartition(streamId, row.key()) - 1]) {
+      if (!isApplied(row, marksByPartition)) {
         heldRows.add(checked);
         heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
       } else if (!row.isHeader()) {
@@ -137,8 +143,18 @@ final class ResumableSend {
     return heldRows;
   }
 
+  private boolean isApplied(InputRow row, Map<Integer, SourceMark> marksByPartition) {
+    long keyHash = partitioner.computeKeyHash(streamId, row.key(), 0, row.key().length);
+    SourceMark mark = marksByPartition.get(partitioner.getPartition(keyHash));
+    return mark != null
+        && (row.sequence() <= mark.sequence()
+            || mark.filters().stream()
+                .anyMatch(filter -> filter.coversMessage(keyHash, row.sequence())));
+  }
+
   /** A last row with no line break counts if an earlier run has sent it as complete. */
-  private @Nullable InputRow readMarkedRow(RowReader reader, SourceMark mark) throws IOException {
+  private @Nullable InputRow readMarkedRow(RowReader reader, MarkedMessage mark)
+      throws IOException {
     try {
       return reader.readRow();
     } catch (IncompleteRowException e) {

@@ -52,6 +52,7 @@ class ArchitectureTest {
           control          | protocol sandbox storage replication
           client           | protocol
           input            | protocol client
+          backup           | protocol client
           connectors       | protocol client server.local
           server.core      | protocol sandbox storage replication engine control
           server.config    | protocol client

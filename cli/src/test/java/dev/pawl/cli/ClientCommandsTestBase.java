@@ -97,15 +97,18 @@ abstract class ClientCommandsTestBase {
   }
 
   CommandResult sendCsv(int firstRow, int endRow, String... options) throws IOException {
+    return run(concatenate(createCsvSend(firstRow, endRow), options));
+  }
+
+  String[] createCsvSend(int firstRow, int endRow) throws IOException {
     String rows =
         IntStream.range(firstRow, endRow)
             .mapToObj(row -> "bus-" + row % 37 + "," + row + "\n")
             .collect(Collectors.joining());
     String file = writeFile("input.csv", "id,row\n" + rows).toString();
-    String[] arguments = {
+    return new String[] {
       "send", stream, "--file", file, "--key-field", "id", "--source", "trips", "--json"
     };
-    return run(concatenate(arguments, options));
   }
 
   String getState(String key) throws IOException {

@@ -7,6 +7,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.security.MessageDigest;
@@ -120,7 +121,7 @@ final class IdempotentSource extends Source {
   }
 
   private static long computeDigest(String idempotencyKey, List<Message> messages) {
-    MessageDigest sha256 = Sources.createSha256();
+    MessageDigest sha256 = Sha256.createDigest();
     WireWriter encoded = new WireWriter().writeString(idempotencyKey);
     for (Message message : messages) {
       message.write(encoded);

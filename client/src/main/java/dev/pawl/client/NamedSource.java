@@ -48,7 +48,7 @@ public final class NamedSource extends Source {
               + " messages of this source have failed; open it again");
 
   private static final SourceMark UNOPENED =
-      new SourceMark(Sources.NO_EPOCH, Sources.NO_SEQUENCE, 0, 0);
+      new SourceMark(Sources.NO_EPOCH, Sources.NO_SEQUENCE, 0, 0, List.of());
 
   private final long sourceId;
   private final long epoch;

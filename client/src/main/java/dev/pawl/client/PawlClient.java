@@ -1,9 +1,13 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
+import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
@@ -195,6 +199,12 @@ public final class PawlClient implements AutoCloseable {
     return startCall(groupId, () -> router.routeToGroup(groupId), request, timeout);
   }
 
+  /** Sends a request to one replica of a group, and retries it until the client's timeout. */
+  public <R extends Record> CompletableFuture<R> callReplica(
+      int nodeId, int groupId, Request<R> request) {
+    return startCall(groupId, () -> router.routeToNode(nodeId), request, timeout);
+  }
+
   /** Sends a request that one node answers by itself, and retries it until the client's timeout. */
   public <R extends Record> CompletableFuture<R> callNode(int nodeId, Request<R> request) {
     return callNode(nodeId, request, timeout);
@@ -247,7 +257,8 @@ public final class PawlClient implements AutoCloseable {
     return delegation;
   }
 
-  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+  /** Completes once all {@code futures} have, with their results in order or with a failure. */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
@@ -265,7 +276,41 @@ public final class PawlClient implements AutoCloseable {
     }
     CompletableFuture<R> result = call.start(timeout);
     result.whenComplete((value, error) -> activeCalls.remove(call));
-    return result;
+    return request instanceof DescribeStream
+            || request instanceof FindStream
+            || request instanceof ListStreams
+        ? result.thenCompose(reply -> learnOrigins(listStreams(reply)).thenApply(done -> reply))
+        : result;
+  }
+
+  private static List<StreamDefinition> listStreams(Record reply) {
+    return reply instanceof Streams list ? list.streams() : List.of((StreamDefinition) reply);
+  }
+
+  /**
+   * Completes once the routing table has the hash keys of {@code streams}, which are new if one was
+   * restored. This client does so by itself for the streams that it finds or lists.
+   */
+  public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) {
+    return knowsOrigins(streams)
+        ? CompletableFuture.completedFuture(streams)
+        : callAnyNode(new GetRouting())
+            .thenAccept(
+                routing -> {
+                  router.updateRouting(routing);
+                  if (!knowsOrigins(streams)) {
+                    throw new PawlException(
+                        ErrorCode.UNAVAILABLE,
+                        "a node's copy of the catalog lacks a restored stream; retry");
+                  }
+                });
+  }
+
+  private boolean knowsOrigins(List<StreamDefinition> streams) {
+    return streams.stream()
+        .allMatch(
+            stream ->
+                !stream.isRestored() || getRouting().partitioner().findOrigin(stream.id()) != null);
   }
 
   /** A node that has completed its handshake is worth the time that a distant one needs. */

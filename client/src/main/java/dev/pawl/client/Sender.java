@@ -39,7 +39,6 @@ final class Sender {
   private final Router router;
   private final SourceEpochs epochs;
   private final ProducerOptions options;
-  private final Partitioner partitioner;
   private final long deliveryTimeoutMillis;
   private final Thread thread = Threads.createDaemon("pawl-producer", this::run);
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
@@ -77,7 +76,6 @@ final class Sender {
     this.router = router;
     this.epochs = epochs;
     this.options = options;
-    partitioner = router.getRouting().partitioner();
     deliveryTimeoutMillis = options.deliveryTimeout().toMillis();
     ledger = new Ledger(options);
     linger = new Linger(options.maxLinger());
@@ -85,7 +83,7 @@ final class Sender {
 
   void start() {
     BatchPool pool = new BatchPool();
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
+    for (int partition = 1; partition <= getPartitioner().partitionCount(); partition++) {
       queues.add(new PartitionQueue(partition, router, epochs, ledger, pool, this::postAnswer));
     }
     thread.start();
@@ -96,7 +94,7 @@ final class Sender {
   }
 
   Partitioner getPartitioner() {
-    return partitioner;
+    return router.getRouting().partitioner();
   }
 
   SourceEpochs getEpochs() {
@@ -155,7 +153,7 @@ final class Sender {
       SendCallback callback,
       long tag,
       boolean mayBlock) {
-    int partition = message.getPartition(partitioner, source.streamId);
+    int partition = message.getPartition(getPartitioner(), source.streamId);
     return submit(source, partition, sequence, checksum, message, callback, tag, mayBlock);
   }
 

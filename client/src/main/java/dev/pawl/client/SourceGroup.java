@@ -25,6 +25,7 @@ public final class SourceGroup {
   private final Sender sender;
   private final long sourceId;
   private final long epoch;
+  private final int finishedStreamId;
 
   /** By partition - 1, as are the arrays of the next field. */
   private final SourceMark[] emptyMarks;
@@ -36,25 +37,35 @@ public final class SourceGroup {
     this.sender = sender;
     this.sourceId = sourceId;
     this.epoch = epoch;
+    finishedStreamId = replies.stream().mapToInt(OpenedMarks::finishedStreamId).min().orElseThrow();
     emptyMarks =
         replies.stream()
-            .map(reply -> new SourceMark(epoch, Sources.NO_SEQUENCE, 0, reply.historyEpoch()))
+            .map(
+                reply ->
+                    new SourceMark(epoch, Sources.NO_SEQUENCE, 0, reply.historyEpoch(), List.of()))
             .toArray(SourceMark[]::new);
     for (int index = 0; index < emptyMarks.length; index++) {
       for (StreamMark mark : replies.get(index).marks()) {
         marksByStreamId.computeIfAbsent(mark.streamId(), id -> emptyMarks.clone())[index] =
             new SourceMark(
-                epoch, mark.sequence(), mark.checksum(), emptyMarks[index].historyEpoch());
+                epoch,
+                mark.sequence(),
+                mark.checksum(),
+                emptyMarks[index].historyEpoch(),
+                mark.filters());
       }
     }
   }
 
   /**
    * Returns the source of a stream that the open covered, without a request. It returns null from
-   * the second call on, since the marks may have moved: open the name again for that stream.
+   * the second call on, since the marks may have moved, and for a stream whose restore had not
+   * finished: open the name again for that stream.
    */
   public synchronized @Nullable NamedSource takeSource(int streamId) {
-    if (!takenStreamIds.add(streamId)) {
+    boolean isCovered =
+        streamId <= finishedStreamId || sender.getPartitioner().findOrigin(streamId) == null;
+    if (!isCovered || !takenStreamIds.add(streamId)) {
       return null;
     }
     SourceMark[] marks = marksByStreamId.remove(streamId);

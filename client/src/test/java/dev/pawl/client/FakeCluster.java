@@ -70,7 +70,7 @@ final class FakeCluster implements AutoCloseable {
 
   private static final int NODE_COUNT = 3;
   private static final int PAGE_SIZE = 50;
-  private static final SourceMark NO_MARK = new SourceMark(0, Sources.NO_SEQUENCE, 0, 0);
+  private static final SourceMark NO_MARK = new SourceMark(0, Sources.NO_SEQUENCE, 0, 0, List.of());
 
   private record MarkKey(int partition, int streamId, long sourceId) {}
 
@@ -295,7 +295,9 @@ final class FakeCluster implements AutoCloseable {
     }
     addOutput(partition, message);
     marks.put(
-        key, new SourceMark(message.getEpoch(), message.getSequence(), message.getChecksum(), 0));
+        key,
+        new SourceMark(
+            message.getEpoch(), message.getSequence(), message.getChecksum(), 0, List.of()));
     return Outcome.APPLIED;
   }
 
@@ -369,11 +371,12 @@ final class FakeCluster implements AutoCloseable {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);
       long epoch = Math.max(open.epoch(), mark.epoch());
-      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0));
+      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0, List.of()));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());
-      boolean isRepeat = marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0, 0)) != null;
+      boolean isRepeat =
+          marks.putIfAbsent(key, new SourceMark(0, claim.digest(), 0, 0, List.of())) != null;
       if (marks.get(key).sequence() != claim.digest()) {
         throw new PawlException(ErrorCode.SOURCE_MISMATCH, "another batch");
       }

@@ -1,9 +1,9 @@
 package dev.pawl.connectors;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.MarkedMessage;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -98,10 +98,7 @@ final class PartitionProgress {
   /** Throws unless the {@code marks} of {@code route} agree with this partition's checkpoint. */
   void checkMarks(Route route, List<SourceMark> marks) {
     long highestOffset = -1;
-    for (SourceMark mark : marks) {
-      if (mark.sequence() == Sources.NO_SEQUENCE) {
-        continue;
-      }
+    for (MarkedMessage mark : marks.stream().flatMap(it -> it.listMessages().stream()).toList()) {
       long offset = LogPosition.getOffset(mark.sequence());
       highestOffset = Math.max(highestOffset, offset);
       if (mark.checksum() != getTopicChecksum()) {

@@ -86,17 +86,19 @@ public final class Engine implements StateMachine.Factory {
       }
       return;
     }
-    if (leader == null) {
+    try {
+      if (partition != null && partition.getBackupCut().tryServe(session, frame)) {
+        return;
+      } else if (leader != null) {
+        leader.onClientFrame(session, frame);
+        return;
+      }
       int leaderId = partition == null ? Replica.NO_NODE : partition.getLeaderId();
       refuse(
           session,
           frame,
           new Failure(
               ErrorCode.NOT_LEADER, "this node does not lead partition " + partitionId, leaderId));
-      return;
-    }
-    try {
-      leader.onClientFrame(session, frame);
     } catch (PawlException e) {
       refuse(session, frame, e.toFailure());
     } catch (MalformedDataException e) {

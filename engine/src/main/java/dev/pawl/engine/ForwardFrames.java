@@ -42,6 +42,10 @@ public final class ForwardFrames {
     return (int) (outboxId >>> PARTITION_BITS);
   }
 
+  public static int getPartition(long outboxId) {
+    return (int) outboxId & ((1 << PARTITION_BITS) - 1);
+  }
+
   public static int getSendingPartition(byte[] frame) {
     return (int) Frames.getRequestId(frame);
   }

@@ -1,5 +1,6 @@
 package dev.pawl.engine;
 
+import dev.pawl.engine.leader.BackupCut;
 import dev.pawl.engine.leader.Leader;
 import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.leader.TimerHold;
@@ -27,6 +28,7 @@ final class Partition implements StateMachine {
   private final PartitionState state;
   private final RecordApplier applier;
   private final TimerHold timerHold;
+  private final BackupCut backupCut;
   private @Nullable Leader leader;
   private boolean isWaitingToApply;
   private long lastSweepNanos;
@@ -45,6 +47,7 @@ final class Partition implements StateMachine {
             loop.random().nextLong(),
             this::onStoreEvent);
     applier = new RecordApplier(state, replica);
+    backupCut = new BackupCut(id, replica, state, loop);
     lastSweepNanos = loop.scheduler().getNowNanos();
     lastRemovalCheckNanos = lastSweepNanos;
     timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
@@ -64,6 +67,10 @@ final class Partition implements StateMachine {
 
   boolean isHandingOver() {
     return replica.isHandingOver();
+  }
+
+  BackupCut getBackupCut() {
+    return backupCut;
   }
 
   @Nullable Leader getLeader() {
@@ -127,6 +134,7 @@ final class Partition implements StateMachine {
   }
 
   void startTurn(long epochMillis) {
+    backupCut.closeIfExpired();
     if (leader != null) {
       leader.prepareQueuedWork();
     } else {
@@ -157,7 +165,7 @@ final class Partition implements StateMachine {
   @Override
   public void onLeadershipGained() {
     timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
-    leader = new Leader(id, replica, state, applier, timerHold, loop);
+    leader = new Leader(id, replica, state, applier, timerHold, backupCut, loop);
   }
 
   @Override
@@ -182,6 +190,7 @@ final class Partition implements StateMachine {
   @Override
   public void collectChanges(WriteBatch batch) {
     state.collectChanges(batch);
+    backupCut.onCollecting();
   }
 
   @Override
@@ -197,6 +206,7 @@ final class Partition implements StateMachine {
   @Override
   public void onChangesStored() {
     state.onChangesStored();
+    backupCut.onChangesStored();
     onStoreEvent();
     evict();
   }
@@ -210,6 +220,7 @@ final class Partition implements StateMachine {
   @Override
   public void close() {
     closeLeader();
+    backupCut.close();
     state.close();
     onClosed.accept(this);
   }

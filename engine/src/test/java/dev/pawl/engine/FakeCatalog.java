@@ -169,4 +169,14 @@ final class FakeCatalog implements Definitions {
   public List<Subscription> getClusterSubscriptions() {
     return clusterSubscriptions;
   }
+
+  @Override
+  public int getFinishedStreamId() {
+    return 0;
+  }
+
+  @Override
+  public long getRestoreEpoch() {
+    return 0;
+  }
 }

@@ -10,6 +10,7 @@ import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayDeque;
@@ -150,6 +151,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public StoreReader getStore() {
     return this::read;
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    throw new UnsupportedOperationException("backups are tested on the real store");
   }
 
   private <T> void read(Function<StoreReader.View, T> query, Consumer<T> callback) {

@@ -92,7 +92,7 @@ class IntakeTest {
     fixture.restart();
 
     assertThat(fixture.call(new OpenSource(1, source, 6, null)))
-        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0));
+        .isEqualTo(new SourceMark(6, 0, "append a".hashCode(), 0, List.of()));
     assertThat(send(source, 5, 1, "append b")).startsWith("SOURCE_FENCED");
   }
 
@@ -110,7 +110,7 @@ class IntakeTest {
     assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 4, null)).highestEpoch())
         .isEqualTo(5);
     assertThat(fixture.call(new OpenMarks(ALL_STREAMS, source, 6, null)).marks())
-        .containsExactly(new StreamMark(1, 0, "append a".hashCode()));
+        .containsExactly(new StreamMark(1, 0, "append a".hashCode(), List.of()));
     assertThat(send(source, older, 1, "append b")).startsWith("SOURCE_FENCED");
     assertThat(send(source, newer, 1, "append b")).isEqualTo("APPLIED");
     assertThat(fixture.getState("k")).isEqualTo("ab");

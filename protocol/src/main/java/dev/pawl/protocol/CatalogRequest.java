@@ -292,4 +292,38 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record GetCatalogVersion() implements CatalogRequest<CatalogVersion> {}
 
   record CatalogVersion(long version) {}
+
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ExportCatalog() implements CatalogRequest<CatalogBackup> {}
+
+  /** Reads a module's binary or configuration. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record GetBinary(String sha256) implements CatalogRequest<Binary> {}
+
+  record Binary(byte[] bytes) {}
+
+  /**
+   * Creates tenants that nothing but a restore can use until {@link FinishRestore}, and reserves
+   * ids for each of {@code origins}. It first removes the tenants of an unfinished restore.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record BeginRestore(List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins)
+      implements CatalogRequest<RestoreIds> {}
+
+  /** The tenants have consecutive ids. The first identifies the restore in later requests. */
+  record RestoreIds(int firstTenantId, List<Integer> firstStreamIds) {}
+
+  /** Adds to the tenants of a restore. A stream has a reserved id, and follows its binaries. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record RestoreObjects(
+      int firstTenantId,
+      List<byte[]> binaries,
+      List<StreamDefinition> streams,
+      List<CatalogBackup.SavedToken> tokens)
+      implements CatalogRequest<ModuleIds> {}
+
+  record ModuleIds(List<Integer> ids) {}
+
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record FinishRestore(int firstTenantId) implements CatalogRequest<Done> {}
 }

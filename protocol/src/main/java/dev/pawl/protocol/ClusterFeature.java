@@ -16,7 +16,9 @@ public enum ClusterFeature {
   /** A module's newest version may apply to only some keys. */
   ROLLOUTS(2),
   /** Nodes send their disks' marks to witnesses. */
-  DISK_MARKS(2);
+  DISK_MARKS(2),
+  /** The catalog and the partitions take restored streams. */
+  RESTORE(2);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -33,4 +33,14 @@ public interface Definitions {
 
   /** Returns the subscriptions that cover every stream of every tenant. */
   List<Subscription> getClusterSubscriptions();
+
+  /** Returns a stream id up to which every restore has finished. */
+  int getFinishedStreamId();
+
+  /** Returns a number that rises with each finished restore, and is 0 before the first. */
+  long getRestoreEpoch();
+
+  default boolean isRestoring(int streamId) {
+    return streamId > getFinishedStreamId() && getPartitioner().findOrigin(streamId) != null;
+  }
 }

@@ -12,6 +12,7 @@ import dev.pawl.protocol.Request.Done;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the leader of one partition. Every reply passes the commit gate. */
@@ -37,7 +38,20 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param historyEpoch see {@link HistoryEpoch}
    */
-  record SourceMark(long epoch, long sequence, int checksum, long historyEpoch) {}
+  record SourceMark(
+      long epoch, long sequence, int checksum, long historyEpoch, List<SourceFilter> filters) {
+    /** Returns the last applied message here, if there is one, and that of each filter. */
+    public List<MarkedMessage> listMessages() {
+      return Stream.concat(
+              Stream.of(new MarkedMessage(sequence, checksum)),
+              filters.stream()
+                  .map(filter -> new MarkedMessage(filter.sequence(), filter.checksum())))
+          .filter(message -> message.sequence() != Sources.NO_SEQUENCE)
+          .toList();
+    }
+  }
+
+  record MarkedMessage(long sequence, int checksum) {}
 
   /**
    * Like {@link OpenSource}, only where the source has a mark already: in one stream or, with
@@ -47,10 +61,16 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record OpenMarks(int streamId, long sourceId, long epoch, @Nullable String name)
       implements PartitionRequest<OpenedMarks> {}
 
-  /** {@code highestEpoch} is the request's, unless a mark has a higher one. */
-  record OpenedMarks(List<StreamMark> marks, long highestEpoch, long historyEpoch) {}
+  /**
+   * The marks that were opened.
+   *
+   * @param highestEpoch the request's, unless a mark has a higher one
+   * @param finishedStreamId a restored stream with a higher id is not covered
+   */
+  record OpenedMarks(
+      List<StreamMark> marks, long highestEpoch, long historyEpoch, int finishedStreamId) {}
 
-  record StreamMark(int streamId, long sequence, int checksum) {}
+  record StreamMark(int streamId, long sequence, int checksum, List<SourceFilter> filters) {}
 
   /** Lists the named sources with the lowest ids above {@code afterId}. */
   @Operation(roles = READ, effect = NONE)
@@ -69,7 +89,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(roles = SEND, effect = NONE)
   record GetHistoryEpoch() implements PartitionRequest<HistoryEpoch> {}
 
-  /** {@code epoch} rises with each operator's override, which may lose acknowledged messages. */
+  /** {@code epoch} rises with each override or restore, which may lose acknowledged messages. */
   record HistoryEpoch(long epoch) {}
 
   /**
@@ -455,6 +475,40 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /** The versions that instances are on. {@code nextPageToken} is empty after the last page. */
   record VersionsInUse(List<Integer> numbers, byte[] nextPageToken) {}
+
+  /**
+   * A backup's first step: the outboxes neither deliver nor remove a message, for at most 30
+   * seconds. The later steps fail with {@link ErrorCode#NOT_FOUND} if the backup must start again.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record PauseForwarding(long backupId) implements PartitionRequest<Done> {}
+
+  /** Keeps a snapshot of a new flush. Every partition must have paused. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record TakeCut(long backupId) implements PartitionRequest<CutHolder> {}
+
+  record CutHolder(int nodeId) {}
+
+  /** Confirms that the pause has lasted, and ends it. Every partition must have taken its cut. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record ResumeForwarding(long backupId) implements PartitionRequest<Done> {}
+
+  /** Reads from the {@link CutHolder}. {@code pageToken} is empty for the first page. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record ReadCut(long backupId, byte[] pageToken) implements PartitionRequest<BackupPage> {}
+
+  /** See {@link BackupItem#encodeAll}. {@code nextPageToken} is empty after the last page. */
+  record BackupPage(byte[] items, byte[] nextPageToken) {}
+
+  /** Has the {@link CutHolder} keep the cut for another minute, or release it. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record HoldCut(long backupId, boolean isNeeded) implements PartitionRequest<Done> {}
+
+  /** Adds items to streams that are being restored, atomically. They have this cluster's ids. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record RestoreItems(List<BackupItem> items) implements PartitionRequest<Done> {
+    public static final int MAX_COUNT = 512;
+  }
 
   /**
    * The prepare phase of a catalog change, for operators only: once it is answered, this and every

@@ -1,11 +1,42 @@
 package dev.pawl.protocol;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Maps a stream and key to a partition, by equal ranges of their SipHash-1-3 under the cluster's
  * hash key. Partitions are numbered from 1, and each is the replication group with that id.
+ *
+ * @param origins of the restored streams, which have other hash keys, by ascending id
  */
-public record Partitioner(long hashKey0, long hashKey1, int partitionCount) {
+public record Partitioner(
+    long hashKey0, long hashKey1, int partitionCount, List<StreamOrigin> origins) {
   private static final int FINALIZATION_ROUNDS = 3;
+
+  /** Creates a partitioner that knows no restored stream. */
+  public Partitioner(long hashKey0, long hashKey1, int partitionCount) {
+    this(hashKey0, hashKey1, partitionCount, List.of());
+  }
+
+  public Partitioner withOrigins(List<StreamOrigin> newOrigins) {
+    return new Partitioner(hashKey0, hashKey1, partitionCount, newOrigins);
+  }
+
+  /** Returns null unless the stream was restored. */
+  public @Nullable StreamOrigin findOrigin(int streamId) {
+    for (int low = 0, high = origins.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      StreamOrigin origin = origins.get(middle);
+      if (streamId < origin.firstStreamId()) {
+        high = middle;
+      } else if (streamId > origin.lastStreamId()) {
+        low = middle + 1;
+      } else {
+        return origin;
+      }
+    }
+    return null;
+  }
 
   public int getPartition(int streamId, byte[] key) {
     return getPartition(streamId, key, 0, key.length);
@@ -17,16 +48,28 @@ public record Partitioner(long hashKey0, long hashKey1, int partitionCount) {
 
   /** Takes the result of {@link #computeKeyHash}. */
   public int getPartition(long keyHash) {
+    return getPartitionAmong(partitionCount, keyHash);
+  }
+
+  public static int getPartitionAmong(int partitionCount, long keyHash) {
     return 1 + (int) (((keyHash >>> 32) * partitionCount) >>> 32);
   }
 
   public long computeKeyHash(int streamId, byte[] key, int offset, int length) {
-    return computeHash(hashKey0 ^ streamId, hashKey1, key, offset, length);
+    return computeStreamHash(streamId, 0, key, offset, length);
   }
 
   /** Returns 64 further bits, with which {@link #computeKeyHash} can stand for the key. */
   public long computeSecondKeyHash(int streamId, byte[] key, int offset, int length) {
-    return computeHash(hashKey0 ^ streamId, ~hashKey1, key, offset, length);
+    return computeStreamHash(streamId, ~0L, key, offset, length);
+  }
+
+  private long computeStreamHash(int streamId, long keyMask, byte[] key, int offset, int length) {
+    StreamOrigin origin = findOrigin(streamId);
+    long key0 =
+        origin == null ? hashKey0 ^ streamId : origin.hashKey0() ^ (streamId - origin.idOffset());
+    long key1 = origin == null ? hashKey1 : origin.hashKey1();
+    return computeHash(key0, key1 ^ keyMask, key, offset, length);
   }
 
   /** Computes SipHash-1-3 of a byte range. */

@@ -1,8 +1,5 @@
 package dev.pawl.protocol;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-
 /**
  * The identifiers and epochs of sources.
  *
@@ -56,6 +53,13 @@ public final class Sources {
     return id == SEQUENCED_ID ? 0 : id;
   }
 
+  /** Returns the id under which a partition stores a {@link SourceFilter} among its marks. */
+  public static long getFilterId(long sourceId, int partitionCount, int partition) {
+    return Partitioner.computeHash(
+            sourceId, (long) partitionCount << 32 | partition, Bytes.EMPTY, 0, 0)
+        | 1;
+  }
+
   public static boolean isNamed(long sourceId) {
     return (sourceId & 1) != 0;
   }
@@ -69,15 +73,7 @@ public final class Sources {
     return epoch >>> EPOCH_RANDOM_BITS;
   }
 
-  public static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK provides SHA-256", e);
-    }
-  }
-
   private static long hashName(String name, String description) {
-    return Bytes.getLong(createSha256().digest(Utf8.encode(name, description)), 0);
+    return Bytes.getLong(Sha256.createDigest().digest(Utf8.encode(name, description)), 0);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
  * @param isHeld whether a change to its modules is prepared but not decided; partitions then hold
  *     its messages, reads and timers
  * @param subscriptions those of this stream alone
+ * @param isRestored whether it has a {@link StreamOrigin}
  */
 public record StreamDefinition(
     int id,
@@ -16,4 +17,25 @@ public record StreamDefinition(
     String name,
     boolean isHeld,
     List<ModuleDefinition> modules,
-    List<Subscription> subscriptions) {}
+    List<Subscription> subscriptions,
+    boolean isRestored) {
+  /** Defines a stream that was created in this cluster. */
+  public StreamDefinition(
+      int id,
+      int tenantId,
+      String tenant,
+      String name,
+      boolean isHeld,
+      List<ModuleDefinition> modules,
+      List<Subscription> subscriptions) {
+    this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false);
+  }
+
+  /** Returns the hashes of the binaries and configurations that its retained versions need. */
+  public List<String> listBinaryHashes() {
+    return modules.stream()
+        .flatMap(module -> module.versions().stream())
+        .flatMap(version -> version.listBinaryHashes().stream())
+        .toList();
+  }
+}

@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;
 import java.util.Arrays;
 import java.util.List;
@@ -201,6 +202,11 @@ final class Applier implements Replica {
   @Override
   public StoreReader getStore() {
     return store;
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    return group.store.openSnapshot();
   }
 
   @Override

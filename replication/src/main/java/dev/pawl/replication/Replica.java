@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.SnapshotStore.SnapshotSource;
 import dev.pawl.storage.StoreReader;
 import java.util.List;
 import java.util.function.Predicate;
@@ -78,6 +79,9 @@ public interface Replica {
   }
 
   StoreReader getStore();
+
+  /** Opens a snapshot of the flushes so far. The caller must close it. */
+  SnapshotSource openSnapshot();
 
   /** See {@link GroupLog#readHistory}. This replica may hold commands without their inputs. */
   void readHistory(long fromIndex, GroupLog.HistoryVisitor visitor, Runnable onDone);

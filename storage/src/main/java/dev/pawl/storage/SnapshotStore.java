@@ -40,8 +40,8 @@ public interface SnapshotStore extends StoreReader {
   /** Starts to receive a key space that stays invisible until it is committed. */
   SnapshotSink beginInstall();
 
-  /** Reads a snapshot in key order. */
-  interface SnapshotSource {
+  /** Reads a snapshot: in key order, or with queries. */
+  interface SnapshotSource extends StoreReader {
     /** Reads the next rows, about {@code maxBytes} of them; the list is empty at the end. */
     void readChunk(int maxBytes, Consumer<List<KeyValue>> callback);
 

@@ -11,6 +11,7 @@ import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
+import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -58,6 +59,8 @@ public final class Catalog implements Definitions {
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
+  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0);
+  private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;
 
@@ -78,6 +81,8 @@ public final class Catalog implements Definitions {
     subscriptions = base.subscriptions;
     replacedDefaults = base.replacedDefaults;
     defaultQuotas = base.defaultQuotas;
+    restores = base.restores;
+    partitioner = base.partitioner;
     enforcement = base.enforcement;
     recentChanges = base.recentChanges;
   }
@@ -86,6 +91,7 @@ public final class Catalog implements Definitions {
   public Catalog apply(List<Mutation> mutations) {
     Catalog result = new Catalog(this);
     mutations.forEach(result::applyInPlace);
+    result.partitioner = result.cluster.partitioner().withOrigins(result.restores.origins());
     return result;
   }
 
@@ -213,6 +219,10 @@ public final class Catalog implements Definitions {
     return tokens.get(tokenId);
   }
 
+  public Collection<BinaryRow> getBinaries() {
+    return binaries.values();
+  }
+
   public @Nullable BinaryRow findBinary(String sha256) {
     return binaries.get(sha256);
   }
@@ -252,7 +262,21 @@ public final class Catalog implements Definitions {
 
   @Override
   public Partitioner getPartitioner() {
-    return cluster.partitioner();
+    return partitioner;
+  }
+
+  public RestoresRow getRestores() {
+    return restores;
+  }
+
+  @Override
+  public int getFinishedStreamId() {
+    return restores.finishedStreamId();
+  }
+
+  @Override
+  public long getRestoreEpoch() {
+    return restores.epoch();
   }
 
   @Override
@@ -290,7 +314,7 @@ public final class Catalog implements Definitions {
 
   Stream<Row> streamRows() {
     return Stream.<Collection<? extends Row>>of(
-            List.of(cluster, counters, replacedDefaults, defaultQuotas, enforcement),
+            List.of(cluster, counters, replacedDefaults, defaultQuotas, restores, enforcement),
             nodes.values(),
             assignments.values(),
             tenants.values(),
@@ -308,6 +332,7 @@ public final class Catalog implements Definitions {
       case CountersRow row -> counters = row;
       case ReplacedDefaultsRow row -> replacedDefaults = row;
       case DefaultQuotasRow row -> defaultQuotas = row;
+      case RestoresRow row -> restores = row;
       case EnforcementRow row -> enforcement = row;
       case ChangeRow row ->
           recentChanges =

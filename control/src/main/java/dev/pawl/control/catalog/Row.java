@@ -10,6 +10,7 @@ import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public sealed interface Row
         Row.ReplacedDefaultsRow,
         Row.ChangeRow,
         Row.DefaultQuotasRow,
+        Row.RestoresRow,
         Row.EnforcementRow {
   /** Returns the row's key in the state store. */
   default String getKey() {
@@ -44,6 +46,7 @@ public sealed interface Row
       case ReplacedDefaultsRow _ -> "replaced-defaults";
       case ChangeRow change -> "change/" + change.version();
       case DefaultQuotasRow _ -> "default-quotas";
+      case RestoresRow _ -> "restores";
       case EnforcementRow _ -> "enforcement";
     };
   }
@@ -153,6 +156,25 @@ public sealed interface Row
 
   record DefaultQuotasRow(Quotas quotas) implements Row {}
 
+  /**
+   * What restores have left, and the tenants of the one that has not finished, if any.
+   *
+   * @param finishedStreamId see {@link Definitions#getFinishedStreamId}
+   * @param epoch see {@link Definitions#getRestoreEpoch}
+   * @param firstTenantId 0 if no restore is unfinished
+   */
+  record RestoresRow(
+      List<StreamOrigin> origins,
+      int finishedStreamId,
+      long epoch,
+      int firstTenantId,
+      int lastTenantId)
+      implements Row {
+    public boolean isRestoringTenant(int tenantId) {
+      return firstTenantId != 0 && tenantId >= firstTenantId && tenantId <= lastTenantId;
+    }
+  }
+
   record StreamRow(StreamDefinition definition) implements Row {
     public StreamRow withModules(List<ModuleDefinition> modules) {
       return with(definition.isHeld(), modules, definition.subscriptions());
@@ -172,9 +194,7 @@ public sealed interface Row
     }
 
     public List<String> listBinaryHashes() {
-      return getVersions().stream()
-          .flatMap(version -> version.listBinaryHashes().stream())
-          .toList();
+      return definition.listBinaryHashes();
     }
 
     private StreamRow with(
@@ -187,7 +207,8 @@ public sealed interface Row
               definition.name(),
               isHeld,
               List.copyOf(modules),
-              List.copyOf(subscriptions)));
+              List.copyOf(subscriptions),
+              definition.isRestored()));
     }
   }
 

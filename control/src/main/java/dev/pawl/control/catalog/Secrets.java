@@ -1,9 +1,7 @@
 package dev.pawl.control.catalog;
 
+import dev.pawl.protocol.Sha256;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 
 /** Hashes the secrets of tokens. They are random, so an unsalted hash is enough. */
 public final class Secrets {
@@ -20,10 +18,6 @@ public final class Secrets {
   }
 
   public static String computeSha256(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    return Sha256.computeHex(bytes);
   }
 }

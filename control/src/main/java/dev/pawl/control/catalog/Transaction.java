@@ -8,11 +8,14 @@ import dev.pawl.control.catalog.Row.DefaultQuotasRow;
 import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
+import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +66,17 @@ public final class Transaction {
   }
 
   public int allocateStreamId() {
-    lastStreamId = Math.incrementExact(lastStreamId);
-    return lastStreamId;
+    return allocateStreamIds(1);
+  }
+
+  /** Returns the first of {@code count} consecutive ids. */
+  public int allocateStreamIds(int count) {
+    if (count < 1 || count > Integer.MAX_VALUE - lastStreamId) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "cannot allocate " + count + " stream ids");
+    }
+    lastStreamId += count;
+    return lastStreamId - count + 1;
   }
 
   public int allocateObjectId() {
@@ -118,6 +130,7 @@ public final class Transaction {
       switch (mutation.row()) {
         case ClusterRow _, StreamRow _, SubscriptionRow _, ReplacedDefaultsRow _ ->
             hasDefinitions = true;
+        case RestoresRow _ -> hasDefinitions = hasRouting = true;
         case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _ -> hasRouting = true;
@@ -141,7 +154,7 @@ public final class Transaction {
       case StreamRow stream -> stream.definition().id() <= base.lastStreamId();
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
-      case SubscriptionRow _, ReplacedDefaultsRow _ -> true;
+      case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> false;
     };

@@ -17,6 +17,7 @@ import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CatalogVersion;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -25,6 +26,9 @@ import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.FinishRestore;
+import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.CatalogRequest.GetDefaultQuotas;
 import dev.pawl.protocol.CatalogRequest.GetModuleConfig;
@@ -39,6 +43,7 @@ import dev.pawl.protocol.CatalogRequest.RemoveModule;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.RevokeToken;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
@@ -158,6 +163,7 @@ public final class CatalogService {
     TenantCommands tenants = new TenantCommands(transaction, principal);
     ModuleCommands modules = new ModuleCommands(transaction, principal);
     NodeCommands nodes = new NodeCommands(transaction);
+    BackupCommands backups = new BackupCommands(transaction);
     return switch (request) {
       case BeginCatalogChange _ -> issueChangeId(transaction.getCatalog().getCounters());
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
@@ -192,6 +198,12 @@ public final class CatalogService {
       case RemoveNodes remove -> nodes.setStates(remove.nodeIds(), NodeState.LEAVING);
       case SetNodeAddress move -> nodes.setAddress(move.nodeId(), move.address());
       case ListNodes _ -> nodes.listNodes();
+      case ExportCatalog _ -> backups.exportCatalog();
+      case GetBinary(String sha256) -> backups.getBinary(sha256);
+      case BeginRestore begin -> backups.beginRestore(begin);
+      case RestoreObjects restore -> backups.restoreObjects(restore);
+      case FinishRestore(int firstTenantId) ->
+          backups.finishRestore(firstTenantId, clock.getEpochMillis());
       case GetCatalogVersion _ -> new CatalogVersion(transaction.getCatalog().getVersion());
     };
   }

@@ -47,8 +47,20 @@ public final class Checks {
     return row;
   }
 
-  /** Finds a tenant. A tenant's token gets one error for every other name, existing or not. */
+  /** Finds a tenant that can be used. */
   static TenantRow getTenant(Catalog catalog, Principal principal, String name) {
+    TenantRow tenant = getAnyTenant(catalog, principal, name);
+    if (catalog.getRestores().isRestoringTenant(tenant.id())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "tenant %s is being restored; if the restore was interrupted, run it again or remove the tenant"
+              .formatted(name));
+    }
+    return tenant;
+  }
+
+  /** Finds a tenant. A tenant's token gets one error for every other name, existing or not. */
+  static TenantRow getAnyTenant(Catalog catalog, Principal principal, String name) {
     requireName("tenant", name);
     TenantRow tenant = catalog.findTenant(name);
     principal.require(principal.role(), tenant == null ? Principal.ALL_TENANTS : tenant.id());

@@ -313,6 +313,7 @@ final class ModuleCommands {
         rows.stream()
             .map(StreamRow::definition)
             .filter(stream -> principal.canReach(stream.tenantId()))
+            .filter(stream -> !catalog.isRestoring(stream.id()))
             .toList());
   }
 

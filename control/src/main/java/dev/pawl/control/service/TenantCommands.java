@@ -52,7 +52,7 @@ final class TenantCommands {
   }
 
   Done removeTenant(String name) {
-    TenantRow tenant = Checks.getTenant(catalog, principal, name);
+    TenantRow tenant = Checks.getAnyTenant(catalog, principal, name);
     catalog.getStreams(tenant).forEach(transaction::delete);
     getTokens(tenant.id()).forEach(transaction::delete);
     transaction.delete(tenant);

@@ -272,6 +272,10 @@ final class ForwardLink {
         leaderId != Replica.NO_NODE
             ? leaderId
             : hostIds.get((hostIds.indexOf(nodeId) + 1) % hostIds.size());
+    resendAll();
+  }
+
+  void resendAll() {
     lastAnswerNanos = getNowNanos();
     for (Delivery delivery : deliveriesById.values()) {
       rewind(delivery);

@@ -28,6 +28,7 @@ final class Forwarder {
   /** A skipped message is lost for good, so an erasure must not apply before its commit. */
   private ErasureFilter committedFilter;
 
+  private boolean isPaused;
   private long committedPosition;
   private long nextPollNanos = Long.MAX_VALUE;
 
@@ -37,6 +38,21 @@ final class Forwarder {
     gatedFilter = committedFilter = leader.state().getErasures().getFilter();
     ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
     leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
+  }
+
+  /**
+   * While paused, no message is removed, and none that commits from now on is sent. The answers
+   * that arrive meanwhile are dropped, so their messages are sent again.
+   */
+  void setPaused(boolean paused) {
+    if (isPaused && !paused) {
+      links.forEach(ForwardLink::resendAll);
+    }
+    isPaused = paused;
+  }
+
+  boolean isPaused() {
+    return isPaused;
   }
 
   OutboxWaits getWaits() {
@@ -87,12 +103,15 @@ final class Forwarder {
 
   void onAnswer(int nodeId, byte[] frame) {
     ForwardLink link = linksByPartition.get(ForwardFrames.getSendingPartition(frame));
-    if (link != null) {
+    if (link != null && !isPaused) {
       link.onAnswer(nodeId, ForwardFrames.decodeAnswer(frame));
     }
   }
 
   void endTurn() {
+    if (isPaused) {
+      return;
+    }
     if (getNowNanos() >= nextPollNanos) {
       links.forEach(ForwardLink::poll);
       boolean isIdle = links.stream().allMatch(ForwardLink::isIdle);
@@ -104,6 +123,9 @@ final class Forwarder {
   }
 
   long getNextDeadlineNanos() {
+    if (isPaused) {
+      return Long.MAX_VALUE;
+    }
     for (ForwardLink link : links) {
       if (link.canSend()) {
         return getNowNanos();

@@ -21,6 +21,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Principal.Role;
 import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,7 +147,7 @@ final class Intake {
         index++) {
       advanceMessage();
       keyHash = chunk.getKeyHash(index);
-      if (!callbacks.findCurrentInstances(stream, keyHash, key)) {
+      if (isFiltered(stream) || !callbacks.findCurrentInstances(stream, keyHash, key)) {
         break;
       }
       Execution execution = callbacks.startMessage(stream, key, payload, ExecutionRouter.NO_HOPS);
@@ -263,6 +264,13 @@ final class Intake {
           rejection == null
               && mark != SourceMarks.NO_SLOT
               && message.getSequence() <= marks.getSequence(mark);
+      if (rejection == null && !isDuplicate && isFiltered(stream)) {
+        isDuplicate = true;
+        leader
+            .log()
+            .appendMark(
+                stream, message.getSourceId(), message.getSequence(), message.getChecksum());
+      }
     }
     if (isDuplicate) {
       tenant.getMetrics().duplicates().add(1);
@@ -291,6 +299,12 @@ final class Intake {
       return Task.Progress.DONE;
     }
     return runCallbacks(stream, batch, ordinal, sequenceRow, task);
+  }
+
+  private boolean isFiltered(ActiveStream stream) {
+    return stream.definition().isRestored()
+        && Sources.isNamed(message.getSourceId())
+        && new SourceFilters(leader).isFiltered(message);
   }
 
   private @Nullable Failure checkForwardedQuotas(ActiveStream stream) {

@@ -28,6 +28,8 @@ public final class Leader {
   private final OutputReads outputs;
   private final Housekeeping housekeeping;
   private final ErasureSweeper erasureSweeper;
+  private final BackupRequests backups;
+  private final RestoreRequests restores;
   private final RequestRouter requests;
 
   /** Whether blocked queues may be waiting for {@link LeaderContext#canRunCallbacks}. */
@@ -40,6 +42,7 @@ public final class Leader {
       PartitionState state,
       RecordApplier applier,
       TimerHold timerHold,
+      BackupCut backupCut,
       LoopServices loop) {
     log = new LeaderLog(replica, state, applier, loop);
     waiting = new WaitingWork(loop.scheduler());
@@ -54,8 +57,19 @@ public final class Leader {
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions, logs);
     erasureSweeper = new ErasureSweeper(context);
+    backups = new BackupRequests(context, forwarder, backupCut);
+    restores = new RestoreRequests(context);
     requests =
-        new RequestRouter(context, callbacks, quotas, logs, subscriptions, outputs, housekeeping);
+        new RequestRouter(
+            context,
+            callbacks,
+            quotas,
+            logs,
+            subscriptions,
+            outputs,
+            housekeeping,
+            backups,
+            restores);
     long skippedCount = state.getPosition() == 0 ? 0 : SKIPPED_COUNT_PER_TERM;
     log.append(RecordType.START_TERM, 0, 0, skippedCount, replica.getHistoryEpoch());
   }
@@ -106,6 +120,7 @@ public final class Leader {
       waiting.wakeBlockedQueues();
     }
     waiting.poll();
+    restores.runReadyRequests();
     timers.dispatchDueWakeups();
   }
 
@@ -115,6 +130,7 @@ public final class Leader {
     requests.endTurn();
     housekeeping.endTurn();
     erasureSweeper.endTurn();
+    backups.endPauseIfDue();
     forwarder.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
     proposePending();
@@ -135,7 +151,11 @@ public final class Leader {
   }
 
   public long getNextDeadlineNanos() {
-    if (log.hasPendingWork() || intake.hasChunk() || canResume() || erasureSweeper.canRunStep()) {
+    if (log.hasPendingWork()
+        || intake.hasChunk()
+        || canResume()
+        || erasureSweeper.canRunStep()
+        || restores.hasReadyRequest()) {
       return context.loop().scheduler().getNowNanos();
     }
     return Math.min(

@@ -12,6 +12,8 @@ import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.BackupItem.SavedInstance;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.RecordCodec;
@@ -254,6 +256,34 @@ final class LeaderLog {
   /** Returns the time for an erasure. A clock that is behind would make all history expire. */
   long readErasureMillis() {
     return replica.isClockTrusted() ? loop.clock().getEpochMillis() : WriteBatch.UNKNOWN_TIME;
+  }
+
+  /** Like {@link #appendPut}, with the version and the timers that a backup has. */
+  void appendRestoredInstance(ActiveStream stream, Slice key, long generation, SavedInstance item) {
+    appendSubject(stream, key, NO_INPUT);
+    apply(
+        entry
+            .advancePosition()
+            .writePut(
+                item.moduleId(),
+                generation,
+                item.version(),
+                item.state(),
+                Slice.of(item.timers()),
+                /* isRebuild= */ false));
+    if (item.attemptedVersion() != item.version()) {
+      apply(
+          entry.writeInstanceRecord(
+              RecordType.NOTE_ATTEMPT,
+              item.moduleId(),
+              state.getPosition(),
+              item.attemptedVersion()));
+    }
+  }
+
+  void appendRestoredItem(ActiveStream stream, BackupItem item) {
+    byte[] encoded = RecordCodec.encode(BackupItem.class, item);
+    apply(openEntry().writeRestoredItem(stream.tenant().getId(), stream.id(), encoded));
   }
 
   /** Appends the result of an administrative change, in the same entry as its effects. */

@@ -24,19 +24,25 @@ import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
+import dev.pawl.protocol.PartitionRequest.HoldCut;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.MeasureLag;
 import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.PartitionRequest.PauseForwarding;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
+import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -62,6 +68,8 @@ final class RequestRouter {
   private final RebuildRequests rebuilds;
   private final DeadLetterRequests deadLetters;
   private final ErasureRequests erasures;
+  private final BackupRequests backups;
+  private final RestoreRequests restores;
   private final Changes changes;
   private final Set<Call> openCalls = new LinkedHashSet<>();
 
@@ -72,7 +80,11 @@ final class RequestRouter {
       GuestLogs logs,
       Subscriptions subscriptions,
       OutputReads outputs,
-      Housekeeping housekeeping) {
+      Housekeeping housekeeping,
+      BackupRequests backups,
+      RestoreRequests restores) {
+    this.backups = backups;
+    this.restores = restores;
     this.leader = leader;
     this.callbacks = callbacks;
     this.logs = logs;
@@ -124,8 +136,7 @@ final class RequestRouter {
         }
         sources.openMarks(call, request);
       }
-      case GetHistoryEpoch _ ->
-          call.replyAfterCommit(new HistoryEpoch(leader.replica().getHistoryEpoch()));
+      case GetHistoryEpoch _ -> call.replyAfterCommit(new HistoryEpoch(sources.getHistoryEpoch()));
       case ListSources request ->
           sources.listSources(call, authorize(call, request.streamId()), request.afterId());
       case DeleteSource request ->
@@ -197,6 +208,11 @@ final class RequestRouter {
               call,
               authorize(call, request.streamId()),
               new InstanceEviction(leader, callbacks, call, request)::runStep);
+      case PauseForwarding request -> backups.pauseForwarding(call, request.backupId());
+      case TakeCut request -> backups.takeCut(call, request.backupId());
+      case ResumeForwarding request -> backups.resumeForwarding(call, request.backupId());
+      case ReadCut _, HoldCut _ -> throw BackupRequests.createInterruptedError();
+      case RestoreItems request -> restores.restoreItems(call, request.items());
       case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }
   }

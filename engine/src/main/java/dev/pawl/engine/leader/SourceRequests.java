@@ -6,6 +6,7 @@ import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.engine.state.SourceNames;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.Claim;
@@ -22,6 +23,7 @@ import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.StreamMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +34,12 @@ final class SourceRequests {
   private static final int STREAM_MARK_BYTES = 32;
 
   private final LeaderContext leader;
+  private final SourceFilters filters;
   private final StorageQuotas quotas;
 
   SourceRequests(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
+    filters = new SourceFilters(leader);
     this.quotas = quotas;
   }
 
@@ -71,14 +75,17 @@ final class SourceRequests {
             epoch,
             marks.getSequence(mark),
             marks.getChecksum(mark),
-            leader.replica().getHistoryEpoch()));
+            getHistoryEpoch(),
+            filters.listFilters(stream.id(), request.sourceId())));
   }
 
   void openMarks(Call call, OpenMarks request) {
     requireNamedSource(request.sourceId(), request.epoch());
     SourceMarks marks = leader.state().getMarks();
+    Definitions definitions = leader.loop().directory().getDefinitions();
     List<StreamState> streams =
         leader.state().getStreams().select(request.streamId()).stream()
+            .filter(stream -> !definitions.isRestoring(stream.getId()))
             .filter(stream -> call.getPrincipal().canReach(stream.getTenantId()))
             .filter(stream -> marks.find(stream.getId(), request.sourceId()) != SourceMarks.NO_SLOT)
             .toList();
@@ -88,14 +95,26 @@ final class SourceRequests {
     long highestEpoch = request.epoch();
     for (StreamState stream : streams) {
       int mark = marks.find(stream.getId(), request.sourceId());
-      opened.add(new StreamMark(stream.getId(), marks.getSequence(mark), marks.getChecksum(mark)));
+      opened.add(
+          new StreamMark(
+              stream.getId(),
+              marks.getSequence(mark),
+              marks.getChecksum(mark),
+              filters.listFilters(stream.getId(), request.sourceId())));
       highestEpoch = Math.max(highestEpoch, marks.getEpoch(mark));
       if (marks.getEpoch(mark) < request.epoch()) {
         leader.log().append(RecordType.OPEN_SOURCE, stream, request.sourceId(), request.epoch());
       }
     }
     call.replyAfterConfirmation(
-        new OpenedMarks(opened, highestEpoch, leader.replica().getHistoryEpoch()));
+        new OpenedMarks(
+            opened, highestEpoch, getHistoryEpoch(), definitions.getFinishedStreamId()));
+  }
+
+  /** Returns a number that changes whenever acknowledged messages may have been lost. */
+  long getHistoryEpoch() {
+    return leader.replica().getHistoryEpoch()
+        + leader.loop().directory().getDefinitions().getRestoreEpoch();
   }
 
   private static void requireNamedSource(long sourceId, long epoch) {
@@ -146,6 +165,14 @@ final class SourceRequests {
           .log()
           .append(
               RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), request.sourceId(), 0);
+      for (SourceFilter filter : filters.listFilters(stream.id(), request.sourceId())) {
+        long filterId =
+            Sources.getFilterId(request.sourceId(), filter.partitionCount(), filter.partition());
+        leader
+            .log()
+            .appendToOpenEntry(
+                RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), filterId, 0);
+      }
     }
     call.replyAfterConfirmation(new Done());
   }

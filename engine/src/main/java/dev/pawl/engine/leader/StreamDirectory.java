@@ -9,6 +9,7 @@ import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.Arrays;
@@ -115,7 +116,13 @@ public final class StreamDirectory {
     boolean hasRollout =
         Arrays.stream(modules).anyMatch(module -> module.findCountedRollout() != null);
     stream =
-        new ActiveStream(streamId, definition.isHeld(), hasRollout, tenant, modules, definition);
+        new ActiveStream(
+            streamId,
+            definition.isHeld() || definitions.isRestoring(streamId),
+            hasRollout,
+            tenant,
+            modules,
+            definition);
     streamsById.put(streamId, stream);
     return stream;
   }
@@ -151,8 +158,9 @@ public final class StreamDirectory {
     ActiveStream stream = get(streamId);
     if (!principal.canReach(stream.tenant().getId())) {
       throw explainMissing(streamId).toException();
+    } else if (getDefinitions().isRestoring(streamId)) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "stream " + streamId + " is being restored");
     }
-
     return stream;
   }
 

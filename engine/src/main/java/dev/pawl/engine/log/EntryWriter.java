@@ -248,6 +248,13 @@ public final class EntryWriter {
     return last;
   }
 
+  public LogRecord writeRestoredItem(int tenantId, int streamId, byte[] item) {
+    writeHead(RecordType.RESTORE_ITEM, /* flags= */ 0);
+    writeStream(/* flags= */ 0, tenantId, streamId);
+    writeEffects(item, item.length);
+    return last;
+  }
+
   public LogRecord writeChangeResult(long nonce, byte[] result) {
     return writeIdAndEffects(RecordType.DECIDE_CHANGE, nonce, result);
   }

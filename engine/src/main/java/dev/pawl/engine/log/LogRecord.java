@@ -78,7 +78,7 @@ public class LogRecord {
   /** Returns whether the record changes the instance of its module and the subject's key. */
   public boolean isInstanceRecord() {
     return switch (getType()) {
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT -> true;
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT, NOTE_ATTEMPT -> true;
       default -> false;
     };
   }

@@ -72,7 +72,7 @@ public final class RecordCursor extends LogRecord {
         keyOffset = reader.skip(keyLength);
       }
       case CHECKPOINT -> readCheckpoint(head);
-      case RESET, DELETE, EVICT, REARM, ADOPT -> {
+      case RESET, DELETE, EVICT, REARM, ADOPT, NOTE_ATTEMPT -> {
         readInstance(head);
         moduleVersion = reader.readCount();
       }
@@ -80,6 +80,10 @@ public final class RecordCursor extends LogRecord {
         isRebuild = (head & IS_REBUILD) != 0;
         readInstance(head);
         moduleVersion = reader.readCount();
+        readEffects();
+      }
+      case RESTORE_ITEM -> {
+        readStream(head);
         readEffects();
       }
       case DECIDE_CHANGE, NAME_SOURCE, ADD_ROLLOUT_COUNTS -> {

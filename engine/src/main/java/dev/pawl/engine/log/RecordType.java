@@ -133,5 +133,9 @@ public enum RecordType {
    * {@code tenant, stream, id, value}: ends the stream's erasures up to the position {@code value},
    * since all that they hid is removed.
    */
-  FINISH_ERASURES
+  FINISH_ERASURES,
+  /** {@code module, generation, version}: records that the upgrade to that version has trapped. */
+  NOTE_ATTEMPT,
+  /** {@code tenant, stream, effects}: adds a {@code BackupItem}; see {@code RestoredItems}. */
+  RESTORE_ITEM
 }

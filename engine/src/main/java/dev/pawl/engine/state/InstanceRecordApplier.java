@@ -82,6 +82,8 @@ final class InstanceRecordApplier {
       case RESET -> startLifetime(resize(slot, 0, 0), record.getModuleVersion());
       case PUT -> applyPut(record, entry, slot);
       case ADOPT -> startLifetime(before, record.getModuleVersion());
+      case NOTE_ATTEMPT ->
+          Instances.setAttemptedVersion(markDirty(before, HEAD_PAGE), record.getModuleVersion());
       case DELETE -> endLifetime(slot);
       case EVICT -> {
         Instances.setGeneration(markDirty(before, HEAD_PAGE), state.position);

@@ -1,6 +1,7 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.BackupItem.SavedForward;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -70,6 +71,19 @@ public final class OutboxMessage {
   public static int getContentOffset(byte[] message) {
     Slice senderKey = viewSenderKey(message);
     return senderKey.getOffset() + senderKey.getLength();
+  }
+
+  static SavedForward toBackupItem(OutboxQueue.Id queueId, byte[] message) {
+    WireReader reader = new WireReader(message, SENDER_KEY_OFFSET, message.length);
+    return new SavedForward(
+        queueId.streamId(),
+        reader.readSized(),
+        queueId.destinationStreamId(),
+        queueId.destinationPartition(),
+        getSequence(message),
+        getHopCount(message),
+        reader.readSized(),
+        reader.readSized());
   }
 
   private static Slice viewField(byte[] message, int offset) {

@@ -161,7 +161,7 @@ public final class RecordApplier {
           moveMark(record, 0);
         }
       }
-      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT ->
+      case CHECKPOINT, RESET, DELETE, EVICT, REARM, ADOPT, PUT, NOTE_ATTEMPT ->
           instanceApplier.apply(record, entry, InstanceTable.NO_SLOT);
       case OPEN_SOURCE -> openOrDropSource(record);
       case NAME_SOURCE ->
@@ -195,6 +195,12 @@ public final class RecordApplier {
           state
               .getRolloutTotals()
               .add((int) record.getId(), record.viewEffects(entry, view).toByteArray());
+      case RESTORE_ITEM ->
+          RestoredItems.apply(
+              state,
+              editStream(record),
+              sequenceRows,
+              record.viewEffects(entry, view).toByteArray());
       case DROP_TOTALS -> state.getTotals().dropTenant(record.getTenantId());
       case DROP_STREAM -> {
         state.dropStream(editStream(record));

@@ -81,7 +81,7 @@ public final class RetainedLog implements RowKind {
     append(stream, true, moduleId, RetainedBodies.encodeDeadLetter(body));
   }
 
-  private void append(StreamState stream, boolean isDeadLetter, int moduleId, byte[] body) {
+  void append(StreamState stream, boolean isDeadLetter, int moduleId, byte[] body) {
     Retained entry =
         new Retained(++lastSequence, stream.getId(), isDeadLetter, body.length, moduleId);
     entry.body = body;

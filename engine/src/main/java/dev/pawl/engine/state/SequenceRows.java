@@ -48,11 +48,7 @@ public final class SequenceRows {
   /** Applies a {@link RecordType#KEY_SEQUENCE}. A row that exists must be in memory. */
   void apply(LogRecord record, byte[] entry) {
     int ownerId = getOwnerId(record.getStreamId());
-    int slot = table.find(ownerId, record.viewEffects(entry, digest));
-    if (slot == InstanceTable.NO_SLOT) {
-      slot = table.insert(Instances.createAbsent(ownerId, digest), 0);
-    }
-    collector.collectBeforeChange(slot);
+    int slot = editRow(ownerId, record.viewEffects(entry, digest));
     byte[] row = table.get(slot);
     boolean isNew = !Instances.exists(row);
     if (isNew != record.isFirstSequence()) {
@@ -63,14 +59,37 @@ public final class SequenceRows {
     decode(row, ranges).add(record.getValue());
     encoded.truncate(0);
     ranges.encode(encoded);
+    writeRanges(record.getTenantId(), record.getStreamId(), slot);
+  }
 
+  /** Creates the row of a key that has none. */
+  void restore(StreamState stream, Slice keyDigest, byte[] encodedRanges) {
+    encoded.truncate(0);
+    encoded.writeRaw(encodedRanges, 0, encodedRanges.length);
+    writeRanges(
+        stream.getTenantId(), stream.getId(), editRow(getOwnerId(stream.getId()), keyDigest));
+  }
+
+  private int editRow(int ownerId, Slice keyDigest) {
+    int slot = table.find(ownerId, keyDigest);
+    if (slot == InstanceTable.NO_SLOT) {
+      slot = table.insert(Instances.createAbsent(ownerId, keyDigest), 0);
+    }
+    collector.collectBeforeChange(slot);
+    return slot;
+  }
+
+  /** Makes {@link #encoded} the state of the row in {@code slot}. */
+  private void writeRanges(int tenantId, int streamId, int slot) {
+    byte[] row = table.get(slot);
+    boolean isNew = !Instances.exists(row);
     int oldSize = Instances.getStateSize(row);
     if (encoded.getSize() != oldSize) {
       row = Instances.resize(row, encoded.getSize(), 0);
       Instances.setGeneration(row, GENERATION);
       table.replace(slot, row);
       ResourceUsage usage =
-          streams.getModuleUsage(streams.edit(record.getTenantId(), record.getStreamId()), ownerId);
+          streams.getModuleUsage(streams.edit(tenantId, streamId), getOwnerId(streamId));
       usage.add(Resource.SEQUENCED_KEYS, isNew ? 1 : 0);
       usage.add(Resource.STATE_BYTES, encoded.getSize() - oldSize + (isNew ? OVERHEAD_BYTES : 0));
     }

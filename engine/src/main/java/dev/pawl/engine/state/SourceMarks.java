@@ -2,6 +2,9 @@ package dev.pawl.engine.state;
 
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.log.SplitMix;
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.BackupItem.SavedForwardMark;
+import dev.pawl.protocol.BackupItem.SavedMark;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
@@ -27,6 +30,9 @@ import org.agrona.collections.IntHashSet;
  */
 public final class SourceMarks implements RowKind {
   public static final int NO_SLOT = -1;
+
+  /** The epoch of a mark whose id is from {@link Sources#getFilterId}. */
+  public static final long FILTER_EPOCH = -1;
 
   private static final int SLOT_BYTES = 32;
   private static final int CHECKSUM_OFFSET = 4;
@@ -222,6 +228,31 @@ public final class SourceMarks implements RowKind {
   @Override
   public List<TableLoad> listLoads(int formatVersion) {
     return List.of(new TableLoad(Table.MARKS, row -> load(row.value())));
+  }
+
+  /** Adds the marks of a stored page to a backup, except those of ephemeral sources. */
+  static void savePage(byte[] marks, List<BackupItem> items) {
+    for (int offset = 0; offset < marks.length; offset += SLOT_BYTES) {
+      int streamId = Bytes.getInt(marks, offset);
+      long sourceId = Bytes.getLong(marks, offset + SOURCE_ID_OFFSET);
+      long sequence = Bytes.getLong(marks, offset + SEQUENCE_OFFSET);
+      if (streamId < 0) {
+        items.add(
+            new SavedForwardMark(
+                -streamId,
+                ForwardFrames.getStreamId(sourceId),
+                ForwardFrames.getPartition(sourceId),
+                sequence));
+      } else if (Sources.isNamed(sourceId)) {
+        items.add(
+            new SavedMark(
+                streamId,
+                sourceId,
+                sequence,
+                Bytes.getInt(marks, offset + CHECKSUM_OFFSET),
+                Bytes.getLong(marks, offset + STAMP_OFFSET) == FILTER_EPOCH));
+      }
+    }
   }
 
   /** Adds the marks of a stored page. */

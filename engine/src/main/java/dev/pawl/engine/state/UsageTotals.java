@@ -1,5 +1,7 @@
 package dev.pawl.engine.state;
 
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.BackupItem.SavedTotals;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
@@ -85,6 +87,14 @@ public final class UsageTotals implements RowKind {
   @Override
   public List<TableLoad> listLoads(int formatVersion) {
     return List.of(new TableLoad(Table.TOTALS, this::loadPage));
+  }
+
+  static void savePage(byte[] page, List<BackupItem> items) {
+    for (WireReader reader = new WireReader(page); reader.hasRemaining(); ) {
+      int tenantId = reader.readCount();
+      items.add(
+          new SavedTotals(reader.readCount(), tenantId, reader.readVarint(), reader.readVarint()));
+    }
   }
 
   /** Pages load in order, so each slot returns to its page. */

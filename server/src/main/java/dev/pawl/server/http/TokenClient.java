@@ -7,8 +7,10 @@ import dev.pawl.client.Producer;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.server.core.Authentication;
 import dev.pawl.server.core.Node;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
@@ -71,7 +73,11 @@ final class TokenClient implements Delegation {
   int findSendStreamId(String tenant, String stream) {
     while (true) {
       try {
-        return node.getStream(authentication.principal(), tenant, stream).id();
+        StreamDefinition found = node.getStream(authentication.principal(), tenant, stream);
+        if (found.isRestored()) {
+          PawlClient.await(getClient().learnOrigins(List.of(found)));
+        }
+        return found.id();
       } catch (PawlException e) {
         if (isCatalogSynced
             || e.getCode() == ErrorCode.INVALID_ARGUMENT

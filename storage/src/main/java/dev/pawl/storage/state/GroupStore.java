@@ -129,13 +129,22 @@ final class GroupStore implements SnapshotStore {
 
     @Override
     public void readChunk(int maxBytes, Consumer<List<KeyValue>> callback) {
+      submitQuery(view -> scanNextChunk(view, maxBytes), callback);
+    }
+
+    @Override
+    public <T> void read(Function<View, T> query, Consumer<T> callback) {
+      submitQuery(query, callback);
+    }
+
+    private <T> void submitQuery(Function<? super QueryView, T> query, Consumer<T> callback) {
       executor.submit(
           Pool.READ,
           () -> {
             if (runs == null) {
-              throw new IllegalStateException("readChunk was called on a closed snapshot");
+              throw new IllegalStateException("a closed snapshot was read");
             }
-            runQuery(runs, view -> scanNextChunk(view, maxBytes), callback);
+            runQuery(runs, query, callback);
           });
     }
 

@@ -54,6 +54,20 @@ final class FaultInjector {
 
   /** Runs the simulation under faults for {@code durationMillis}, and then ends them all. */
   void injectFor(long durationMillis) {
+    startFaults(durationMillis);
+    environment.runFor(durationMillis);
+    endFaults();
+  }
+
+  /** Like {@link #injectFor}, while {@code task} runs the simulation. Waits for both to end. */
+  void injectDuring(long durationMillis, Runnable task) {
+    startFaults(durationMillis);
+    environment.schedule(Environment.toNanos(durationMillis), this::endFaults);
+    task.run();
+    environment.runUntil(() -> !network.hasFaults, durationMillis + 1);
+  }
+
+  private void startFaults(long durationMillis) {
     endNanos = environment.getNowNanos() + Environment.toNanos(durationMillis);
     cluster
         .getMachines()
@@ -61,7 +75,9 @@ final class FaultInjector {
         .forEach(machine -> firstDiskCopies.put(machine, machine.getDisk().copy()));
     scheduleFault(environment.drawLogUniform(10, 1_000), this::injectAndRepeat);
     network.hasFaults = true;
-    environment.runFor(durationMillis);
+  }
+
+  private void endFaults() {
     network.hasFaults = false;
     environment.addTrace("end all faults");
     List.copyOf(repairsByFaultNumber.keySet()).forEach(this::repair);

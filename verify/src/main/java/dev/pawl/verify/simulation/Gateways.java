@@ -35,6 +35,7 @@ final class Gateways {
     final @Nullable Report previous;
     boolean isReportedAsApplied;
     boolean isAcknowledged;
+    long acknowledgedAtNanos = Long.MAX_VALUE;
     int possibleAttemptCount;
 
     Report(PipelineMessage message, long sequence, @Nullable Report previous) {
@@ -46,7 +47,7 @@ final class Gateways {
 
   private final Environment environment;
   private final PipelineHistory history;
-  private final Partitioner partitioner;
+  private Partitioner partitioner;
   private final Map<String, Integer> streamIdsByName;
   private final List<Client> clients;
   private final double gapProbability;
@@ -84,6 +85,22 @@ final class Gateways {
                 ? environment.drawElement(reports)
                 : addReport());
       }
+    }
+  }
+
+  /**
+   * Sends every message again, to restored streams. Those that were acknowledged before their
+   * backup began must be duplicates.
+   */
+  void resendAll(Partitioner restored, long backupStartNanos, DataLossRun.Waiter waiter) {
+    partitioner = restored;
+    for (Report report : reports) {
+      report.isReportedAsApplied = report.acknowledgedAtNanos < backupStartNanos;
+      if (!report.isReportedAsApplied) {
+        history.getAwaitedMessages().remove(report.message);
+      }
+      waiter.waitUntil(() -> pendingCount < MAX_PENDING_COUNT, () -> "resent messages are pending");
+      start(report);
     }
   }
 
@@ -182,6 +199,7 @@ final class Gateways {
           report.message);
       report.isReportedAsApplied |= outcome == Outcome.APPLIED;
       report.isAcknowledged = true;
+      report.acknowledgedAtNanos = Math.min(report.acknowledgedAtNanos, environment.getNowNanos());
       history.awaitResult(report.message);
       pendingCount--;
     }

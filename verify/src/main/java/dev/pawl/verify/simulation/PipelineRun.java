@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -24,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The phases of a run in which sequenced messages enter three streams that forward to each other.
  * Most seeds have cycles, and a backlog quota of a few messages.
+ *
+ * <p>With a restore, backups are taken under the faults, and nothing is read meanwhile. The tenant
+ * is then replaced by one of its backups, and every message is sent again. The results must be
+ * those of a run with no restore.
  */
 final class PipelineRun {
   static final String TENANT = "tenant";
@@ -36,6 +42,7 @@ final class PipelineRun {
   private static final long MAX_CALLBACK_BYTES = 800;
 
   private static final int MAX_PADDING_BYTES = 4_000;
+  private static final int UNREACHED_SHARE_BYTES = 1 << 26;
 
   private final Environment environment;
   private final Cluster cluster;
@@ -43,6 +50,7 @@ final class PipelineRun {
   private final FaultInjector faults;
   private final DataLossRun.Waiter waiter;
   private final Client client;
+  private final boolean hasRestore;
   private final int shareBytes;
   private final int maxPaddingBytes;
   private final PipelineHistory history;
@@ -56,16 +64,19 @@ final class PipelineRun {
       Cluster cluster,
       Operator operator,
       FaultInjector faults,
-      DataLossRun.Waiter waiter) {
+      DataLossRun.Waiter waiter,
+      boolean hasRestore) {
+    this.hasRestore = hasRestore;
     this.environment = environment;
     this.cluster = cluster;
     this.operator = operator;
     this.faults = faults;
     this.waiter = waiter;
     client = new Client(environment, cluster);
-    shareBytes =
+    int drawnShareBytes =
         environment.drawBoolean(0.75) ? (int) environment.drawLogUniform(600, 6_000) : 1 << 20;
-    maxPaddingBytes = Math.min(shareBytes, MAX_PADDING_BYTES);
+    shareBytes = hasRestore ? UNREACHED_SHARE_BYTES : drawnShareBytes;
+    maxPaddingBytes = Math.min(drawnShareBytes, MAX_PADDING_BYTES);
     history =
         new PipelineHistory(
             environment,
@@ -81,30 +92,33 @@ final class PipelineRun {
   void run() {
     createStreams();
     ErasureProbe erasures =
-        environment.drawBoolean(0.5)
+        !hasRestore && environment.drawBoolean(0.5)
             ? new ErasureProbe(environment, cluster, operator, waiter)
             : null;
     if (erasures != null) {
       erasures.start();
     }
-    Partitioner partitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
-    Gateways senders = new Gateways(environment, cluster, history, partitioner, streamIdsByName);
+    Partitioner firstPartitioner = call(Frames.NO_GROUP, new GetRouting()).partitioner();
+    Gateways senders =
+        new Gateways(environment, cluster, history, firstPartitioner, streamIdsByName);
     gateways = senders;
-    PipelinePuts puts =
-        new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
-    puts.scheduleNext();
-    PipelineRebuilds rebuilds =
-        new PipelineRebuilds(environment, cluster, history, partitioner, streamIdsByName);
-    rebuilds.scheduleNext();
-    readers.forEach(PipelineReader::startRound);
     long durationMillis = cluster.getScenario().durationMillis();
     sendBursts(senders, environment.drawLogUniform(durationMillis / 200, durationMillis / 20));
-    faults.injectFor(durationMillis);
-    isStopped = true;
+    Partitioner partitioner =
+        hasRestore ? replaceByBackup(senders, durationMillis) : firstPartitioner;
+    PipelinePuts puts =
+        new PipelinePuts(environment, cluster, history, partitioner, streamIdsByName);
+    PipelineRebuilds rebuilds =
+        new PipelineRebuilds(environment, cluster, history, partitioner, streamIdsByName);
+    readers.forEach(PipelineReader::startRound);
+    if (!hasRestore) {
+      puts.scheduleNext();
+      rebuilds.scheduleNext();
+      faults.injectFor(durationMillis);
+      isStopped = true;
+      waitUntilSettled();
+    }
 
-    long healedAtNanos = environment.getNowNanos();
-    waiter.waitUntil(
-        () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
     puts.stop(waiter);
     rebuilds.stop(waiter);
     waitForResults(senders);
@@ -128,6 +142,29 @@ final class PipelineRun {
         .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
   }
 
+  /** Returns the partitioner of the restored streams. */
+  private Partitioner replaceByBackup(Gateways senders, long durationMillis) {
+    BackupOperator backups = new BackupOperator(environment, cluster, waiter);
+    environment.schedule(Environment.toNanos(durationMillis), () -> isStopped = true);
+    faults.injectDuring(durationMillis, backups::createBackups);
+    waitUntilSettled();
+    waiter.waitUntil(() -> senders.getPendingCount() == 0, () -> "sends are pending");
+    call(Frames.CATALOG_GROUP, new RemoveTenant(TENANT));
+    String id = backups.drawBackupId();
+    faults.injectDuring(durationMillis / 4, () -> backups.restoreBackup(id));
+    waitUntilSettled();
+    findStreams();
+    Partitioner partitioner = call(Frames.CATALOG_GROUP, new ExportCatalog()).partitioner();
+    senders.resendAll(partitioner, backups.getStartNanos(id), waiter);
+    return partitioner;
+  }
+
+  private void waitUntilSettled() {
+    long healedAtNanos = environment.getNowNanos();
+    waiter.waitUntil(
+        () -> operator.hasSettledSince(healedAtNanos), () -> "the cluster has not settled");
+  }
+
   private void createStreams() {
     int partitionCount = cluster.getScenario().partitionCount();
     call(Frames.CATALOG_GROUP, new CreateTenant(TENANT));
@@ -136,6 +173,18 @@ final class PipelineRun {
     call(Frames.CATALOG_GROUP, new SetQuotas(TENANT, List.of(backlog)));
     for (String name : PipelineHistory.STREAMS) {
       call(Frames.CATALOG_GROUP, new DeployModule(TENANT, name, MODULE, GUEST, false));
+    }
+    findStreams();
+    // This change is in force everywhere once it succeeds, and with it the streams.
+    call(
+        Frames.CATALOG_GROUP,
+        new SetQuotas(TENANT, List.of(new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 1))));
+  }
+
+  private void findStreams() {
+    int partitionCount = cluster.getScenario().partitionCount();
+    readers.clear();
+    for (String name : PipelineHistory.STREAMS) {
       StreamDefinition stream = call(Frames.CATALOG_GROUP, new DescribeStream(TENANT, name));
       streamIdsByName.put(name, stream.id());
       for (int partition = 1; partition <= partitionCount; partition++) {
@@ -148,10 +197,6 @@ final class PipelineRun {
             new PipelineReader(environment, cluster, history, stream, partition, maxBacklogBytes));
       }
     }
-    // This change is in force everywhere once it succeeds, and with it the streams.
-    call(
-        Frames.CATALOG_GROUP,
-        new SetQuotas(TENANT, List.of(new Quotas.Limit(Quotas.Kind.SOURCE_COUNT, 1))));
   }
 
   private void sendBursts(Gateways senders, long maxIntervalMillis) {

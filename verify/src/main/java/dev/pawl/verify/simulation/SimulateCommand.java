@@ -59,6 +59,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Promote, abort and stop gradual rollouts of a module.")
   private boolean isRollout;
 
+  @Option(
+      names = "--backup",
+      description = "Like --pipeline, with backups under the faults and then a restore.")
+  private boolean hasRestore;
+
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
@@ -75,9 +80,10 @@ public final class SimulateCommand implements Callable<Integer> {
     if (seedCount < 1) {
       throw new ParameterException(commandLine, "--seeds must be at least 1, but is " + seedCount);
     }
-    if (Collections.frequency(List.of(isPipeline, isRollout, losesMajorities), true) > 1) {
+    if (Collections.frequency(List.of(isPipeline, isRollout, hasRestore, losesMajorities), true)
+        > 1) {
       throw new ParameterException(
-          commandLine, "--pipeline, --rollout and --data-loss exclude each other");
+          commandLine, "--pipeline, --rollout, --backup and --data-loss exclude each other");
     }
     long firstSeed =
         seedOption != null ? seedOption : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -97,8 +103,8 @@ public final class SimulateCommand implements Callable<Integer> {
     if (isRollout) {
       return Simulation.runRolloutSeed(seed);
     }
-    return isPipeline
-        ? Simulation.runPipelineSeed(seed)
+    return isPipeline || hasRestore
+        ? Simulation.runPipelineSeed(seed, hasRestore)
         : Simulation.runSeed(seed, losesMajorities);
   }
 
@@ -119,7 +125,9 @@ public final class SimulateCommand implements Callable<Integer> {
           result.seed(),
           losesMajorities
               ? " --data-loss"
-              : isPipeline ? " --pipeline" : isRollout ? " --rollout" : "");
+              : isPipeline
+                  ? " --pipeline"
+                  : isRollout ? " --rollout" : hasRestore ? " --backup" : "");
     }
     if (++finishedCount % PROGRESS_INTERVAL == 0) {
       errors.printf(

@@ -87,7 +87,7 @@ public final class Simulation {
   }
 
   /** Runs the workload of a {@link PipelineRun}, under the ordinary faults. */
-  public static SimulationResult runPipelineSeed(long seed) {
+  public static SimulationResult runPipelineSeed(long seed, boolean hasRestore) {
     Simulation simulation = new Simulation(seed, false);
     simulation.pipelineRun =
         new PipelineRun(
@@ -95,7 +95,8 @@ public final class Simulation {
             simulation.cluster,
             simulation.operator,
             simulation.faults,
-            simulation::waitUntil);
+            simulation::waitUntil,
+            hasRestore);
     return run(seed, simulation);
   }
 

@@ -39,6 +39,14 @@ class SimulationTest {
     assertThat(result.failure()).as("pawl verify simulate --data-loss --seed %d", seed).isNull();
   }
 
+  @ParameterizedTest
+  @MethodSource("getPipelineSeeds")
+  void keepsEveryInvariantAcrossARestore(long seed) {
+    SimulationResult result = Simulation.runPipelineSeed(seed, true);
+
+    assertThat(result.failure()).as("pawl verify simulate --backup --seed %d", seed).isNull();
+  }
+
   static LongStream getPipelineSeeds() {
     return LongStream.rangeClosed(1, PIPELINE_SEED_COUNT);
   }
@@ -46,7 +54,7 @@ class SimulationTest {
   @ParameterizedTest
   @MethodSource("getPipelineSeeds")
   void keepsEveryInvariantInAPipeline(long seed) {
-    SimulationResult result = Simulation.runPipelineSeed(seed);
+    SimulationResult result = Simulation.runPipelineSeed(seed, false);
 
     assertThat(result.failure()).as("pawl verify simulate --pipeline --seed %d", seed).isNull();
     assertThat(result.acknowledgedCount()).isPositive();

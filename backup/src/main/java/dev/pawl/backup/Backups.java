@@ -1,0 +1,170 @@
+package dev.pawl.backup;
+
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, lists, verifies, restores and deletes the backups of one target, one call at a time. */
+public final class Backups {
+  /**
+   * A complete backup.
+   *
+   * @param createdAtMillis it has every message that was acknowledged before this time
+   * @param copiedBytes what it has added to the target; it shares the rest with earlier backups
+   */
+  public record Summary(
+      String id, long createdAtMillis, int tenantCount, long sizeBytes, long copiedBytes) {}
+
+  private static final int THREAD_COUNT = 8;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** The errors of a partition that has lost its cut, or of a node that holds one and is down. */
+  private static final Set<ErrorCode> INTERRUPTIONS =
+      Set.of(ErrorCode.NOT_FOUND, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
+
+  private final Repository repository;
+  private final BackupContext context;
+  private final RandomGenerator random;
+
+  public Backups(ObjectStore target) {
+    this(target, THREAD_COUNT, new SecureRandom());
+  }
+
+  /** With a {@code threadCount} of 1 and a seeded {@code random}, it is deterministic. */
+  public Backups(ObjectStore target, int threadCount, RandomGenerator random) {
+    repository = new Repository(target);
+    context = new BackupContext(repository, new Workers(threadCount), new BackupProgress());
+    this.random = random;
+  }
+
+  /** Describes the running call. Any thread may ask. */
+  public String describeProgress() {
+    return context.progress().toString();
+  }
+
+  /**
+   * Backs up a running cluster, and starts again with a new cut if a node fails meanwhile.
+   *
+   * @param isFull whether to share no object with earlier backups
+   */
+  public Summary createBackup(ClusterAccess cluster, boolean isFull) {
+    BackupWriter writer = new BackupWriter(cluster, context, random.nextInt());
+    if (!isFull) {
+      findLastManifest().ifPresent(writer::reuseBackup);
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return describeBackup(writer.writeBackup(random.nextLong(1, Long.MAX_VALUE)));
+      } catch (PawlException e) {
+        if (attempt == MAX_ATTEMPT_COUNT || !INTERRUPTIONS.contains(e.getCode())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Optional<Manifest> findLastManifest() {
+    try {
+      return listIds().reversed().stream().findFirst().map(repository::readManifest);
+    } catch (DamagedBackupException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the ids of the complete backups, oldest first. */
+  public List<String> listIds() {
+    return repository.listIds();
+  }
+
+  /** Returns {@code id} if that backup exists or, if it is null, the id of the latest. */
+  public String resolveId(@Nullable String id) {
+    List<String> ids = listIds();
+    if (id == null ? ids.isEmpty() : !ids.contains(id)) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "the target has no complete backup" + (id == null ? "" : " with id " + id));
+    }
+    return id == null ? ids.getLast() : id;
+  }
+
+  public Summary describeBackup(String id) {
+    Manifest manifest = repository.readManifest(id);
+    return new Summary(
+        id,
+        manifest.createdAtMillis(),
+        manifest.catalog().tenants().size(),
+        manifest.sizeBytes(),
+        manifest.copiedBytes());
+  }
+
+  /** Reads all of a backup, and throws {@link DamagedBackupException} unless it is whole. */
+  public void verifyBackup(String id) {
+    var _ = new BackupScan(context, repository.readManifest(id));
+  }
+
+  /** Deletes all but the last {@code keptCount} backups, and returns the deleted ids. */
+  public List<String> deleteOldBackups(int keptCount) {
+    return repository.deleteOldBackups(keptCount);
+  }
+
+  /**
+   * Verifies a backup, and restores its tenants into a cluster that lacks them. They become usable
+   * together, at the end. Returns their number.
+   *
+   * @param tenant the only tenant to restore, or null for all
+   */
+  public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant) {
+    Manifest manifest = repository.readManifest(id);
+    List<SavedTenant> tenants =
+        manifest.catalog().tenants().stream()
+            .filter(saved -> tenant == null || saved.name().equals(tenant))
+            .toList();
+    if (tenants.isEmpty()) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "backup " + id + " has no tenant" + (tenant == null ? "" : " " + tenant));
+    }
+    BackupScan scan = new BackupScan(context, manifest);
+    CatalogRestore catalog = new CatalogRestore(cluster, context, manifest, tenants);
+    ItemTranslator translator =
+        catalog.createObjects(scan, tenant == null && !hasOtherTenants(cluster, tenants));
+    context.progress().startPhase("restoring", manifest.sizeBytes());
+    context
+        .workers()
+        .runAll(
+            manifest.listPartitions(),
+            partition -> restorePartition(cluster, manifest, partition, translator));
+    catalog.releaseTenants();
+    return tenants.size();
+  }
+
+  private static boolean hasOtherTenants(ClusterAccess cluster, List<SavedTenant> tenants) {
+    Set<String> names = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
+    return cluster.callCatalog(new ListTenants()).tenants().stream()
+        .anyMatch(tenant -> !names.contains(tenant.name()));
+  }
+
+  private void restorePartition(
+      ClusterAccess cluster, Manifest manifest, int sourcePartition, ItemTranslator translator) {
+    ItemSender sender = new ItemSender(cluster);
+    repository.readItems(
+        manifest,
+        sourcePartition,
+        (item, sizeBytes) -> {
+          translator.translateItem(
+              sourcePartition,
+              item,
+              (translated, partition) -> sender.addItem(partition, translated, sizeBytes));
+          context.progress().addBytes(sizeBytes);
+        });
+    sender.flush();
+  }
+}

@@ -1,0 +1,221 @@
+package dev.pawl.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.CatalogBackup.SavedSubscription;
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogBackup.SavedToken;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.FinishRestore;
+import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.ModuleIds;
+import dev.pawl.protocol.CatalogRequest.RestoreIds;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Creates the tenants of a backup, with their tokens, streams and modules, and releases them. */
+final class CatalogRestore {
+  private static final int MAX_REQUEST_BYTES = 2 << 20;
+  private static final int MAX_OBJECTS_PER_REQUEST = 128;
+
+  /** The ids between two streams of an origin are reserved too, unless there are more. */
+  private static final int MAX_ID_GAP = 4096;
+
+  private final ClusterAccess cluster;
+  private final BackupContext context;
+  private final Manifest manifest;
+  private final CatalogBackup catalog;
+  private final List<SavedTenant> tenants;
+  private final Set<String> tenantNames;
+  private final IdMapping ids = new IdMapping(new HashMap<>(), new HashMap<>(), new HashMap<>());
+  private int firstTenantId;
+
+  CatalogRestore(
+      ClusterAccess cluster, BackupContext context, Manifest manifest, List<SavedTenant> tenants) {
+    this.cluster = cluster;
+    this.context = context;
+    this.manifest = manifest;
+    this.tenants = tenants;
+    catalog = manifest.catalog();
+    tenantNames = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
+  }
+
+  /**
+   * Creates the objects, which nothing else can use yet, and returns the translator of their items.
+   *
+   * @param includesSettings whether to restore default quotas, and cluster-wide subscriptions and
+   *     tokens
+   */
+  ItemTranslator createObjects(BackupScan scan, boolean includesSettings) {
+    context.progress().startPhase("restoring modules", 0);
+    List<StreamOrigin> origins =
+        createTenants(
+            scan.listStreamIds(tenants.stream().map(SavedTenant::id).collect(Collectors.toSet())));
+    if (includesSettings) {
+      restoreSettings();
+    }
+    List<SavedToken> tokens =
+        catalog.tokens().stream()
+            .filter(
+                saved ->
+                    saved.token().tenant() == null
+                        ? includesSettings
+                        : tenantNames.contains(saved.token().tenant()))
+            .toList();
+    splitList(tokens).forEach(part -> restoreObjects(List.of(), List.of(), part));
+    List<StreamDefinition> streams =
+        catalog.streams().stream().filter(stream -> tenantNames.contains(stream.tenant())).toList();
+    restoreBinaries(streams);
+    restoreStreams(streams);
+    // Every id of the restore has an origin, so the cluster's own hash key is never used.
+    return new ItemTranslator(
+        scan,
+        ids,
+        streams,
+        manifest.indexes().size(),
+        new Partitioner(0, 0, cluster.getPartitionCount(), origins));
+  }
+
+  void releaseTenants() {
+    cluster.callCatalog(new FinishRestore(firstTenantId));
+  }
+
+  private List<StreamOrigin> createTenants(List<Integer> streamIds) {
+    List<StreamOrigin> origins = planOrigins(streamIds);
+    RestoreIds reserved = cluster.callCatalog(new BeginRestore(tenants, origins));
+    firstTenantId = reserved.firstTenantId();
+    tenants.forEach(
+        tenant -> ids.tenantIds().put(tenant.id(), firstTenantId + ids.tenantIds().size()));
+    List<StreamOrigin> movedOrigins = new ArrayList<>();
+    int distance = 0;
+    for (int streamId : streamIds) {
+      int index = movedOrigins.size();
+      if (index < origins.size() && streamId == origins.get(index).firstStreamId()) {
+        distance = reserved.firstStreamIds().get(index) - streamId;
+        movedOrigins.add(origins.get(index).moveIds(distance));
+      }
+      ids.streamIds().put(streamId, streamId + distance);
+    }
+    return movedOrigins;
+  }
+
+  /** Groups ascending stream ids into ranges that share a hash function. */
+  private List<StreamOrigin> planOrigins(List<Integer> streamIds) {
+    Partitioner source = catalog.partitioner();
+    StreamOrigin unrestored =
+        new StreamOrigin(0, 0, 0, source.hashKey0(), source.hashKey1(), List.of());
+    List<StreamOrigin> origins = new ArrayList<>();
+    StreamOrigin lastBase = null;
+    for (int streamId : streamIds) {
+      StreamOrigin base = requireNonNullElse(source.findOrigin(streamId), unrestored);
+      boolean extendsLast =
+          base.equals(lastBase) && streamId - origins.getLast().lastStreamId() <= MAX_ID_GAP;
+      int firstStreamId = extendsLast ? origins.removeLast().firstStreamId() : streamId;
+      Set<Integer> partitionCounts = new LinkedHashSet<>(base.earlierPartitionCounts());
+      if (source.partitionCount() != cluster.getPartitionCount()) {
+        partitionCounts.add(source.partitionCount());
+      }
+      origins.add(
+          new StreamOrigin(
+              firstStreamId,
+              streamId,
+              base.idOffset(),
+              base.hashKey0(),
+              base.hashKey1(),
+              List.copyOf(partitionCounts)));
+      lastBase = base;
+    }
+    return origins;
+  }
+
+  private void restoreSettings() {
+    cluster.callCatalog(new SetDefaultQuotas(catalog.defaultQuotas().toLimits()));
+    for (SavedSubscription saved : catalog.clusterSubscriptions()) {
+      cluster.callCatalog(
+          new CreateSubscription(
+              PartitionRequest.ALL_STREAMS, saved.name(), saved.replacesDefault()));
+    }
+  }
+
+  private void restoreBinaries(List<StreamDefinition> streams) {
+    Set<String> hashes =
+        streams.stream()
+            .flatMap(stream -> stream.listBinaryHashes().stream())
+            .collect(Collectors.toSet());
+    List<List<StoredObject>> parts = new ArrayList<>();
+    int partBytes = 0;
+    for (StoredObject binary : manifest.binaries()) {
+      if (!hashes.contains(binary.sha256())) {
+        continue;
+      } else if (parts.isEmpty() || partBytes + binary.sizeBytes() > MAX_REQUEST_BYTES) {
+        parts.add(new ArrayList<>());
+        partBytes = 0;
+      }
+      parts.getLast().add(binary);
+      partBytes += binary.sizeBytes();
+    }
+    for (List<StoredObject> part : parts) {
+      restoreObjects(
+          context.workers().mapAll(part, context.repository()::readObject), List.of(), List.of());
+      part.forEach(binary -> context.progress().addBytes(binary.sizeBytes()));
+    }
+  }
+
+  private void restoreStreams(List<StreamDefinition> streams) {
+    boolean lacksClusterSubscription =
+        !catalog.clusterSubscriptions().isEmpty()
+            && cluster
+                .callCatalog(new ListSubscriptions(PartitionRequest.ALL_STREAMS))
+                .subscriptions()
+                .isEmpty();
+    for (List<StreamDefinition> part : splitList(streams)) {
+      List<StreamDefinition> moved =
+          part.stream().map(stream -> moveStream(stream, lacksClusterSubscription)).toList();
+      Iterator<Integer> moduleIds = restoreObjects(List.of(), moved, List.of()).ids().iterator();
+      part.forEach(
+          stream ->
+              stream
+                  .modules()
+                  .forEach(module -> ids.moduleIds().put(module.id(), moduleIds.next())));
+    }
+  }
+
+  /** A stream whose outputs only a cluster-wide subscription retained may need one of its own. */
+  private StreamDefinition moveStream(StreamDefinition stream, boolean lacksClusterSubscription) {
+    return new StreamDefinition(
+        requireNonNull(ids.streamIds().get(stream.id())),
+        requireNonNull(ids.tenantIds().get(stream.tenantId())),
+        stream.tenant(),
+        stream.name(),
+        false,
+        stream.modules(),
+        lacksClusterSubscription && stream.subscriptions().isEmpty()
+            ? List.of(new Subscription(0, Subscription.DEFAULT_NAME))
+            : stream.subscriptions());
+  }
+
+  private ModuleIds restoreObjects(
+      List<byte[]> binaries, List<StreamDefinition> streams, List<SavedToken> tokens) {
+    return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens));
+  }
+
+  private static <T> List<List<T>> splitList(List<T> objects) {
+    return objects.stream().gather(Gatherers.windowFixed(MAX_OBJECTS_PER_REQUEST)).toList();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.pawl.backup;
+
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The calls and the time that backups need, so that the simulator can run them too. */
+public interface ClusterAccess {
+  /** Returns the access through {@code client}, which must have the operator's rights. */
+  static ClusterAccess of(PawlClient client) {
+    return new ClientAccess(client);
+  }
+
+  /** See {@link PawlClient#call(int, Request)}. */
+  <R extends Record> CompletableFuture<R> call(int groupId, Request<R> request);
+
+  /** See {@link PawlClient#callReplica}. */
+  <R extends Record> CompletableFuture<R> callReplica(
+      int nodeId, int partition, Request<R> request);
+
+  /** Waits for a call, and throws its {@link PawlException} unwrapped. */
+  <T> T await(CompletableFuture<T> future);
+
+  /** Runs {@code task}, which must not block, repeatedly until the returned action is run. */
+  Runnable repeatTask(Duration interval, Runnable task);
+
+  int getPartitionCount();
+
+  long getEpochMillis();
+
+  default List<Integer> listPartitions() {
+    return IntStream.rangeClosed(1, getPartitionCount()).boxed().toList();
+  }
+
+  default <R extends Record> R callCatalog(CatalogRequest<R> request) {
+    return await(call(Frames.CATALOG_GROUP, request));
+  }
+
+  /** Sends a request to every partition at once. Index 0 of the result is from partition 1. */
+  default <R extends Record> List<R> callPartitions(PartitionRequest<R> request) {
+    return awaitAll(listPartitions().stream().map(partition -> call(partition, request)).toList());
+  }
+
+  /** Waits until every call has ended, also if one fails. */
+  default <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
+    return await(PawlClient.collectResults(futures));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.pawl.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.WireReader;
+import dev.pawl.protocol.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The root of one backup, which is written last.
+ *
+ * @param indexes a {@link ChunkIndex} for each partition, in order
+ * @param sizeBytes of all partitions' items and all binaries
+ * @param copiedBytes what this backup has added to its target, besides this manifest
+ */
+record Manifest(
+    long createdAtMillis,
+    CatalogBackup catalog,
+    List<StoredObject> binaries,
+    List<StoredObject> indexes,
+    long sizeBytes,
+    long copiedBytes) {
+  private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
+  private static final int FORMAT_VERSION = 1;
+  private static final int SHA256_LENGTH = 64;
+  private static final int VERSION_OFFSET = MAGIC.length + SHA256_LENGTH;
+
+  List<Integer> listPartitions() {
+    return IntStream.rangeClosed(1, indexes.size()).boxed().toList();
+  }
+
+  /** Returns the magic, the SHA-256 of the rest in hexadecimal, the format version and this. */
+  byte[] encode() {
+    WireWriter content = new WireWriter().writeInt(FORMAT_VERSION);
+    RecordCodec.write(content, Manifest.class, this);
+    byte[] bytes = content.toByteArray();
+    return ByteBuffer.allocate(VERSION_OFFSET + bytes.length)
+        .put(MAGIC)
+        .put(Sha256.computeHex(bytes).getBytes(UTF_8))
+        .put(bytes)
+        .array();
+  }
+
+  static Manifest decode(String name, byte[] encoded) {
+    if (encoded.length < VERSION_OFFSET
+        || !Arrays.equals(encoded, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
+      throw new DamagedBackupException(name + " is not a manifest");
+    }
+    byte[] content = Arrays.copyOfRange(encoded, VERSION_OFFSET, encoded.length);
+    new StoredObject(name, new String(encoded, MAGIC.length, SHA256_LENGTH, UTF_8), content.length)
+        .checkContent(content);
+    WireReader reader = new WireReader(content);
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has backup format %d, but this release reads format %d"
+              .formatted(name, version, FORMAT_VERSION));
+    }
+    return RecordCodec.read(reader, Manifest.class);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.pawl.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.Sha256;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The backups in one target. An id is a rising number and a random suffix.
+ *
+ * <pre>
+ * manifests/ID    a {@link Manifest}; the backup is complete once it exists
+ * data/ID.N       a binary, pack or index that backup ID wrote, and that later ones may share
+ * </pre>
+ */
+final class Repository {
+  private static final String MANIFESTS = "manifests/";
+  private static final String DATA = "data/";
+  private static final int NUMBER_LENGTH = 8;
+  private static final String ID_PATTERN = "(\\d{8}-[0-9a-f]{8})";
+  private static final Pattern MANIFEST_NAME = Pattern.compile(MANIFESTS + ID_PATTERN);
+  private static final Pattern DATA_NAME = Pattern.compile(DATA + ID_PATTERN + "\\.[\\w.]+");
+
+  /** Writes the objects of one backup. Thread-safe. */
+  final class Upload {
+    private final String id;
+    private final AtomicLong objectCount = new AtomicLong();
+    private final AtomicLong copiedBytes = new AtomicLong();
+
+    private Upload(String id) {
+      this.id = id;
+    }
+
+    StoredObject writeObject(byte[] content) {
+      String name = DATA + id + "." + objectCount.getAndIncrement();
+      store.writeObject(name, content);
+      copiedBytes.addAndGet(content.length);
+      return new StoredObject(name, Sha256.computeHex(content), content.length);
+    }
+
+    long getCopiedBytes() {
+      return copiedBytes.get();
+    }
+
+    /** Completes the backup, and returns its id. */
+    String writeManifest(Manifest manifest) {
+      if (!listDataNames().containsAll(listReferencedNames(manifest))) {
+        throw new DamagedBackupException("its objects were deleted while it was written");
+      }
+      store.writeObject(MANIFESTS + id, manifest.encode());
+      return id;
+    }
+  }
+
+  private final ObjectStore store;
+
+  Repository(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Announces a new backup, so that {@link #deleteOldBackups} keeps what it may reuse. */
+  Upload startUpload(int nonce) {
+    int lastNumber =
+        Stream.concat(listIds().stream(), extractIds(listDataNames(), DATA_NAME))
+            .mapToInt(id -> Integer.parseInt(id.substring(0, NUMBER_LENGTH)))
+            .max()
+            .orElse(0);
+    Upload upload = new Upload(String.format(Locale.ROOT, "%08d-%08x", lastNumber + 1, nonce));
+    upload.writeObject(Bytes.EMPTY);
+    return upload;
+  }
+
+  /** Returns the ids of the complete backups, oldest first. */
+  List<String> listIds() {
+    return extractIds(store.listNames(MANIFESTS), MANIFEST_NAME).sorted().toList();
+  }
+
+  Set<String> listDataNames() {
+    return store.listNames(DATA).stream()
+        .filter(DATA_NAME.asMatchPredicate())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static Stream<String> extractIds(Collection<String> names, Pattern pattern) {
+    return names.stream()
+        .map(pattern::matcher)
+        .filter(Matcher::matches)
+        .map(match -> requireNonNull(match.group(1)));
+  }
+
+  Manifest readManifest(String id) {
+    return Manifest.decode(MANIFESTS + id, readExistingObject(MANIFESTS + id));
+  }
+
+  byte[] readObject(StoredObject object) {
+    if (!DATA_NAME.matcher(object.name()).matches()) {
+      throw new DamagedBackupException("it refers to an object outside its target");
+    }
+    byte[] content = readExistingObject(object.name());
+    object.checkContent(content);
+    return content;
+  }
+
+  private byte[] readExistingObject(String name) {
+    byte[] content = store.readObject(name);
+    if (content == null) {
+      throw new DamagedBackupException(name + " is missing");
+    }
+    return content;
+  }
+
+  ChunkIndex readIndex(StoredObject object) {
+    return RecordCodec.decode(ChunkIndex.class, readObject(object));
+  }
+
+  /** Passes each item of a partition to {@code visitor}, with its encoded size. */
+  void readItems(Manifest manifest, int partition, ObjIntConsumer<BackupItem> visitor) {
+    PackReader reader =
+        new PackReader(readIndex(manifest.indexes().get(partition - 1)), this::readObject);
+    while (reader.hasRemaining()) {
+      int length = Bytes.getInt(reader.readBytes(Integer.BYTES), 0);
+      visitor.accept(
+          RecordCodec.decode(BackupItem.class, reader.readBytes(length)), Integer.BYTES + length);
+    }
+  }
+
+  /**
+   * Deletes all but the last {@code keptCount} backups, and then the objects that none of those
+   * needs, unless a later backup has started. Returns the deleted ids.
+   */
+  List<String> deleteOldBackups(int keptCount) {
+    List<String> ids = listIds();
+    List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
+    Set<String> unusedNames = listDataNames();
+    for (String id : ids.subList(oldIds.size(), ids.size())) {
+      listReferencedNames(readManifest(id)).forEach(unusedNames::remove);
+    }
+    oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
+    if (!ids.isEmpty()
+        && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0)) {
+      unusedNames.forEach(store::deleteObject);
+    }
+    return oldIds;
+  }
+
+  private List<String> listReferencedNames(Manifest manifest) {
+    List<StoredObject> objects = new ArrayList<>(manifest.binaries());
+    for (StoredObject index : manifest.indexes()) {
+      objects.add(index);
+      readIndex(index).packs().forEach(pack -> objects.add(pack.object()));
+    }
+    return objects.stream().map(StoredObject::name).toList();
+  }
+}

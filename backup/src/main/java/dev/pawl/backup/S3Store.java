@@ -1,0 +1,103 @@
+package dev.pawl.backup;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Objects in a bucket. The AWS SDK finds the credentials, the region and the endpoint. */
+final class S3Store implements ObjectStore {
+  static final String SCHEME = "s3://";
+
+  private final String target;
+  private final String bucket;
+  private final String prefix;
+  private final S3Client client;
+
+  S3Store(String target) {
+    this.target = target;
+    String path = target.substring(SCHEME.length()) + (target.endsWith("/") ? "" : "/");
+    int bucketLength = path.indexOf('/');
+    if (bucketLength < 1) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "target '" + target + "' names no bucket");
+    }
+    bucket = path.substring(0, bucketLength);
+    prefix = path.substring(bucketLength + 1);
+    // Servers other than Amazon's often lack host names for buckets, and trailing checksums.
+    client =
+        callSdk(
+            () ->
+                S3Client.builder()
+                    .forcePathStyle(true)
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .build());
+  }
+
+  @Override
+  public void writeObject(String name, byte[] content) {
+    callSdk(
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name),
+                RequestBody.fromBytes(content)));
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String name) {
+    try {
+      return client
+          .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
+          .asByteArrayUnsafe();
+    } catch (NoSuchKeyException _) {
+      return null;
+    } catch (SdkException e) {
+      throw convertError(e);
+    }
+  }
+
+  @Override
+  public List<String> listNames(String directory) {
+    return callSdk(
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix + directory))
+                .contents()
+                .stream()
+                .map(S3Object::key)
+                .map(key -> key.substring(prefix.length()))
+                .toList());
+  }
+
+  @Override
+  public void deleteObject(String name) {
+    callSdk(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private <T> T callSdk(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (SdkException e) {
+      throw convertError(e);
+    }
+  }
+
+  private UncheckedIOException convertError(SdkException error) {
+    return new UncheckedIOException(new IOException(target + ": " + error.getMessage(), error));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.pawl.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.pawl.protocol.PawlException;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+
+class ObjectStoreTest {
+  /** Exceeds one page of an S3 listing. */
+  private static final int OBJECT_COUNT = 1_010;
+
+  @TempDir Path directory;
+
+  @Test
+  void directoryStoresObjects() {
+    checkStore(directory.resolve("new/target").toString(), 10);
+  }
+
+  @Test
+  void refusesOtherSchemes() {
+    for (String target : List.of("", "s3://", "gs://bucket/prefix")) {
+      assertThatThrownBy(() -> ObjectStore.open(target)).isInstanceOf(PawlException.class);
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void s3ServerStoresObjects() throws Exception {
+    Properties savedProperties = (Properties) System.getProperties().clone();
+    Process server = startSeaweedFs();
+    try {
+      createBucket("bucket");
+
+      checkStore("s3://bucket/some/prefix", OBJECT_COUNT);
+      try (ObjectStore store = ObjectStore.open("s3://missing/prefix")) {
+        assertThatThrownBy(() -> store.listNames("data/"))
+            .hasMessageContaining("s3://missing/prefix");
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+      System.setProperties(savedProperties);
+    }
+  }
+
+  private static void checkStore(String target, int objectCount) {
+    try (ObjectStore store = ObjectStore.open(target)) {
+      assertThat(store.listNames("data/")).isEmpty();
+      List<String> names =
+          IntStream.range(0, objectCount).mapToObj(index -> "data/" + index).toList();
+
+      new Workers(8).runAll(names, name -> store.writeObject(name, name.getBytes(UTF_8)));
+      store.writeObject("manifests/empty", new byte[0]);
+      store.deleteObject("data/0");
+      store.deleteObject("data/0");
+
+      assertThat(store.listNames("data/"))
+          .containsExactlyInAnyOrderElementsOf(names.subList(1, objectCount));
+      assertThat(store.readObject("data/0")).isNull();
+      assertThat(store.readObject("data/7")).asString(UTF_8).isEqualTo("data/7");
+      assertThat(store.readObject("manifests/empty")).isEmpty();
+    }
+  }
+
+  /** Starts a server that requires signed requests, and points the SDK to it. */
+  private Process startSeaweedFs() throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "weed",
+                "server",
+                "-s3",
+                "-dir=" + directory,
+                "-ip=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-master.volumeSizeLimitMB=64",
+                "-s3.port.iceberg=0"));
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (String service : List.of("s3", "master", "volume", "filer")) {
+      for (String option : List.of(".port=", ".port.grpc=")) {
+        sockets.add(new ServerSocket(0));
+        command.add("-" + service + option + sockets.getLast().getLocalPort());
+      }
+    }
+    System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + sockets.getFirst().getLocalPort());
+    System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.accessKeyId", "key");
+    System.setProperty("aws.secretAccessKey", "secret");
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile());
+    builder
+        .environment()
+        .putAll(Map.of("AWS_ACCESS_KEY_ID", "key", "AWS_SECRET_ACCESS_KEY", "secret"));
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      assertThat(System.getenv("CI")).withFailMessage(e.getMessage()).isNull();
+      return abort("SKIPPED: " + e.getMessage());
+    }
+  }
+
+  /** Retries until the server has started. */
+  private static void createBucket(String bucket) throws InterruptedException {
+    try (S3Client client = S3Client.builder().forcePathStyle(true).build()) {
+      while (true) {
+        try {
+          client.createBucket(request -> request.bucket(bucket));
+          return;
+        } catch (SdkException _) {
+          Thread.sleep(200);
+        }
+      }
+    }
+  }
+}

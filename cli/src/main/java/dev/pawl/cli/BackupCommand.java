@@ -1,0 +1,184 @@
+package dev.pawl.cli;
+
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.Backups.Summary;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.DamagedBackupException;
+import dev.pawl.backup.ObjectStore;
+import dev.pawl.client.PawlClient;
+import dev.pawl.server.local.ClusterOptions;
+import dev.pawl.server.rendering.Row;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "backup",
+    description = "Backs up a running cluster to a directory or S3, and restores it.",
+    subcommands = {
+      BackupCommand.Create.class,
+      BackupCommand.ListAll.class,
+      BackupCommand.Verify.class,
+      BackupCommand.Restore.class
+    })
+@SuppressWarnings("NullAway.Init")
+final class BackupCommand {
+  private BackupCommand() {}
+
+  static final class TargetOption {
+    @Option(
+        names = "--target",
+        required = true,
+        paramLabel = "TARGET",
+        description = "A directory, or s3://BUCKET/PREFIX with the usual AWS_* variables.")
+    private String location;
+  }
+
+  static final class BackupOption {
+    @Option(
+        names = "--backup",
+        paramLabel = "ID",
+        description = "The backup (default: the latest).")
+    private @Nullable String id;
+  }
+
+  private static Row createRow(Summary backup) {
+    return new Row()
+        .add("id", backup.id())
+        .add("created_at", Instant.ofEpochMilli(backup.createdAtMillis()).toString())
+        .add("tenant_count", backup.tenantCount())
+        .add("size_bytes", backup.sizeBytes())
+        .add("copied_bytes", backup.copiedBytes());
+  }
+
+  @Command(name = "create", description = "Copies what has changed since the target's last backup.")
+  static final class Create extends ClientCommand {
+    @Mixin private TargetOption target;
+
+    @Option(
+        names = "--keep",
+        paramLabel = "N",
+        description = "Then deletes all but the last N backups (default: deletes none).")
+    private @Nullable Integer keptCount;
+
+    @Option(names = "--full", description = "Shares no data with earlier backups.")
+    private boolean isFull;
+
+    @Override
+    void validateArguments() {
+      if (keptCount != null && keptCount < 1) {
+        throw createUsageError("--keep must be positive");
+      }
+    }
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      try (ObjectStore store = ObjectStore.open(target.location)) {
+        Backups backups = new Backups(store);
+        Summary backup;
+        try (Progress _ = Progress.start(getErr(), backups::describeProgress)) {
+          backup = backups.createBackup(ClusterAccess.of(client), isFull);
+        }
+        printer.printRecord(createRow(backup));
+        if (keptCount != null) {
+          backups
+              .deleteOldBackups(keptCount)
+              .forEach(id -> getErr().println("Deleted backup " + id + "."));
+        }
+      }
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = "Restores tenants into a running cluster that lacks them.")
+  static final class Restore extends ClientCommand {
+    @Mixin private TargetOption target;
+    @Mixin private BackupOption backup;
+
+    @Option(names = "--tenant", paramLabel = "NAME", description = "Restores only this tenant.")
+    private @Nullable String tenant;
+
+    @Override
+    void run(PawlClient client, Printer printer) {
+      try (ObjectStore store = ObjectStore.open(target.location)) {
+        Backups backups = new Backups(store);
+        String id = backups.resolveId(backup.id);
+        int tenantCount;
+        try (Progress _ = Progress.start(getErr(), backups::describeProgress)) {
+          tenantCount = backups.restoreBackup(ClusterAccess.of(client), id, tenant);
+        }
+        printer.printOutcome(
+            "Restored %s from backup %s."
+                .formatted(tenantCount == 1 ? "1 tenant" : tenantCount + " tenants", id),
+            new Row().add("id", id).add("tenant_count", tenantCount));
+      }
+    }
+  }
+
+  /** Needs no cluster, but accepts the options of one, so that all four commands can share them. */
+  abstract static class TargetCommand implements Callable<Integer> {
+    @Spec CommandSpec spec;
+    @Mixin ClusterOptions cluster;
+    @Mixin private TargetOption target;
+
+    @Option(names = "--json", description = "Prints JSON, one object per line.")
+    private boolean printsJson;
+
+    /** Returns the exit status. */
+    abstract int run(Backups backups, Printer printer);
+
+    @Override
+    public final Integer call() throws IOException {
+      Printer printer = Printer.create(spec.commandLine().getOut(), printsJson);
+      try (ObjectStore store = ObjectStore.open(target.location)) {
+        return run(new Backups(store), printer);
+      } finally {
+        printer.flush();
+      }
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "Lists the complete backups, oldest first. Needs no cluster.")
+  static final class ListAll extends TargetCommand {
+    @Override
+    int run(Backups backups, Printer printer) {
+      int status = CommandLine.ExitCode.OK;
+      for (String id : backups.listIds()) {
+        try {
+          printer.printRow(createRow(backups.describeBackup(id)));
+        } catch (DamagedBackupException e) {
+          spec.commandLine().getErr().println("error: BACKUP_DAMAGED: " + e.getMessage());
+          status = CommandLine.ExitCode.SOFTWARE;
+        }
+      }
+      return status;
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Reads a backup, and checks every checksum. Needs no cluster.")
+  static final class Verify extends TargetCommand {
+    @Mixin private BackupOption backup;
+
+    @Override
+    int run(Backups backups, Printer printer) {
+      String id = backups.resolveId(backup.id);
+      try (Progress _ = Progress.start(spec.commandLine().getErr(), backups::describeProgress)) {
+        backups.verifyBackup(id);
+      }
+      printer.printOutcome("Backup " + id + " is intact.", createRow(backups.describeBackup(id)));
+      return CommandLine.ExitCode.OK;
+    }
+  }
+}

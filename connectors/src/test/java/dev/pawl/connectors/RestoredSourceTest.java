@@ -1,0 +1,59 @@
+package dev.pawl.connectors;
+
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.ObjectStore;
+import dev.pawl.client.PawlClient;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Restores a backup that is older than the sources' offsets, into other partitions. */
+class RestoredSourceTest extends ConnectorTestBase {
+  @Test
+  void sourcesApplyEveryRecordOnce() throws Exception {
+    // Each source has the name of its topic and of its tenant.
+    Route routed = createStream("routed");
+    Route single = createStream("single");
+    kafka.createTopic("routed", 1);
+    kafka.createTopic("single", 1);
+    List<ChildJvm> sources = startSources(single);
+    applyRound(routed, 1);
+    Backups backups = new Backups(ObjectStore.open(testDirectory.resolve("backups").toString()));
+    String id = backups.createBackup(ClusterAccess.of(client), false).id();
+    applyRound(routed, 2);
+    for (ChildJvm source : sources) {
+      source.stop();
+    }
+    client.close();
+    cluster.close();
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(5));
+    client = PawlClient.connect(cluster.getClientOptions());
+
+    backups.restoreBackup(ClusterAccess.of(client), id, null);
+    startSources(single);
+    applyRound(routed, 3);
+
+    waitForRounds(routed, 1, 2, 3);
+    waitForRounds(single, 1, 2, 3);
+  }
+
+  private List<ChildJvm> startSources(Route single) throws IOException {
+    return List.of(
+        startSource("routed", "--route-by-key-prefix"),
+        startSource("single", "--stream=" + single));
+  }
+
+  private void applyRound(Route routed, int round) throws IOException {
+    writeRounds("routed", List.of(routed + "/"), round, round);
+    writeRounds("single", List.of(""), round, round);
+    for (String topic : List.of("routed", "single")) {
+      waitForCommitAtEnd(topic, new TopicPartition(topic, 0));
+    }
+  }
+}

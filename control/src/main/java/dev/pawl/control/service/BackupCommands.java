@@ -1,0 +1,234 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.BinaryRow;
+import dev.pawl.control.catalog.Row.RestoresRow;
+import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.TenantRow;
+import dev.pawl.control.catalog.Row.TokenRow;
+import dev.pawl.control.catalog.Secrets;
+import dev.pawl.control.catalog.Transaction;
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.CatalogBackup.SavedSubscription;
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogBackup.SavedToken;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
+import dev.pawl.protocol.CatalogRequest.Binary;
+import dev.pawl.protocol.CatalogRequest.ModuleIds;
+import dev.pawl.protocol.CatalogRequest.RestoreIds;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/** The requests that read the catalog for a backup, and that restore tenants from one. */
+final class BackupCommands {
+  private final Transaction transaction;
+  private final Catalog catalog;
+
+  BackupCommands(Transaction transaction) {
+    this.transaction = transaction;
+    catalog = transaction.getCatalog();
+  }
+
+  /** Leaves out the tenants of an unfinished restore. */
+  CatalogBackup exportCatalog() {
+    RestoresRow restores = catalog.getRestores();
+    return new CatalogBackup(
+        catalog.getPartitioner(),
+        catalog.getDefaultQuotas(),
+        catalog.getTenants().stream()
+            .filter(tenant -> !restores.isRestoringTenant(tenant.id()))
+            .map(row -> new SavedTenant(row.id(), row.name(), row.quotas(), row.pinnedKinds()))
+            .toList(),
+        new ModuleCommands(transaction, Principal.OPERATOR).listStreams(null).streams(),
+        catalog.getTokens().stream()
+            .filter(row -> !restores.isRestoringTenant(row.tenantId()))
+            .map(row -> new SavedToken(row.token(), row.secretSha256()))
+            .toList(),
+        catalog.getSubscriptionRows().stream()
+            .map(row -> new SavedSubscription(row.subscription().name(), row.replacesDefault()))
+            .toList());
+  }
+
+  Binary getBinary(String sha256) {
+    BinaryRow binary = catalog.findBinary(sha256);
+    if (binary == null) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "a module was removed during the backup");
+    }
+    return new Binary(binary.wasm());
+  }
+
+  /** Removes what an unfinished restore has left, creates the tenants, and reserves stream ids. */
+  RestoreIds beginRestore(BeginRestore request) {
+    if (!catalog.isEnabled(ClusterFeature.RESTORE)) {
+      throw new PawlException(ErrorCode.UNAVAILABLE, "a restore needs every node to be upgraded");
+    }
+    removeUnfinishedRestore();
+    int firstTenantId = catalog.getCounters().lastObjectId() + 1;
+    int lastTenantId = firstTenantId - 1;
+    for (SavedTenant tenant : request.tenants()) {
+      Checks.requireName("tenant", tenant.name());
+      if (transaction.getCatalog().findTenant(tenant.name()) != null) {
+        throw new PawlException(
+            ErrorCode.ALREADY_EXISTS,
+            "tenant %s exists; a restore needs a cluster that lacks its tenants"
+                .formatted(tenant.name()));
+      }
+      lastTenantId = transaction.allocateObjectId();
+      transaction.put(
+          new TenantRow(lastTenantId, tenant.name(), tenant.quotas(), tenant.pinnedKinds()));
+    }
+    RestoresRow restores = catalog.getRestores();
+    List<StreamOrigin> origins = new ArrayList<>(listUsedOrigins(transaction.getCatalog()));
+    List<Integer> firstStreamIds = new ArrayList<>();
+    for (StreamOrigin origin : request.origins()) {
+      int firstStreamId =
+          transaction.allocateStreamIds(origin.lastStreamId() - origin.firstStreamId() + 1);
+      firstStreamIds.add(firstStreamId);
+      origins.add(origin.moveIds(firstStreamId - origin.firstStreamId()));
+    }
+    transaction.put(
+        new RestoresRow(
+            List.copyOf(origins),
+            restores.finishedStreamId(),
+            restores.epoch(),
+            firstTenantId,
+            lastTenantId));
+    return new RestoreIds(firstTenantId, firstStreamIds);
+  }
+
+  private void removeUnfinishedRestore() {
+    for (TenantRow tenant : catalog.getTenants()) {
+      if (catalog.getRestores().isRestoringTenant(tenant.id())) {
+        new TenantCommands(transaction, Principal.OPERATOR).removeTenant(tenant.name());
+      }
+    }
+    removeUnreferencedBinaries();
+  }
+
+  private void removeUnreferencedBinaries() {
+    Catalog current = transaction.getCatalog();
+    current.getBinaries().stream()
+        .filter(binary -> !current.isBinaryReferenced(binary.sha256()))
+        .forEach(transaction::delete);
+  }
+
+  private static Set<StreamOrigin> listUsedOrigins(Catalog current) {
+    Set<StreamOrigin> used = new TreeSet<>(Comparator.comparingInt(StreamOrigin::firstStreamId));
+    for (StreamRow stream : current.getStreams()) {
+      StreamOrigin origin = current.getPartitioner().findOrigin(stream.definition().id());
+      if (origin != null) {
+        used.add(origin);
+      }
+    }
+    return used;
+  }
+
+  /** Returns the new ids of the streams' modules, in order. */
+  ModuleIds restoreObjects(RestoreObjects request) {
+    requireCurrentRestore(request.firstTenantId());
+    for (byte[] binary : request.binaries()) {
+      String sha256 = Secrets.computeSha256(binary);
+      if (catalog.findBinary(sha256) == null) {
+        transaction.put(new BinaryRow(sha256, binary));
+      }
+    }
+    request.tokens().forEach(this::restoreToken);
+    List<Integer> moduleIds = new ArrayList<>();
+    for (StreamDefinition stream : request.streams()) {
+      restoreStream(stream).definition().modules().forEach(module -> moduleIds.add(module.id()));
+    }
+    return new ModuleIds(moduleIds);
+  }
+
+  private void restoreToken(SavedToken saved) {
+    String tenant = saved.token().tenant();
+    int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
+    if (transaction.getCatalog().findToken(saved.token().id()) == null) {
+      transaction.put(new TokenRow(saved.token(), tenantId, saved.secretSha256()));
+    }
+  }
+
+  private StreamRow restoreStream(StreamDefinition saved) {
+    TenantRow tenant = getRestoringTenant(saved.tenant());
+    Checks.requireName("stream", saved.name());
+    Catalog current = transaction.getCatalog();
+    if (!current.isRestoring(saved.id())
+        || current.findStream(saved.id()) != null
+        || current.findStream(saved.tenant(), saved.name()) != null) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "stream id " + saved.id() + " is not reserved and unused");
+    }
+    List<ModuleDefinition> modules =
+        saved.modules().stream()
+            .map(
+                module ->
+                    new ModuleDefinition(
+                        transaction.allocateObjectId(),
+                        module.name(),
+                        module.versions(),
+                        module.lastRollout()))
+            .toList();
+    List<Subscription> subscriptions =
+        saved.subscriptions().stream()
+            .map(
+                subscription ->
+                    new Subscription(transaction.allocateObjectId(), subscription.name()))
+            .toList();
+    StreamRow stream =
+        new StreamRow(
+            new StreamDefinition(
+                saved.id(),
+                tenant.id(),
+                tenant.name(),
+                saved.name(),
+                false,
+                modules,
+                subscriptions,
+                true));
+    for (String sha256 : stream.listBinaryHashes()) {
+      if (current.findBinary(sha256) == null) {
+        throw new PawlException(
+            ErrorCode.NOT_FOUND, "a module that the restore shares was removed; run it again");
+      }
+    }
+    transaction.put(stream);
+    return stream;
+  }
+
+  /** Releases the restored streams, and makes Kafka sources read again what they lack. */
+  Done finishRestore(int firstTenantId, long nowMillis) {
+    requireCurrentRestore(firstTenantId);
+    RestoresRow restores = catalog.getRestores();
+    long epoch = Math.max(restores.epoch() + 1, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
+    transaction.put(new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0));
+    return new Done();
+  }
+
+  private void requireCurrentRestore(int firstTenantId) {
+    if (!catalog.getRestores().isRestoringTenant(firstTenantId)) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "a later restore has replaced this one");
+    }
+  }
+
+  private TenantRow getRestoringTenant(String name) {
+    TenantRow tenant = catalog.findTenant(name);
+    if (tenant == null || !catalog.getRestores().isRestoringTenant(tenant.id())) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "a tenant was removed during the restore");
+    }
+    return tenant;
+  }
+}

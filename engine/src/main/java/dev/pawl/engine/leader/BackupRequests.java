@@ -1,0 +1,109 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest.CutHolder;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Request.Done;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes a partition's cut while its forwarding is paused. The pause is not logged: a backup counts
+ * only if the same term of leadership that paused confirms the resumption.
+ */
+final class BackupRequests {
+  private static final long MAX_PAUSE_NANOS = 30_000_000_000L;
+  private static final Failure INTERRUPTED =
+      Failure.of(
+          ErrorCode.NOT_FOUND,
+          "a partition has lost its part of the backup, by a change of leader, a timeout or another backup");
+
+  private enum Phase {
+    NONE,
+    PAUSED,
+    CUTTING,
+    CUT,
+    RESUMED
+  }
+
+  private final LeaderContext leader;
+  private final Forwarder forwarder;
+  private final BackupCut cut;
+  private final List<Call> callsAwaitingCut = new ArrayList<>();
+  private Phase phase = Phase.NONE;
+  private long backupId;
+  private long pauseDeadlineNanos;
+
+  BackupRequests(LeaderContext leader, Forwarder forwarder, BackupCut cut) {
+    this.leader = leader;
+    this.forwarder = forwarder;
+    this.cut = cut;
+  }
+
+  static PawlException createInterruptedError() {
+    return INTERRUPTED.toException();
+  }
+
+  void pauseForwarding(Call call, long newBackupId) {
+    if (newBackupId != backupId) {
+      abort();
+      backupId = newBackupId;
+      phase = Phase.PAUSED;
+      pauseDeadlineNanos = leader.loop().scheduler().getNowNanos() + MAX_PAUSE_NANOS;
+      forwarder.setPaused(true);
+    }
+    call.replyAfterConfirmation(new Done());
+  }
+
+  void takeCut(Call call, long requestedId) {
+    if (requestedId != backupId || phase == Phase.NONE) {
+      throw createInterruptedError();
+    }
+    callsAwaitingCut.add(call);
+    if (phase == Phase.PAUSED) {
+      phase = Phase.CUTTING;
+      cut.request(requestedId, () -> onCutTaken(requestedId));
+    } else if (phase != Phase.CUTTING) {
+      answerWaitingCalls();
+    }
+  }
+
+  private void onCutTaken(long takenId) {
+    if (takenId == backupId && phase == Phase.CUTTING) {
+      phase = Phase.CUT;
+      answerWaitingCalls();
+    }
+  }
+
+  private void answerWaitingCalls() {
+    CutHolder holder = new CutHolder(leader.replica().getLeaderId());
+    callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
+    callsAwaitingCut.clear();
+  }
+
+  void resumeForwarding(Call call, long requestedId) {
+    if (requestedId != backupId) {
+      throw createInterruptedError();
+    } else if (phase != Phase.CUT && phase != Phase.RESUMED) {
+      abort();
+      throw createInterruptedError();
+    }
+    phase = Phase.RESUMED;
+    forwarder.setPaused(false);
+    call.replyAfterConfirmation(new Done());
+  }
+
+  void endPauseIfDue() {
+    if (forwarder.isPaused() && leader.loop().scheduler().getNowNanos() > pauseDeadlineNanos) {
+      abort();
+    }
+  }
+
+  private void abort() {
+    phase = Phase.NONE;
+    forwarder.setPaused(false);
+    callsAwaitingCut.forEach(call -> call.fail(INTERRUPTED));
+    callsAwaitingCut.clear();
+  }
+}

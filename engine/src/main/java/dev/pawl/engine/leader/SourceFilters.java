@@ -1,0 +1,60 @@
+package dev.pawl.engine.leader;
+
+import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.SourceFilter;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamOrigin;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the {@link SourceFilter}s of named sources in restored streams. */
+record SourceFilters(SourceMarks marks, StreamDirectory directory) {
+  SourceFilters(LeaderContext leader) {
+    this(leader.state().getMarks(), leader.loop().directory());
+  }
+
+  /** Returns whether the backup of a restored stream had applied this message. */
+  boolean isFiltered(MessageCursor message) {
+    int streamId = message.getStreamId();
+    long keyHash =
+        getPartitioner()
+            .computeKeyHash(
+                streamId, message.getArray(), message.getKeyOffset(), message.getKeyLength());
+    for (int partitionCount : listEarlierPartitionCounts(streamId)) {
+      int partition = Partitioner.getPartitionAmong(partitionCount, keyHash);
+      int slot =
+          marks.find(
+              streamId, Sources.getFilterId(message.getSourceId(), partitionCount, partition));
+      if (slot != SourceMarks.NO_SLOT && message.getSequence() <= marks.getSequence(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<SourceFilter> listFilters(int streamId, long sourceId) {
+    List<SourceFilter> filters = new ArrayList<>();
+    for (int partitionCount : listEarlierPartitionCounts(streamId)) {
+      for (int partition = 1; partition <= partitionCount; partition++) {
+        int slot = marks.find(streamId, Sources.getFilterId(sourceId, partitionCount, partition));
+        if (slot != SourceMarks.NO_SLOT) {
+          filters.add(
+              new SourceFilter(
+                  partitionCount, partition, marks.getSequence(slot), marks.getChecksum(slot)));
+        }
+      }
+    }
+    return filters;
+  }
+
+  private List<Integer> listEarlierPartitionCounts(int streamId) {
+    StreamOrigin origin = getPartitioner().findOrigin(streamId);
+    return origin == null ? List.of() : origin.earlierPartitionCounts();
+  }
+
+  private Partitioner getPartitioner() {
+    return directory.getDefinitions().getPartitioner();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.pawl.engine.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.BackupItem;
+import dev.pawl.protocol.BackupItem.SavedBody;
+import dev.pawl.protocol.BackupItem.SavedInstance;
+import dev.pawl.protocol.BackupItem.SavedSequences;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.BackupPage;
+import dev.pawl.storage.KeyRange;
+import dev.pawl.storage.KeyValue;
+import dev.pawl.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Turns the rows of one flush into {@link BackupItem}s, marks first. It is created when the flush
+ * is collected, and reads on the store's threads. A page token is the key of the last row read.
+ */
+public final class BackupReader {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int SCAN_BYTES = 64 << 10;
+  private static final int ITEM_OVERHEAD_BYTES = 32;
+  private static final List<Table> TABLES =
+      List.of(
+          Table.MARKS, Table.TOTALS, Table.INSTANCES, Table.RETAINED_INDEX, Table.OUTBOX_MESSAGES);
+
+  /** The sequences up to which a stream's rows only wait to be deleted. */
+  private record Released(long outputSequence, long deadLetterSequence) {}
+
+  private final Map<Integer, Integer> streamIdsByModuleId = new HashMap<>();
+  private final Map<Integer, Released> releasedByStreamId = new HashMap<>();
+
+  private final ErasureFilter erasures;
+
+  public BackupReader(PartitionState state) {
+    erasures = state.getErasures().getFilter();
+    for (StreamState stream : state.getStreams().list()) {
+      stream.moduleIds.forEach(moduleId -> streamIdsByModuleId.put(moduleId, stream.getId()));
+      releasedByStreamId.put(
+          stream.getId(),
+          new Released(
+              stream.getLastReleasedSequence(false), stream.getLastReleasedSequence(true)));
+    }
+  }
+
+  /** Reads the page that follows {@code pageToken}, which is empty for the first. */
+  public BackupPage readPage(StoreReader.View store, byte[] pageToken) {
+    List<BackupItem> items = new ArrayList<>();
+    long sizeBytes = 0;
+    boolean isStarted = pageToken.length == 0;
+    for (Table table : TABLES) {
+      KeyRange range = table.getRange();
+      if (!isStarted && range.start()[0] != pageToken[0]) {
+        continue;
+      }
+      List<KeyValue> rows = store.scan(isStarted ? range : range.startAfter(pageToken), SCAN_BYTES);
+      isStarted = true;
+      for (;
+          !rows.isEmpty();
+          rows = store.scan(range.startAfter(rows.getLast().key()), SCAN_BYTES)) {
+        for (KeyValue row : rows) {
+          sizeBytes += ITEM_OVERHEAD_BYTES + row.key().length + addItems(store, table, row, items);
+          if (sizeBytes >= PAGE_BYTES) {
+            return createPage(items, row.key());
+          }
+        }
+      }
+    }
+    return createPage(items, Bytes.EMPTY);
+  }
+
+  private static BackupPage createPage(List<BackupItem> items, byte[] nextPageToken) {
+    return new BackupPage(BackupItem.encodeAll(items), nextPageToken);
+  }
+
+  /** Returns about how many bytes it has read for the row. */
+  private int addItems(StoreReader.View store, Table table, KeyValue row, List<BackupItem> items) {
+    switch (table) {
+      case MARKS -> SourceMarks.savePage(row.value(), items);
+      case TOTALS -> UsageTotals.savePage(row.value(), items);
+      case OUTBOX_MESSAGES -> {
+        OutboxQueue.Id queueId = OutboxQueue.Id.decode(row.key());
+        if (!erasures.isErased(queueId, row.value())) {
+          items.add(OutboxMessage.toBackupItem(queueId, row.value()));
+        }
+      }
+      case INSTANCES -> {
+        return addInstance(InstanceRows.read(store, row), items);
+      }
+      default -> {
+        return addBody(store, RetainedRows.PARTITION_INDEX.decode(row), items);
+      }
+    }
+    return row.value().length;
+  }
+
+  private int addInstance(byte[] instance, List<BackupItem> items) {
+    int moduleId = Instances.getModuleId(instance);
+    int streamId = requireNonNull(streamIdsByModuleId.get(moduleId));
+    byte[] key = Instances.viewKey(instance, new Slice()).toByteArray();
+    byte[] state = Instances.viewState(instance, new Slice()).toByteArray();
+    items.add(
+        SequenceRows.isOwnerId(moduleId)
+            ? new SavedSequences(streamId, key, state)
+            : new SavedInstance(
+                streamId,
+                moduleId,
+                key,
+                Instances.getModuleVersion(instance),
+                Instances.getAttemptedVersion(instance),
+                state,
+                Instances.viewTimers(instance, new Slice()).toByteArray()));
+    return instance.length;
+  }
+
+  private int addBody(StoreReader.View store, Retained entry, List<BackupItem> items) {
+    Released released = releasedByStreamId.get(entry.streamId);
+    if (released == null
+        || entry.sequence
+            <= (entry.isDeadLetter ? released.deadLetterSequence() : released.outputSequence())) {
+      return 0;
+    }
+    int moduleId = 0;
+    if (entry.isDeadLetter) {
+      byte[] indexKey = RetainedRows.DEAD_LETTER_INDEX.createKey(entry);
+      KeyValue indexRow = new KeyValue(indexKey, requireNonNull(store.get(indexKey)));
+      moduleId = RetainedRows.DEAD_LETTER_INDEX.decode(indexRow).moduleId;
+    }
+    byte[] body = requireNonNull(store.get(Table.RETAINED_BODIES.createKey(entry.sequence)));
+    String key = RetainedBodies.decodeKey(body);
+    if (!erasures.isErased(entry, key)) {
+      items.add(
+          new SavedBody(entry.streamId, entry.isDeadLetter, moduleId, key.getBytes(UTF_8), body));
+    }
+    return key.length() + body.length;
+  }
+}

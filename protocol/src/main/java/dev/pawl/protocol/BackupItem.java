@@ -1,0 +1,70 @@
+package dev.pawl.protocol;
+
+import java.util.List;
+
+/**
+ * A part of a partition's content, as a backup stores it. Items name no position, generation or row
+ * of their partition, so one that has not changed is the same in the next backup.
+ */
+public sealed interface BackupItem {
+  int streamId();
+
+  /** Encodes each item after its length, a little-endian integer of 4 bytes. */
+  static byte[] encodeAll(List<BackupItem> items) {
+    WireWriter writer = new WireWriter();
+    for (BackupItem item : items) {
+      byte[] encoded = RecordCodec.encode(BackupItem.class, item);
+      writer.writeInt(encoded.length).writeRaw(encoded, 0, encoded.length);
+    }
+    return writer.toByteArray();
+  }
+
+  /**
+   * The last applied message of a named source.
+   *
+   * @param isFilter whether {@code sourceId} is from {@link Sources#getFilterId}
+   */
+  record SavedMark(int streamId, long sourceId, long sequence, int checksum, boolean isFilter)
+      implements BackupItem {}
+
+  /** The last message that was applied from an outbox. It is never restored. */
+  record SavedForwardMark(int streamId, int sendingStreamId, int sendingPartition, long sequence)
+      implements BackupItem {}
+
+  record SavedTotals(int streamId, int tenantId, long messageCount, long fuel)
+      implements BackupItem {}
+
+  /** {@code timers} are little-endian pairs of an id of 4 bytes and a deadline of 8. */
+  record SavedInstance(
+      int streamId,
+      int moduleId,
+      byte[] key,
+      int version,
+      int attemptedVersion,
+      byte[] state,
+      byte[] timers)
+      implements BackupItem {}
+
+  /** The applied sequences of the key whose two hashes are {@code digest}. */
+  record SavedSequences(int streamId, byte[] digest, byte[] ranges) implements BackupItem {
+    public long getKeyHash() {
+      return Bytes.getLong(digest, 0);
+    }
+  }
+
+  /** An output or a dead letter, with its stored body. Only the latter has a {@code moduleId}. */
+  record SavedBody(int streamId, boolean isDeadLetter, int moduleId, byte[] key, byte[] body)
+      implements BackupItem {}
+
+  /** A message in an outbox. A restore gives it a new sequence and destination partition. */
+  record SavedForward(
+      int streamId,
+      byte[] senderKey,
+      int destinationStreamId,
+      int destinationPartition,
+      long sequence,
+      int hopCount,
+      byte[] key,
+      byte[] payload)
+      implements BackupItem {}
+}
