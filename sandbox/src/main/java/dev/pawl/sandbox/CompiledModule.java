@@ -138,7 +138,7 @@ record CompiledModule(
         timerEntry,
         upgradeEntry,
         newGlobals,
-        memory.captureImage(),
+        memory.captureImage(/* sharesInitialImage= */ isCodeShared),
         memory.getPageCount(),
         maxPages,
         functionTypeIds,

@@ -103,13 +103,16 @@ final class Interpreter implements GuestExecutor {
   }
 
   /** Restores the module's initial memory and globals. */
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a write barrier.
   void reset(CompiledModule module) {
     long[] globals = module.globals();
     if (globals.length > machine.globals.length) {
       machine.globals = new long[globals.length];
     }
     System.arraycopy(globals, 0, machine.globals, 0, globals.length);
-    machine.code = module.code();
+    if (machine.code != module.code()) {
+      machine.code = module.code();
+    }
     machine.memory.reset(module.image(), module.initialPages());
     machine.frame = machine.getStackAddress();
   }

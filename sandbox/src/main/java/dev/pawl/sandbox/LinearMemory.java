@@ -46,12 +46,15 @@ final class LinearMemory {
     return sizeBytes / PAGE_BYTES;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Storing a reference costs a write barrier.
   void reset(MemoryImage newImage, int pageCount) {
     for (int i = 0; i < mappedCount; i++) {
       isMapped[mappedBlocks[i]] = false;
     }
     mappedCount = 0;
-    image = newImage;
+    if (image != newImage) {
+      image = newImage;
+    }
     setPageCount(pageCount);
   }
 
@@ -93,22 +96,23 @@ final class LinearMemory {
       start += OVERHANG_BYTES;
     }
     System.arraycopy(ZEROS, 0, bytes, start, end - start);
-    image.copyRuns(bytes, start, end);
+    image.copyRuns(start, end, bytes, start);
     isMapped[block] = true;
     mappedBlocks[mappedCount++] = block;
   }
 
-  /** Returns the current contents as an image. */
-  MemoryImage captureImage() {
-    for (int address : image.getRunAddresses()) {
-      map(address, 1);
-    }
+  /**
+   * Returns the current contents as an image, which has the initial one as its base if {@code
+   * sharesInitialImage}.
+   */
+  MemoryImage captureImage(boolean sharesInitialImage) {
+    image.streamRunAddresses().forEach(address -> map(address, 1));
     // A store that straddles two blocks may have written only to the overhang of the second.
     for (int block : Arrays.copyOf(mappedBlocks, mappedCount)) {
       map(Math.min((block + 1) << BLOCK_SHIFT, sizeBytes - 1), 1);
     }
     int[] blocks = Arrays.copyOf(mappedBlocks, mappedCount);
     Arrays.sort(blocks);
-    return MemoryImage.capture(bytes, blocks);
+    return MemoryImage.capture(bytes, blocks, sharesInitialImage ? image : null);
   }
 }

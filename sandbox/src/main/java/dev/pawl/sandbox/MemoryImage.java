@@ -1,16 +1,21 @@
 package dev.pawl.sandbox;
 
+import static dev.pawl.sandbox.LinearMemory.BLOCK_BYTES;
 import static dev.pawl.sandbox.LinearMemory.BLOCK_SHIFT;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The nonzero parts of a module's initial memory, as at most one run of bytes for each block.
- * Immutable, and shared by all threads.
+ * A module's initial memory, as its differences from a base image or from zeros, with at most one
+ * run of bytes for each block. Immutable, and shared by all threads.
  */
 final class MemoryImage {
-  static final MemoryImage EMPTY = capture(new byte[0], new int[0]);
+  static final MemoryImage EMPTY = capture(new byte[0], new int[0], null);
+
+  private final @Nullable MemoryImage base;
 
   /** The address of each run, ascending. */
   private final int[] addresses;
@@ -22,7 +27,9 @@ final class MemoryImage {
   private final int startAddress;
   private final int endAddress;
 
-  private MemoryImage(int[] addresses, int[] offsets, byte[] contents, int endAddress) {
+  private MemoryImage(
+      @Nullable MemoryImage base, int[] addresses, int[] offsets, byte[] contents, int endAddress) {
+    this.base = base;
     this.addresses = addresses;
     this.offsets = offsets;
     this.contents = contents;
@@ -31,7 +38,8 @@ final class MemoryImage {
   }
 
   /** Captures the given ascending {@code blocks} of {@code memory}. */
-  static MemoryImage capture(byte[] memory, int[] blocks) {
+  static MemoryImage capture(byte[] memory, int[] blocks, @Nullable MemoryImage base) {
+    byte[] baseBytes = new byte[BLOCK_BYTES];
     int[] addresses = new int[blocks.length];
     int[] offsets = new int[blocks.length + 1];
     ByteArrayOutputStream contents = new ByteArrayOutputStream();
@@ -40,10 +48,14 @@ final class MemoryImage {
     for (int block : blocks) {
       int start = block << BLOCK_SHIFT;
       int end = (block + 1) << BLOCK_SHIFT;
-      while (start < end && memory[start] == 0) {
+      if (base != null) {
+        Arrays.fill(baseBytes, (byte) 0);
+        base.copyRuns(start, end, baseBytes, 0);
+      }
+      while (start < end && memory[start] == baseBytes[start % BLOCK_BYTES]) {
         start++;
       }
-      while (start < end && memory[end - 1] == 0) {
+      while (start < end && memory[end - 1] == baseBytes[(end - 1) % BLOCK_BYTES]) {
         end--;
       }
       if (start < end) {
@@ -54,12 +66,14 @@ final class MemoryImage {
       }
     }
     return new MemoryImage(
+        base,
         Arrays.copyOf(addresses, runCount),
         Arrays.copyOf(offsets, runCount + 1),
         contents.toByteArray(),
         endAddress);
   }
 
+  /** Excludes the base. */
   int getContentBytes() {
     return contents.length;
   }
@@ -68,12 +82,19 @@ final class MemoryImage {
     return endAddress;
   }
 
-  int[] getRunAddresses() {
-    return addresses;
+  IntStream streamRunAddresses() {
+    return IntStream.concat(
+        Arrays.stream(addresses), base == null ? IntStream.empty() : base.streamRunAddresses());
   }
 
-  /** Copies the runs' bytes from address {@code start} up to {@code end} into {@code memory}. */
-  void copyRuns(byte[] memory, int start, int end) {
+  /**
+   * Copies the runs' bytes from address {@code start} up to {@code end} over zeros in {@code
+   * target}.
+   */
+  void copyRuns(int start, int end, byte[] target, int targetOffset) {
+    if (base != null) {
+      base.copyRuns(start, end, target, targetOffset);
+    }
     if (start >= endAddress || end <= startAddress) {
       return;
     }
@@ -83,7 +104,12 @@ final class MemoryImage {
       int from = Math.max(start, addresses[run]);
       int to = Math.min(end, addresses[run] + offsets[run + 1] - offsets[run]);
       if (from < to) {
-        System.arraycopy(contents, offsets[run] + from - addresses[run], memory, from, to - from);
+        System.arraycopy(
+            contents,
+            offsets[run] + from - addresses[run],
+            target,
+            targetOffset + from - start,
+            to - from);
       }
     }
   }

@@ -99,6 +99,6 @@ final class ModuleCompiler {
         System.arraycopy(bytes, 0, memory.getBytes(), (int) segment.address(), bytes.length);
       }
     }
-    return memory.captureImage();
+    return memory.captureImage(/* sharesInitialImage= */ false);
   }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class InstructionChainTest {
   private static final int SCALE = Integer.getInteger("pawl.differential.scale", 1);
-  private static final int CHAINS_PER_MODULE = 20_000;
 
   private static final List<Operator> ALL = Operator.ALL;
 
@@ -32,6 +31,7 @@ class InstructionChainTest {
       select(operator -> operator.name().matches(".*(reinterpret.*|extend_i32_s)"));
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private int chainsPerModule = 20_000;
 
   private static List<Operator> select(Predicate<Operator> predicate) {
     return ALL.stream().filter(predicate).toList();
@@ -42,6 +42,12 @@ class InstructionChainTest {
     List<LeafKind> leafKinds = new ArrayList<>(List.of(LeafKind.values()));
     leafKinds.addAll(List.of(LeafKind.CONSTANT, LeafKind.MIXED, LeafKind.MIXED));
     compareChains(List.of(PRODUCERS, ALL), leafKinds, 32);
+  }
+
+  @Test
+  void everyTranslatedPairMatchesV8() throws Exception {
+    chainsPerModule = 500;
+    compareChains(List.of(PRODUCERS, ALL), List.of(LeafKind.MIXED), 32);
   }
 
   @Test
@@ -65,9 +71,9 @@ class InstructionChainTest {
     try (V8Oracle oracle = new V8Oracle()) {
       for (int round = 0; round < SCALE * leafKinds.size(); round++) {
         LeafKind leafKind = leafKinds.get(round % leafKinds.size());
-        for (int first = 0; first < chains.size(); first += CHAINS_PER_MODULE) {
+        for (int first = 0; first < chains.size(); first += chainsPerModule) {
           List<Chain> batch =
-              chains.subList(first, Math.min(first + CHAINS_PER_MODULE, chains.size()));
+              chains.subList(first, Math.min(first + chainsPerModule, chains.size()));
           ChainModule module = new ChainModule(batch, leafKind, runCount, random);
           oracle.assertSameResults(
               module.createGuest(), id -> leafKind + " " + module.describeCase(id));

@@ -163,7 +163,7 @@ class ScriptTest {
     CompiledModule first = (CompiledModule) loadBody("1");
 
     assertThat(((CompiledModule) loadBody("2")).code()).isSameAs(first.code());
-    assertThat(first.getLoadedBytes()).isLessThan(256 << 10);
+    assertThat(first.getLoadedBytes()).isLessThan(32 << 10);
   }
 
   /** Deployed scripts must replay, so another engine needs another execution level. */

@@ -18,6 +18,9 @@ import java.util.function.IntFunction;
  * <p>Each {@code on_timer(id)} of a guest is one case, and ends with its only output or a trap.
  */
 final class V8Oracle implements AutoCloseable {
+  /** Only a small part of a larger guest would fit in a translation. */
+  private static final int MAX_TRANSLATED_BYTES = 256 << 10;
+
   /** Every function runs, and compiling each on its first call is many times slower. */
   private static final List<String> COMMAND =
       List.of(
@@ -48,7 +51,8 @@ final class V8Oracle implements AutoCloseable {
     GuestModule module = runtime.load(guest.wasm());
     ByteBuffer reply = readBytes(readBytes(Integer.BYTES).getInt());
     RecordingHost host = new RecordingHost();
-    translatedExecutor.setTranslation(Translations.translateAll(module));
+    boolean isTranslated = guest.wasm().length <= MAX_TRANSLATED_BYTES;
+    translatedExecutor.setTranslation(isTranslated ? Translations.translateAll(module) : null);
     for (int id = 0; id < guest.callbackCount(); id++) {
       Trap trap = executor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
       byte[] actual = trap == null ? host.outputs.removeLast() : null;
@@ -57,6 +61,9 @@ final class V8Oracle implements AutoCloseable {
         fail(
             "%s: V8 gives %s, the sandbox %s",
             describeCase.apply(id), format(expected), format(actual));
+      }
+      if (!isTranslated) {
+        continue;
       }
       Trap translatedTrap =
           translatedExecutor.run(module, Callback.TIMER, id, Long.MAX_VALUE, host);
