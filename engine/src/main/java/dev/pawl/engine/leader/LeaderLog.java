@@ -74,8 +74,7 @@ final class LeaderLog {
           new EntryHeader(
               state.getPosition(),
               isEntryTimeTrusted
-                  ? clock.recordMillis(
-                      loop.scheduler().getNowNanos(), loop.clock().getEpochMillis())
+                  ? clock.recordMillis(loop.scheduler().getNowNanos(), loop.clock())
                   : state.getTimeMillis(),
               readElapsedMillis(),
               revision);

@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,10 +25,12 @@ final class RecordedClock {
   }
 
   /** Like {@link #readMillis}, for an entry. No later reading is lower. */
-  long recordMillis(long nowNanos, long wallMillis) {
+  long recordMillis(long nowNanos, Clock clock) {
+    long wallMillis = clock.getEpochMillis();
     if (wallMillis > getSlewedMillis(nowNanos)) {
       originMillis = wallMillis;
-      originNanos = nowNanos;
+      // nowNanos is from the start of the turn, so a pause since then would count twice.
+      originNanos = clock.getMonotonicNanos();
     }
     return getSlewedMillis(nowNanos);
   }
