@@ -7,12 +7,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /** Copies one cut of a cluster to a target. */
 final class BackupWriter {
@@ -72,35 +73,48 @@ final class BackupWriter {
               binaries,
               indexes,
               progress.getDoneBytes(),
-              upload.getCopiedBytes()));
+              upload.getCopiedBytes(),
+              cut.getUnusedEpoch()));
     }
   }
 
-  /** A cut may have instances of any version that was retained when the first cut was taken. */
+  /**
+   * A cut may have instances of any version that was retained before it, unless its module is gone.
+   */
   private static void requireCoverage(CatalogBackup before, CatalogBackup after) {
-    Map<Integer, ModuleDefinition> laterModules = indexModules(after);
-    for (ModuleDefinition module : indexModules(before).values()) {
-      ModuleDefinition later = laterModules.get(module.id());
-      if (later == null
-          || module.versions().stream()
-              .filter(version -> !version.isExpired())
-              .anyMatch(
-                  version ->
-                      later
-                          .findVersion(version.number())
-                          .map(ModuleDefinition.Version::isExpired)
-                          .orElse(true))) {
-        throw new PawlException(
-            ErrorCode.NOT_FOUND,
-            "a version of module " + module.name() + " was removed during the cut");
-      }
-    }
+    Map<String, ModuleDefinition> laterModulesByName = indexModules(after);
+    indexModules(before)
+        .forEach(
+            (name, module) -> {
+              ModuleDefinition later = laterModulesByName.get(name);
+              if (later != null
+                  && (later.id() != module.id()
+                      || !listRetainedNumbers(later).containsAll(listRetainedNumbers(module)))) {
+                throw new PawlException(
+                    ErrorCode.NOT_FOUND,
+                    "module " + name + " was reset or lost a version during the cut");
+              }
+            });
   }
 
-  private static Map<Integer, ModuleDefinition> indexModules(CatalogBackup catalog) {
-    return catalog.streams().stream()
-        .flatMap(stream -> stream.modules().stream())
-        .collect(Collectors.toMap(ModuleDefinition::id, module -> module));
+  private static List<Integer> listRetainedNumbers(ModuleDefinition module) {
+    return module.versions().stream()
+        .filter(version -> !version.isExpired())
+        .map(ModuleDefinition.Version::number)
+        .toList();
+  }
+
+  private static Map<String, ModuleDefinition> indexModules(CatalogBackup catalog) {
+    Map<String, ModuleDefinition> modulesByName = new HashMap<>();
+    for (StreamDefinition stream : catalog.streams()) {
+      stream
+          .modules()
+          .forEach(
+              module ->
+                  modulesByName.put(
+                      String.join("/", stream.tenant(), stream.name(), module.name()), module));
+    }
+    return modulesByName;
   }
 
   private StoredObject copyBinary(String sha256) {

@@ -3,7 +3,10 @@ package dev.pawl.backup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamOrigin;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -134,15 +137,23 @@ public final class Backups {
     }
     BackupScan scan = new BackupScan(context, manifest);
     CatalogRestore catalog = new CatalogRestore(cluster, context, manifest, tenants);
-    ItemTranslator translator =
-        catalog.createObjects(scan, tenant == null && !hasOtherTenants(cluster, tenants));
-    context.progress().startPhase("restoring", manifest.sizeBytes());
-    context
-        .workers()
-        .runAll(
-            manifest.listPartitions(),
-            partition -> restorePartition(cluster, manifest, partition, translator));
-    catalog.releaseTenants();
+    boolean includesSettings = tenant == null && !hasOtherTenants(cluster, tenants);
+    List<StreamOrigin> origins = catalog.createTenants(scan);
+    try {
+      ItemTranslator translator = catalog.createObjects(scan, origins, includesSettings);
+      cluster.callPartitions(new SkipCounters(manifest.unusedEpoch()));
+      context.progress().startPhase("restoring", manifest.sizeBytes());
+      context
+          .workers()
+          .runAll(
+              manifest.listPartitions(),
+              partition -> restorePartition(cluster, manifest, partition, translator));
+      catalog.releaseTenants();
+    } catch (PawlException | UncheckedIOException | DamagedBackupException e) {
+      throw new PawlException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the restore was interrupted, so run it again: " + e.getMessage());
+    }
     return tenants.size();
   }
 

@@ -57,16 +57,14 @@ final class CatalogRestore {
   }
 
   /**
-   * Creates the objects, which nothing else can use yet, and returns the translator of their items.
+   * Creates the tenants' objects, and returns the translator of their items.
    *
    * @param includesSettings whether to restore default quotas, and cluster-wide subscriptions and
    *     tokens
    */
-  ItemTranslator createObjects(BackupScan scan, boolean includesSettings) {
+  ItemTranslator createObjects(
+      BackupScan scan, List<StreamOrigin> origins, boolean includesSettings) {
     context.progress().startPhase("restoring modules", 0);
-    List<StreamOrigin> origins =
-        createTenants(
-            scan.listStreamIds(tenants.stream().map(SavedTenant::id).collect(Collectors.toSet())));
     if (includesSettings) {
       restoreSettings();
     }
@@ -96,7 +94,10 @@ final class CatalogRestore {
     cluster.callCatalog(new FinishRestore(firstTenantId));
   }
 
-  private List<StreamOrigin> createTenants(List<Integer> streamIds) {
+  /** Creates the tenants, which nothing else can use yet, and returns their streams' origins. */
+  List<StreamOrigin> createTenants(BackupScan scan) {
+    List<Integer> streamIds =
+        scan.listStreamIds(tenants.stream().map(SavedTenant::id).collect(Collectors.toSet()));
     List<StreamOrigin> origins = planOrigins(streamIds);
     RestoreIds reserved = cluster.callCatalog(new BeginRestore(tenants, origins));
     firstTenantId = reserved.firstTenantId();

@@ -45,6 +45,10 @@ final class ClusterCut implements AutoCloseable {
     return new ClusterCut(cluster, id, holders);
   }
 
+  long getUnusedEpoch() {
+    return holders.stream().mapToLong(CutHolder::unusedEpoch).max().orElseThrow();
+  }
+
   /** Passes the encoded items of a partition to {@code consumer}, and then releases its cut. */
   void readPartition(int partition, Consumer<byte[]> consumer) {
     BackupPage page = cluster.await(callHolder(partition, new ReadCut(id, Bytes.EMPTY)));

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * @param indexes a {@link ChunkIndex} for each partition, in order
  * @param sizeBytes of all partitions' items and all binaries
  * @param copiedBytes what this backup has added to its target, besides this manifest
+ * @param unusedEpoch a history epoch above the generations and output ids of every partition
  */
 record Manifest(
     long createdAtMillis,
@@ -27,7 +28,8 @@ record Manifest(
     List<StoredObject> binaries,
     List<StoredObject> indexes,
     long sizeBytes,
-    long copiedBytes) {
+    long copiedBytes,
+    long unusedEpoch) {
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
   private static final int FORMAT_VERSION = 1;
   private static final int SHA256_LENGTH = 64;

@@ -47,6 +47,10 @@ class BackupCommandsTest extends ClientCommandsTestBase {
       resendCsv(second, 1, 300).assertFailure("SOURCE_MISMATCH");
       assertThat(resendCsv(second, 0, 205).parseColumn("applied_count")).containsExactly("5");
 
+      assertThat(runOn(second, "outputs", stream, "--json").parseColumn("id"))
+          .doesNotContainAnyElementsOf(run("outputs", stream, "--json").parseColumn("id"));
+      assertThat(getGeneration(second)).isGreaterThan(getGeneration(cluster));
+
       runOn(second, "backup", "create", target).assertSuccess();
       runOn(third, "backup", "restore", target).assertSuccess();
 
@@ -166,6 +170,13 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   private static CommandResult runOn(LocalCluster other, String... arguments) {
     return CommandResult.execute(
         concatenate(arguments, "--data-dir", other.getDirectory().toString()));
+  }
+
+  private long getGeneration(LocalCluster other) throws IOException {
+    return runOn(other, "instance", "get", module, "bus-1", "--json")
+        .parseRecord()
+        .get("generation")
+        .asLong();
   }
 
   private CommandResult resendCsv(LocalCluster other, int firstRow, int endRow) throws IOException {

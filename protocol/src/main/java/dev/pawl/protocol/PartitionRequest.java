@@ -487,7 +487,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record TakeCut(long backupId) implements PartitionRequest<CutHolder> {}
 
-  record CutHolder(int nodeId) {}
+  /** {@code unusedEpoch} is a history epoch above the cut's generations and output ids. */
+  record CutHolder(int nodeId, long unusedEpoch) {}
 
   /** Confirms that the pause has lasted, and ends it. Every partition must have taken its cut. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
@@ -503,6 +504,13 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /** Has the {@link CutHolder} keep the cut for another minute, or release it. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record HoldCut(long backupId, boolean isNeeded) implements PartitionRequest<Done> {}
+
+  /**
+   * Makes generations and output ids skip to the history epoch of the present time, and at least to
+   * {@code minEpoch}. So a restore reuses none that its original has issued, even after the backup.
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record SkipCounters(long minEpoch) implements PartitionRequest<Done> {}
 
   /** Adds items to streams that are being restored, atomically. They have this cluster's ids. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)

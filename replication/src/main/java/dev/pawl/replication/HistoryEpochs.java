@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,11 @@ public record HistoryEpochs(List<Start> starts) {
   public static final HistoryEpochs INITIAL = new HistoryEpochs(List.of());
 
   public static final long MAX_EPOCH = Integer.MAX_VALUE;
+
+  private static final Instant EPOCH_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Leaves half of the range for later epochs if a clock is decades ahead. */
+  private static final long MAX_CLOCK_EPOCH = MAX_EPOCH / 2;
 
   /** The entry at {@code index} is the first of {@code epoch}. */
   public record Start(long epoch, long index) {}
@@ -53,6 +59,10 @@ public record HistoryEpochs(List<Start> starts) {
     List<Start> extended = new ArrayList<>(starts);
     extended.add(new Start(getEpochOfTerm(term), index));
     return new HistoryEpochs(extended);
+  }
+
+  public static long getEpochOfTime(long epochMillis) {
+    return Math.min((epochMillis - EPOCH_ORIGIN.toEpochMilli()) / 1_000, MAX_CLOCK_EPOCH);
   }
 
   public static long getEpochOfTerm(long term) {

@@ -15,7 +15,6 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.replication.HistoryEpochs;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class OverrideService {
   private static final Logger LOG = LoggerFactory.getLogger(OverrideService.class);
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
-  private static final Instant EPOCH_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
-
-  /** Leaves half of the range for later epochs if a clock is decades ahead. */
-  private static final long MAX_CLOCK_EPOCH = HistoryEpochs.MAX_EPOCH / 2;
 
   /** Overrides in quick succession wait for the clock, so that epochs do not run ahead of it. */
   private static final long MAX_CLOCK_WAIT_SECONDS = 5;
@@ -141,8 +136,7 @@ public final class OverrideService {
     }
     long knownEpoch =
         statuses.values().stream().mapToLong(NodeStatus::highestHistoryEpoch).max().orElse(0);
-    long clockEpoch =
-        Math.min((clock.getEpochMillis() - EPOCH_ORIGIN.toEpochMilli()) / 1_000, MAX_CLOCK_EPOCH);
+    long clockEpoch = HistoryEpochs.getEpochOfTime(clock.getEpochMillis());
     if (clockEpoch <= knownEpoch && knownEpoch - clockEpoch < MAX_CLOCK_WAIT_SECONDS) {
       responder.fail(
           ErrorCode.UNAVAILABLE, "another override has just been given; retry in a second");

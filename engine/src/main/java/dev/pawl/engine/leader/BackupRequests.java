@@ -77,7 +77,8 @@ final class BackupRequests {
   }
 
   private void answerWaitingCalls() {
-    CutHolder holder = new CutHolder(leader.replica().getLeaderId());
+    CutHolder holder =
+        new CutHolder(leader.replica().getLeaderId(), leader.state().getUnusedEpoch());
     callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
     callsAwaitingCut.clear();
   }

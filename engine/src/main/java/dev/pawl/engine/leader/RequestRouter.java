@@ -42,6 +42,7 @@ import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
+import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.PartitionRequest.TakeCut;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
@@ -212,6 +213,7 @@ final class RequestRouter {
       case TakeCut request -> backups.takeCut(call, request.backupId());
       case ResumeForwarding request -> backups.resumeForwarding(call, request.backupId());
       case ReadCut _, HoldCut _ -> throw BackupRequests.createInterruptedError();
+      case SkipCounters request -> restores.skipCounters(call, request.minEpoch());
       case RestoreItems request -> restores.restoreItems(call, request.items());
       case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }

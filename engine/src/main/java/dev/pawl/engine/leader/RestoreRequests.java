@@ -23,6 +23,7 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sources;
+import dev.pawl.replication.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -48,6 +49,18 @@ final class RestoreRequests {
     this.leader = leader;
     directory = leader.loop().directory();
     instances = leader.state().getInstances();
+  }
+
+  void skipCounters(Call call, long minEpoch) {
+    if (minEpoch > HistoryEpochs.MAX_EPOCH) {
+      throw new PawlException(ErrorCode.INVALID_ARGUMENT, "epoch " + minEpoch + " is too high");
+    } else if (!leader.replica().isClockTrusted()) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE, "the clock of the partition's leader disagrees with its peers");
+    }
+    long epoch = HistoryEpochs.getEpochOfTime(leader.loop().clock().getEpochMillis());
+    leader.log().append(RecordType.START_TERM, 0, 0, 0, Math.max(minEpoch, epoch));
+    call.replyAfterCommit(new Done());
   }
 
   void restoreItems(Call call, List<BackupItem> items) {

@@ -65,7 +65,8 @@ public enum RecordType {
   DROP_STREAM,
   /**
    * A leader's first record, in history epoch {@code value}. Positions and sequences skip {@code
-   * id} values. The resulting position is the lowest generation that the leader shows.
+   * id} values. The resulting position is the lowest generation that the leader shows. A restore
+   * also appends one.
    */
   START_TERM,
   /** Changes nothing; its entry carries a newer catalog revision or elapsed time. */

@@ -185,6 +185,11 @@ public final class PartitionState {
     termStartPosition = position;
   }
 
+  /** Returns the first history epoch whose floor is above both counters. */
+  public long getUnusedEpoch() {
+    return (Math.max(position, retained.lastSequence) >> HISTORY_EPOCH_SHIFT) + 1;
+  }
+
   void dropModule(StreamState stream, int moduleId) {
     rowKinds.reversed().forEach(kind -> kind.dropModule(stream, moduleId));
   }
