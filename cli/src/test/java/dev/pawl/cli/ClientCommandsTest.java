@@ -1,5 +1,12 @@
 package dev.pawl.cli;
 
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.Message;
+import dev.pawl.client.ProducerOptions;
+import dev.pawl.client.Producer;
+import dev.pawl.client.PawlClient;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -251,7 +258,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
 
   @Test
   void quotaRefusalNamesTheQuotaAndResumesOnceItIsRaised() throws IOException {
-    run("tenant", "quota", tenant, "--instance-count", "6").assertSuccess();
+    run("tenant", "quota", tenant, "--instance-count", "1").assertSuccess();
     sendCsv(0, 200, "--timeout", "3s").assertFailure("QUOTA_EXCEEDED", "instance", "resume");
 
     run("tenant", "quota", tenant, "--instance-count", "6000").assertSuccess();
@@ -259,6 +266,27 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     assertThat(run("outputs", stream, "--json").parseColumn("payload_base64"))
         .hasSize(200)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void hotKeyBorrowsTheWholeQuotaAndOtherPartitionsKeepTheirShares() throws IOException {
+    run("tenant", "quota", tenant, "--state-bytes", "6000").assertSuccess();
+    byte[] payload = new byte[100];
+
+    try (PawlClient client = cluster.connect();
+        Producer retrying = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true));
+        Producer failing = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(false))) {
+      int streamId = client.findStream(tenant, "gps").id();
+      List<Message> messages = Collections.nCopies(60, Message.of("hot", payload));
+      assertThat(retrying.sendBatch(streamId, messages).join()).allMatch(result -> result.failure() == null);
+      assertThat(failing.sendBatch(streamId, messages).join().getFirst().failure())
+          .asString()
+          .contains("QUOTA_EXCEEDED", "state-bytes");
+      EphemeralSource source = failing.createSource(streamId);
+      assertThat(IntStream.range(0, 30).mapToObj(index -> source.send("key-" + index, payload).join()))
+          .anyMatch(result -> result.failure() == null);
+    }
+    assertThat(getState("hot")).hasSize(6_000);
   }
 
   @Test

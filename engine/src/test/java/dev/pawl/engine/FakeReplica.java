@@ -42,6 +42,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   boolean canCommit = true;
   boolean hasCapacity = true;
   boolean isOutOfSpace;
+  long tenantLimitBytes = Long.MAX_VALUE;
   boolean isHandingOver;
   boolean isFlushRequested;
   boolean isDeletionExpected;
@@ -99,6 +100,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public boolean isOutOfSpace() {
     return isOutOfSpace;
+  }
+
+  @Override
+  public long getTenantLimitBytes() {
+    return tenantLimitBytes;
   }
 
   @Override

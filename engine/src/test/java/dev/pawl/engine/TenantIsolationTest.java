@@ -81,6 +81,22 @@ class TenantIsolationTest {
   }
 
   @Test
+  void lowVolumeRefusesOnlyLargeTenants() {
+    fixture.send(1, "k", "size 20000; timer 1 10");
+    fixture.send(2, "k", "size 2000");
+    fixture.replica.tenantLimitBytes = 16_000;
+    fixture.runTurns(1);
+    fixture.advanceMillis(100);
+
+    assertThat(fixture.send(1, "k", "append a")).contains("QUOTA_EXCEEDED", "nearly full");
+    assertThat(fixture.readOutputs()).isEmpty();
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+
+    fixture.call(new ChangeInstance(1, "m", "k", Change.DELETE, null));
+    assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
   void failedUpgradesNeverFillTheDeadLetters() {
     setQuotas(UNLIMITED, 1_000);
     List<String> keys = IntStream.range(0, 20).mapToObj(index -> "k" + index).toList();

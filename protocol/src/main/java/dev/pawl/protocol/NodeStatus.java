@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasRecovered whether all of its replicas have been normal in this boot
  * @param maxClusterVersion the highest cluster version that it supports
  * @param coldReplicaCount the replicas that have not yet applied their log and loaded their state
+ * @param isVolumeLow whether it has too little disk space for the largest tenants
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -56,7 +57,7 @@ public record NodeStatus(
     List<DiskMark> diskMarks,
     boolean hasRecovered,
     int maxClusterVersion,
-    int coldReplicaCount) {
+    int coldReplicaCount, boolean isVolumeLow) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that waits for the node {@code awaitedNodeId}. */

@@ -437,6 +437,36 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       long deadLetterCount,
       long failedUpgradeCount) {}
 
+  /**
+   * One round of the lending of quotas, for the catalog's leader.
+   *
+   * @param round one more than the round before it, whose sums are {@code totals}
+   * @param keys the quotas whose use the partition is to report
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
+  record ExchangeQuotaUse(long round, List<QuotaUse> totals, List<QuotaKey> keys)
+      implements PartitionRequest<QuotaReport> {
+    public static final int MAX_KEY_COUNT = 64;
+  }
+
+  record QuotaKey(int tenantId, StoredQuota quota) {}
+
+  /** What is unused of a quota is divided in proportion to {@code weight}. */
+  record QuotaUse(QuotaKey key, long amount, long weight) {
+    public QuotaUse add(QuotaUse other) {
+      return new QuotaUse(key, amount + other.amount, weight + other.weight);
+    }
+  }
+
+  /**
+   * One partition's part of a round.
+   *
+   * @param uses omits the quotas of which it uses nothing
+   * @param requestedKeys the quotas that it needs in a later round
+   * @param isUrgent whether work waits for one of them
+   */
+  record QuotaReport(List<QuotaUse> uses, List<QuotaKey> requestedKeys, boolean isUrgent) {}
+
   /** Reports on the versions of some modules. It omits those that the token does not reach. */
   @Operation(roles = READ, effect = NONE)
   record GetModuleUsage(List<ModuleId> modules) implements PartitionRequest<ModuleUsages> {

@@ -141,6 +141,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public long getTenantLimitBytes() {
+    return leader == null ? Long.MAX_VALUE : leader.getTenantLimitBytes();
+  }
+
+  @Override
   public boolean isCongested() {
     return leader != null && leader.isCongested();
   }

@@ -22,7 +22,7 @@ final class Follower {
   private long confirmationRound;
   private long reportedIndex;
   private boolean hasReportedNormal;
-  private boolean hasReportedFull;
+  private boolean hasReportedLow;
   private boolean isResponseDue;
   private boolean isIdle;
   private boolean isKeepAliveResponseDue;
@@ -65,11 +65,13 @@ final class Follower {
       send(new KeepAliveResponse());
     }
     boolean isFull = !group.host.storage.hasFreeSpace();
-    if (isFull || hasReportedFull) {
+    long tenantLimitBytes = group.host.storage.getTenantLimitBytes();
+ boolean isLow = isFull || tenantLimitBytes != Long.MAX_VALUE;
+ if (isLow || hasReportedLow) {
       boolean isExhausted = group.host.storage.isSpaceExhausted();
-      send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes()));
+      send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes(), tenantLimitBytes));
     }
-    hasReportedFull = isFull;
+    hasReportedLow = isLow;
   }
 
   void onAppend(Envelope envelope, Append append) {

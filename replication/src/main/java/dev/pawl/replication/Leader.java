@@ -32,6 +32,7 @@ final class Leader {
   private long confirmationRound;
   private boolean isConfirmationDue;
   private boolean hasQuorumWithSpace = true;
+  private long tenantLimitBytes = Long.MAX_VALUE;
 
   /** The commit index at the last heartbeat, and at the one before. */
   private long recentCommitIndex;
@@ -73,6 +74,10 @@ final class Leader {
         && !handover.isInProgress()
         && hasSpace();
   }
+
+  long getTenantLimitBytes() {
+ return tenantLimitBytes;
+ }
 
   boolean hasSpace() {
     return hasQuorumWithSpace && host.storage.hasFreeSpace();
@@ -232,8 +237,11 @@ final class Leader {
       deferral.process();
     }
     boolean hasFullFollower = false;
+    long localLimitBytes = host.storage.getTenantLimitBytes();
+    boolean hasLowVolume = localLimitBytes != Long.MAX_VALUE;
     for (Replicator replicator : replicatorsByNodeId.values()) {
       hasFullFollower |= replicator.isVolumeFull();
+ hasLowVolume |= replicator.isVolumeLow();
       replicator.setPaused(
           replicator.isVolumeExhausted()
               && group.id != ReplicaHost.CATALOG_GROUP_ID
@@ -245,6 +253,7 @@ final class Leader {
       replicator.process(confirmationRound, lastIndex);
     }
     hasQuorumWithSpace = !hasFullFollower || hasQuorumWithout(Replicator::isVolumeFull);
+ tenantLimitBytes = hasLowVolume ? getQuorumValue(localLimitBytes, Replicator::getTenantLimitBytes) : Long.MAX_VALUE;
     fetcher.process();
   }
 

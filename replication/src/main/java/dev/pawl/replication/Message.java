@@ -105,12 +105,13 @@ sealed interface Message {
   record KeepAliveResponse() implements Message {}
 
   /**
-   * A follower sends this at each heartbeat while its volume is full, and once afterwards.
+   * A follower sends this at each heartbeat while its volume is low or full, and once afterwards.
    *
    * @param isExhausted whether it must keep its remaining space for deletions
    * @param storeBytes the size of its rows of this group
+   * @param tenantLimitBytes see {@link Replica#getTenantLimitBytes}
    */
-  record VolumeStatus(boolean isFull, boolean isExhausted, long storeBytes) implements Message {}
+  record VolumeStatus(boolean isFull, boolean isExhausted, long storeBytes, long tenantLimitBytes) implements Message {}
 
   /** Asks for one or more commands with their inputs, newest first. */
   record FetchRequest(List<LogPosition> positions) implements Message {}

@@ -26,6 +26,14 @@ public interface Replica {
   }
 
   /**
+   * Returns the size in this group from which a tenant is refused, because the volumes of every
+   * quorum include a low one, or else {@link Long#MAX_VALUE}.
+   */
+  default long getTenantLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Returns whether the leader proposes faster than its group commits, so that new work should wait
    * where it is. A group that has stopped committing is not congested.
    */

@@ -53,6 +53,7 @@ final class Replicator {
   /** The follower's last report, if that was of a full volume and has not expired. */
   private @Nullable VolumeStatus fullVolume;
 
+  private long tenantLimitBytes = Long.MAX_VALUE;
   private long fullVolumeExpiryNanos;
   private long nextShrinkNanos;
 
@@ -109,9 +110,18 @@ final class Replicator {
     return !isProbing && snapshotSender == null;
   }
 
+  boolean isVolumeLow() {
+ return tenantLimitBytes != Long.MAX_VALUE;
+ }
+
   boolean isVolumeFull() {
     return fullVolume != null;
   }
+
+  /** The space of a silent follower is of no use to a quorum. */
+  long getTenantLimitBytes() {
+ return isResponsive() ? tenantLimitBytes : 0;
+ }
 
   boolean isVolumeExhausted() {
     return fullVolume != null && fullVolume.isExhausted();
@@ -135,6 +145,7 @@ final class Replicator {
         && isNormal
         && isWarm
         && fullVolume == null
+ && !isVolumeLow()
         && matchIndex == log.getLastIndex()
         && sentCommitIndex == matchIndex
         && unappliedCount == 0
@@ -154,6 +165,7 @@ final class Replicator {
     isHeartbeatDue = true;
     if (host.getNowNanos() >= fullVolumeExpiryNanos) {
       fullVolume = null;
+      tenantLimitBytes = Long.MAX_VALUE;
     }
     if (!isProbing && !isResponsive()) {
       startProbe(nextIndex);
@@ -275,6 +287,7 @@ final class Replicator {
   /** A paused follower misses deletions, so a snapshot replaces its rows once they have shrunk. */
   private void onVolumeStatus(VolumeStatus report) {
     fullVolume = report.isFull() ? report : null;
+ tenantLimitBytes = report.tenantLimitBytes();
     fullVolumeExpiryNanos = host.getNowNanos() + host.electionTimeoutNanos;
     if (isPaused
         && snapshotSender == null

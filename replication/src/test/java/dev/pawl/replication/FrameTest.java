@@ -55,7 +55,7 @@ class FrameTest {
           new AppendRejected(10, POSITION, new LogPosition(2, 11)),
           new KeepAlive(16),
           new KeepAliveResponse(),
-          new VolumeStatus(true, false, 18),
+          new VolumeStatus(true, false, 18, Long.MAX_VALUE),
           new TimeoutNow(),
           new FetchRequest(List.of(POSITION)),
           new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),

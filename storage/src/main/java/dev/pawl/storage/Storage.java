@@ -36,6 +36,11 @@ public interface Storage {
   /** Returns whether the volume has so little room that the rest must be kept for deletions. */
   boolean isSpaceExhausted();
 
+  /** Returns what a tenant may store in one group, which is limited only while space is low. */
+  default long getTenantLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Binds the node's files to it, so that no other node starts on them. Call it in each boot, once
    * the node's membership of that cluster is durable.

@@ -1,5 +1,6 @@
 package dev.pawl.control.node;
 
+import dev.pawl.storage.Storage;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
@@ -46,7 +47,7 @@ public final class StatusService {
   private final PartitionLoops loops;
   private final PeerMessenger peers;
   private final Supplier<ProcessUsage> processUsage;
-  private final BooleanSupplier hasFreeSpace;
+  private final Storage storage;
   private final boolean hasQuarantinedData;
   private final int maxClusterVersion;
 
@@ -62,7 +63,7 @@ public final class StatusService {
       PartitionLoops loops,
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
-      BooleanSupplier hasFreeSpace,
+      Storage storage,
       boolean hasQuarantinedData,
       int maxClusterVersion) {
     this.maxClusterVersion = maxClusterVersion;
@@ -77,7 +78,7 @@ public final class StatusService {
     this.loops = loops;
     this.peers = peers;
     this.processUsage = processUsage;
-    this.hasFreeSpace = hasFreeSpace;
+    this.storage = storage;
     this.hasQuarantinedData = hasQuarantinedData;
   }
 
@@ -181,7 +182,7 @@ public final class StatusService {
         lossWaits,
         highestEpoch,
         Math.max(overrides.getIdFloor(), catalogCopy.getCatalog().getCounters().getHighestId()),
-        !hasFreeSpace.getAsBoolean(),
+        !storage.hasFreeSpace(),
         hasQuarantinedData,
         identities.findRegisteredAddress(),
         overrides.getGivenUpNodeIds(),
@@ -190,7 +191,7 @@ public final class StatusService {
         diskMarks.getMarks(),
         diskMarks.hasRecovered(),
         maxClusterVersion,
-        getGroupIds(replicas, replica -> !replica.isWarm()).size());
+        getGroupIds(replicas, replica -> !replica.isWarm()).size(), storage.getTenantLimitBytes() != Long.MAX_VALUE);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

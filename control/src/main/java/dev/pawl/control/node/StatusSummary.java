@@ -103,6 +103,11 @@ final class StatusSummary {
           null,
           0);
     }
+    if (status.isVolumeLow() && !status.isVolumeFull()) {
+      problems.add(
+          "The volume of node %d is nearly full. Remove data, or enlarge it. Partitions refuse their largest tenants while most of their replicas are on such volumes."
+              .formatted(status.spec().id()));
+    }
     if (status.isVolumeFull()) {
       problems.add(
           "The volume of node %d is full. Remove data, or enlarge it. Partitions refuse messages while most of their replicas are on full volumes."

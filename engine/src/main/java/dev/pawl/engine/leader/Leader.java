@@ -22,6 +22,7 @@ public final class Leader {
   private final LeaderContext context;
   private final LeaderLog log;
   private final WaitingWork waiting;
+  private final StorageQuotas quotas;
   private final Intake intake;
   private final Forwarder forwarder;
   private final TimerDispatch timers;
@@ -47,7 +48,7 @@ public final class Leader {
     log = new LeaderLog(replica, state, applier, loop);
     waiting = new WaitingWork(loop.scheduler());
     context = new LeaderContext(partitionId, replica, state, log, waiting, loop);
-    StorageQuotas quotas = new StorageQuotas(context);
+    quotas = new StorageQuotas(context);
     GuestLogs logs = new GuestLogs(loop);
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
@@ -129,6 +130,7 @@ public final class Leader {
     outputs.expirePolls();
     requests.endTurn();
     housekeeping.endTurn();
+    quotas.endTurn();
     erasureSweeper.endTurn();
     backups.endPauseIfDue();
     forwarder.endTurn();

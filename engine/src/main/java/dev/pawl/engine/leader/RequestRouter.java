@@ -1,5 +1,6 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -72,6 +73,7 @@ final class RequestRouter {
   private final BackupRequests backups;
   private final RestoreRequests restores;
   private final Changes changes;
+  private final QuotaLoans loans;
   private final Set<Call> openCalls = new LinkedHashSet<>();
 
   RequestRouter(
@@ -94,6 +96,7 @@ final class RequestRouter {
     this.housekeeping = housekeeping;
     sources = new SourceRequests(leader, quotas);
     changes = new Changes(leader);
+    loans = quotas.getLoans();
     usage = new UsageRequests(leader, housekeeping, quotas);
     instances = new InstanceRequests(leader, callbacks);
     puts = new PutRequests(leader, instances, quotas);
@@ -202,6 +205,7 @@ final class RequestRouter {
         usage.getUsage(call, request.streamId());
       }
       case GetModuleUsage request -> usage.getModuleUsage(call, request.modules());
+      case ExchangeQuotaUse request -> call.replyAfterCommit(loans.exchangeUse(request));
       case GetTotals request -> usage.getTotals(call, request.tenantId());
       case EvictInstances request ->
           RequestTask.submit(

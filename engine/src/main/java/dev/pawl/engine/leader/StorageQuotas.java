@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.replication.Replica;
+import dev.pawl.protocol.StoredQuota;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
@@ -27,18 +29,72 @@ final class StorageQuotas {
   /** This many pairs of streams can forward to each other whatever the quota of sources. */
   private static final int MIN_STREAM_PAIR_COUNT = 64;
 
+  /** About what an instance or a timer takes on a volume, besides its state. */
+  private static final int ROW_BYTES = 128;
+
   private final LeaderContext leader;
   private final Streams streams;
+  private final QuotaLoans loans;
+
+  /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
+  private long volumeLimitBytes = Long.MAX_VALUE;
 
   StorageQuotas(LeaderContext leader) {
     this.leader = leader;
     streams = leader.state().getStreams();
+    loans = new QuotaLoans(leader);
+  }
+
+  QuotaLoans getLoans() {
+    return loans;
+  }
+
+  void endTurn() {
+    volumeLimitBytes = leader.replica().getTenantLimitBytes();
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
   @Nullable Failure checkMessage(Tenant tenant, ActiveModule[] modules, Slice key) {
+    if (isFarFromEveryLimit(tenant.getQuotas())) {
+      return null;
+    }
     Failure refusal = checkDeadLetters(tenant);
     return refusal != null ? refusal : checkResubmission(tenant, modules, key);
+  }
+
+  /** The partition's total is in the CPU cache, and is usually below half of one tenant's share. */
+  private boolean isFarFromEveryLimit(Quotas quotas) {
+    ResourceUsage total = streams.getTotal();
+    long factor = 2L * getPartitionCount();
+    return volumeLimitBytes == Long.MAX_VALUE
+        && getQueuedBytes(total) * factor < quotas.backlogBytes()
+        && total.get(Resource.STATE_BYTES) * factor < quotas.stateBytes()
+        && total.get(Resource.TIMERS) * factor < quotas.timerCount()
+        && total.get(Resource.INSTANCES) * factor < quotas.instanceCount();
+  }
+
+  private static long getQueuedBytes(ResourceUsage usage) {
+    return usage.get(Resource.BACKLOG_BYTES) + usage.get(Resource.DEAD_LETTER_BYTES) + usage.get(Resource.OUTBOX_BYTES);
+  }
+
+  /** Refuses the largest tenants while most of the partition's volumes are low. */
+  private @Nullable Failure checkVolume(Tenant tenant) {
+    if (volumeLimitBytes == Long.MAX_VALUE) {
+      return null;
+    }
+    ResourceUsage usage = streams.getTenantUsage(tenant.getId());
+    long storedBytes =
+        usage.get(Resource.STATE_BYTES)
+            + getQueuedBytes(usage)
+            + ROW_BYTES * (usage.get(Resource.INSTANCES) + usage.get(Resource.TIMERS));
+    if (storedBytes < volumeLimitBytes) {
+      return null;
+    }
+    return Failure.of(
+        ErrorCode.QUOTA_EXCEEDED,
+        ("the volumes of partition %d are nearly full, so it refuses tenants that store over %d bytes"
+                + " in it, and this one stores %d; remove data, or have an operator add space")
+            .formatted(leader.partitionId(), volumeLimitBytes, storedBytes));
   }
 
   /**
@@ -79,10 +135,7 @@ final class StorageQuotas {
 
   private @Nullable Failure checkDeadLetters(Tenant tenant) {
     if (areDeadLettersFull(tenant)) {
-      return describeShare(
-          "backlog-bytes",
-          tenant.getQuotas().backlogBytes(),
-          " with dead letters; resubmit or discard them");
+      return describeLimit(tenant, StoredQuota.DEAD_LETTER_BYTES, " with dead letters; resubmit or discard them");
     }
     return null;
   }
@@ -92,9 +145,7 @@ final class StorageQuotas {
    */
   @Nullable Failure checkResubmission(Tenant tenant, ActiveModule[] modules, Slice key) {
     if (areOutboxesBacklogged(tenant)) {
-      return describeShare(
-          "backlog-bytes",
-          tenant.getQuotas().backlogBytes(),
+      return describeRefusal(tenant, StoredQuota.BACKLOG_BYTES,
           " with outputs and forwarded messages; consume and commit its outputs, and check that the"
               + " streams which it forwards to have modules and room in their quotas");
     }
@@ -108,41 +159,38 @@ final class StorageQuotas {
     }
     ResourceUsage usage = streams.getTenantUsage(tenant.getId());
     long outboxBytes = usage.get(Resource.OUTBOX_BYTES);
+    // Outboxes borrow nothing, because they would only lengthen the delay of a pipeline.
     return outboxBytes > 0
-        && (outboxBytes + usage.get(Resource.BACKLOG_BYTES)) * getPartitionCount()
-            >= tenant.getQuotas().backlogBytes();
+        && (outboxBytes * getPartitionCount() >= tenant.getQuotas().backlogBytes()
+            || outboxBytes + usage.get(Resource.BACKLOG_BYTES) >= loans.getLimit(tenant, StoredQuota.BACKLOG_BYTES));
   }
 
   private @Nullable Failure checkStoredData(Tenant tenant, ActiveModule[] modules, Slice key) {
-    Quotas quotas = tenant.getQuotas();
-    if (hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())) {
-      return describeShare(
-          "backlog-bytes",
-          quotas.backlogBytes(),
+    if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
+      return describeLimit(tenant, StoredQuota.BACKLOG_BYTES,
           "; consume and commit its outputs, or delete an unused subscription");
     }
-    if (hasReached(tenant, Resource.STATE_BYTES, quotas.stateBytes())) {
-      return describeShare(
-          "state-bytes", quotas.stateBytes(), " with instances and keys' sequences");
+    if (hasReached(tenant, StoredQuota.STATE_BYTES)) {
+      return describeLimit(tenant, StoredQuota.STATE_BYTES, " with instances and keys' sequences");
     }
-    if (hasReached(tenant, Resource.TIMERS, quotas.timerCount())) {
-      return describeShare("timer-count", quotas.timerCount(), "");
+    if (hasReached(tenant, StoredQuota.TIMERS)) {
+      return describeLimit(tenant, StoredQuota.TIMERS, "");
     }
-    if (hasReached(tenant, Resource.INSTANCES, quotas.instanceCount()) && isNewKey(modules, key)) {
-      return describeShare("instance-count", quotas.instanceCount(), "");
+    if (hasReached(tenant, StoredQuota.INSTANCES) && isNewKey(modules, key)) {
+      return describeLimit(tenant, StoredQuota.INSTANCES, "");
     }
-    return null;
+    return checkVolume(tenant);
   }
 
   /** Returns the quota that a put must be refused for, or null. */
   @Nullable Failure checkPut(Tenant tenant, boolean addsInstance, boolean addsState) {
-    Quotas quotas = tenant.getQuotas();
-    if (addsState && hasReached(tenant, Resource.STATE_BYTES, quotas.stateBytes())) {
-      return describeShare("state-bytes", quotas.stateBytes(), "");
+    if (addsState && hasReached(tenant, StoredQuota.STATE_BYTES)) {
+      return describeLimit(tenant, StoredQuota.STATE_BYTES, "");
     }
-    return addsInstance && hasReached(tenant, Resource.INSTANCES, quotas.instanceCount())
-        ? describeShare("instance-count", quotas.instanceCount(), "")
-        : null;
+    if (addsInstance && hasReached(tenant, StoredQuota.INSTANCES)) {
+      return describeLimit(tenant, StoredQuota.INSTANCES, "");
+    }
+    return addsInstance || addsState ? checkVolume(tenant) : null;
   }
 
   @Nullable Failure checkNewSource(Tenant tenant) {
@@ -172,15 +220,13 @@ final class StorageQuotas {
    * states shrink and expire.
    */
   @Nullable Failure checkConversion(Tenant tenant) {
-    Quotas quotas = tenant.getQuotas();
     String advice = ", so the instance's on_upgrade cannot run";
-    if (hasReached(tenant, Resource.BACKLOG_BYTES, quotas.backlogBytes())) {
-      return describeShare("backlog-bytes", quotas.backlogBytes(), advice);
+    if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
+      return describeLimit(tenant, StoredQuota.BACKLOG_BYTES, advice);
     }
-    return hasReached(
-            tenant, Resource.STATE_BYTES, 2 * Math.min(quotas.stateBytes(), Long.MAX_VALUE / 2))
-        ? describeShare("state-bytes", quotas.stateBytes(), advice)
-        : null;
+    return hasReached(tenant, StoredQuota.STATE_BYTES) && getAmount(tenant, StoredQuota.STATE_BYTES) / 2 >= loans.getLimit(tenant, StoredQuota.STATE_BYTES)
+        ? describeLimit(tenant, StoredQuota.STATE_BYTES, advice)
+        : checkVolume(tenant);
   }
 
   /**
@@ -217,28 +263,32 @@ final class StorageQuotas {
     }
     long usedBytes = streams.getTenantUsage(tenant.getId()).get(Resource.DEAD_LETTER_BYTES);
     long ownBytes = Math.min(usedBytes, counts.next().deadLetterBytes());
-    return (usedBytes + ownBytes) * getPartitionCount() >= tenant.getQuotas().backlogBytes();
+    return usedBytes + ownBytes >= loans.getLimit(tenant, StoredQuota.DEAD_LETTER_BYTES);
   }
 
-  /** Failed upgrades may fill half of the dead letters' allowance. */
+  /** Failed upgrades may fill half of the partition's share of the dead letters' allowance. */
   boolean hasRoomForUpgradeDeadLetter(Tenant tenant) {
-    return !hasReached(tenant, Resource.DEAD_LETTER_BYTES, tenant.getQuotas().backlogBytes() / 2);
+    return 2 * getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES) * getPartitionCount() < tenant.getQuotas().backlogBytes();
   }
 
-  /** Dead letters have an allowance of their own, the size of the backlog quota. */
   private boolean areDeadLettersFull(Tenant tenant) {
-    return hasReached(tenant, Resource.DEAD_LETTER_BYTES, tenant.getQuotas().backlogBytes());
+    return hasReached(tenant, StoredQuota.DEAD_LETTER_BYTES);
   }
 
   private int getPartitionCount() {
     return leader.loop().directory().getDefinitions().getPartitioner().partitionCount();
   }
 
-  private boolean hasReached(Tenant tenant, Resource resource, long quota) {
-    int partitionCount = getPartitionCount();
-    // The partition's total is in the CPU cache, and is usually below one tenant's share.
-    return streams.getTotal().get(resource) * partitionCount >= quota
-        && streams.getTenantUsage(tenant.getId()).get(resource) * partitionCount >= quota;
+  private boolean hasReached(Tenant tenant, StoredQuota kind) {
+    long quota = kind.getValue(tenant.getQuotas());
+    long factor = 2L * getPartitionCount();
+    return streams.getTotal().get(QuotaLoans.getResource(kind)) * factor >= quota
+        && getAmount(tenant, kind) * factor >= quota
+        && getAmount(tenant, kind) >= loans.getLimit(tenant, kind);
+  }
+
+  private long getAmount(Tenant tenant, StoredQuota kind) {
+    return streams.getTenantUsage(tenant.getId()).get(QuotaLoans.getResource(kind));
   }
 
   private boolean isNewKey(ActiveModule[] modules, Slice key) {
@@ -249,10 +299,20 @@ final class StorageQuotas {
                     requireNonNull(leader.state().getInstances().find(module.getId(), key))));
   }
 
-  private Failure describeShare(String name, long quota, String advice) {
-    String message = Tenant.describeQuota(name, quota).message();
+  /** Clients retry by themselves while the limit may still rise. */
+  private Failure describeLimit(Tenant tenant, StoredQuota kind, String advice) {
+    if (loans.awaitDecision(tenant, kind)) {
+      return Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "partition %d has reached its share of the %s quota, and is borrowing more; retry".formatted(leader.partitionId(), kind.getOptionName()));
+    }
+    return describeRefusal(tenant, kind, advice);
+  }
+
+  private Failure describeRefusal(Tenant tenant, StoredQuota kind, String advice) {
+    Failure refusal = Tenant.describeQuota(kind.getOptionName(), kind.getValue(tenant.getQuotas()));
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,
-        message + " in the share of partition " + leader.partitionId() + advice);
+        refusal.message() + " in the share of partition " + leader.partitionId() + advice);
   }
 }

@@ -158,7 +158,7 @@ final class ControlLoop implements NodeLoop {
             partitionLoops,
             peers,
             environment::getProcessUsage,
-            resources.storage()::hasFreeSpace,
+            resources.storage(),
             environment.hasQuarantinedData(),
             settings.control().maxClusterVersion());
     nodeRequests =

@@ -133,7 +133,8 @@ class HttpRefusalTest extends HttpTestBase {
               new Quotas(
                   defaults.messagesPerSecond(),
                   defaults.fuelPerSecond(),
-                  6,
+                  // A share is rounded up, and this leaves nothing to borrow.
+                  1,
                   defaults.stateBytes(),
                   defaults.timerCount(),
                   defaults.backlogBytes(),

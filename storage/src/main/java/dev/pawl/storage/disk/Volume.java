@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Volume {
   private static final long MAX_RESERVE_BYTES = 2L << 30;
   private static final long MAX_HEADROOM_BYTES = 16L << 30;
+  private static final long MIN_TENANT_LIMIT_BYTES = 16 << 10;
 
   private final long totalBytes;
   private final FileSystem files;
@@ -51,6 +52,20 @@ public final class Volume {
     return getFreeBytesAfterFlushes() > getReserveBytes();
   }
 
+  /**
+   * Returns the size in one group from which a tenant is refused, or {@link Long#MAX_VALUE}. It
+   * falls geometrically while the second to last reserve fills, so the largest tenants stop first.
+   */
+  public long getTenantLimitBytes() {
+    long spareBytes = getFreeBytesAfterFlushes() - getReserveBytes();
+    if (spareBytes >= getReserveBytes()) {
+      return Long.MAX_VALUE;
+    }
+    double range = Math.max(1, totalBytes / 256.0 / MIN_TENANT_LIMIT_BYTES);
+    double exponent = Math.max(0, spareBytes) / (double) getReserveBytes();
+    return (long) (MIN_TENANT_LIMIT_BYTES * StrictMath.pow(range, exponent));
+  }
+
   /** Returns whether half of the reserve is used, so that replication must leave the rest. */
   public boolean isSpaceExhausted() {
     return getFreeBytesAfterFlushes() < getReserveBytes() / 2;
@@ -64,7 +79,7 @@ public final class Volume {
 
   /** Returns how many bytes of WAL to free even if groups must flush for it. */
   public long getLogDeficitBytes() {
-    return 2 * getReserveBytes() - getFreeBytesAfterFlushes();
+    return 5 * getReserveBytes() / 2 - getFreeBytesAfterFlushes();
   }
 
   private long getFreeBytesAfterFlushes() {

@@ -188,9 +188,9 @@ final class PipelineRun {
       StreamDefinition stream = call(Frames.CATALOG_GROUP, new DescribeStream(TENANT, name));
       streamIdsByName.put(name, stream.id());
       for (int partition = 1; partition <= partitionCount; partition++) {
-        // Outputs may take one share, and an outbox two.
+        // Outputs may borrow all shares, and an outbox two.
         long maxBacklogBytes =
-            3L * shareBytes
+            (partitionCount + 2L) * shareBytes
                 + (long) PipelineHistory.MAX_CHILD_COUNT * maxPaddingBytes
                 + MAX_CALLBACK_BYTES;
         readers.add(

@@ -1,0 +1,30 @@
+package dev.pawl.protocol;
+
+/** A limit on what a tenant stores, which its partitions share. */
+public enum StoredQuota {
+  INSTANCES("instance-count"),
+  STATE_BYTES("state-bytes"),
+  TIMERS("timer-count"),
+  BACKLOG_BYTES("backlog-bytes"),
+  /** Dead letters have an allowance of their own, the size of the backlog quota. */
+  DEAD_LETTER_BYTES("backlog-bytes");
+
+  private final String optionName;
+
+  StoredQuota(String optionName) {
+    this.optionName = optionName;
+  }
+
+  public String getOptionName() {
+    return optionName;
+  }
+
+  public long getValue(Quotas quotas) {
+    return switch (this) {
+      case INSTANCES -> quotas.instanceCount();
+      case STATE_BYTES -> quotas.stateBytes();
+      case TIMERS -> quotas.timerCount();
+      case BACKLOG_BYTES, DEAD_LETTER_BYTES -> quotas.backlogBytes();
+    };
+  }
+}
