@@ -1,20 +1,20 @@
 package dev.pawl.cli;
 
-import dev.pawl.client.EphemeralSource;
-import dev.pawl.client.Message;
-import dev.pawl.client.ProducerOptions;
-import dev.pawl.client.Producer;
-import dev.pawl.client.PawlClient;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.EphemeralSource;
+import dev.pawl.client.Message;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The client commands, end to end. */
@@ -278,12 +278,14 @@ class ClientCommandsTest extends ClientCommandsTestBase {
         Producer failing = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(false))) {
       int streamId = client.findStream(tenant, "gps").id();
       List<Message> messages = Collections.nCopies(60, Message.of("hot", payload));
-      assertThat(retrying.sendBatch(streamId, messages).join()).allMatch(result -> result.failure() == null);
+      assertThat(retrying.sendBatch(streamId, messages).join())
+          .allMatch(result -> result.failure() == null);
       assertThat(failing.sendBatch(streamId, messages).join().getFirst().failure())
           .asString()
           .contains("QUOTA_EXCEEDED", "state-bytes");
       EphemeralSource source = failing.createSource(streamId);
-      assertThat(IntStream.range(0, 30).mapToObj(index -> source.send("key-" + index, payload).join()))
+      assertThat(
+              IntStream.range(0, 30).mapToObj(index -> source.send("key-" + index, payload).join()))
           .anyMatch(result -> result.failure() == null);
     }
     assertThat(getState("hot")).hasSize(6_000);

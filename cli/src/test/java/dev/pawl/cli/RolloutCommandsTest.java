@@ -1,8 +1,14 @@
 package dev.pawl.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.AbortRollout;
+import dev.pawl.protocol.CatalogRequest.PromoteRollout;
+import dev.pawl.protocol.Frames;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +56,23 @@ class RolloutCommandsTest extends ClientCommandsTestBase {
     assertThat(run("module", "abort", module).out()).contains("Version 3 restores version 1");
     assertThat(run("module", "abort", module).out()).startsWith("Nothing changed");
     assertThat(run("module", "promote", module).err()).contains("was aborted");
+  }
+
+  @Test
+  void delayedRequestsLeaveALaterRolloutAlone() throws IOException {
+    deployAppender('?', "--percent", "30").assertSuccess();
+    run("module", "abort", module).assertSuccess();
+    deployAppender('#', "--percent", "1").assertSuccess();
+
+    try (PawlClient client = cluster.connect()) {
+      for (CatalogRequest<?> request :
+          List.of(
+              new PromoteRollout(tenant, "gps", "appender", 100, 2),
+              new AbortRollout(tenant, "gps", "appender", false, 2))) {
+        assertThatThrownBy(() -> PawlClient.await(client.call(Frames.CATALOG_GROUP, request)))
+            .hasMessageContaining("version 4 of module appender started after this request");
+      }
+    }
   }
 
   @Test

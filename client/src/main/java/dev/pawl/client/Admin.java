@@ -57,6 +57,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
+import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
@@ -205,12 +206,22 @@ public final class Admin {
 
   /** See {@link PromoteRollout}. */
   public Deployment promoteRollout(String tenant, String stream, String module, int percent) {
-    return callCatalog(new PromoteRollout(tenant, stream, module, percent));
+    return callCatalog(
+        new PromoteRollout(
+            tenant, stream, module, percent, findRolloutVersion(tenant, stream, module)));
   }
 
   /** See {@link AbortRollout}. */
   public Deployment abortRollout(String tenant, String stream, String module, boolean isForced) {
-    return callCatalog(new AbortRollout(tenant, stream, module, isForced));
+    return callCatalog(
+        new AbortRollout(
+            tenant, stream, module, isForced, findRolloutVersion(tenant, stream, module)));
+  }
+
+  /** Returns 0 if there is none, which the catalog refuses. */
+  private int findRolloutVersion(String tenant, String stream, String module) {
+    Rollout rollout = getModule(tenant, stream, module).lastRollout();
+    return rollout == null ? 0 : rollout.version();
   }
 
   public ModuleStats getModuleStats(String tenant, String stream, String module) {

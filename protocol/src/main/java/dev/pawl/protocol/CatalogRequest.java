@@ -191,9 +191,13 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record RollBackModule(String tenant, String stream, String module, int version, boolean isForced)
       implements CatalogRequest<Deployment>, ModuleChange {}
 
-  /** Raises the share of a running {@link Rollout}; 100 completes it. A repeat changes nothing. */
+  /**
+   * Raises the share of a running {@link Rollout}; 100 completes it. A repeat changes nothing.
+   *
+   * @param version the rollout's, so that a delayed request leaves a later rollout alone
+   */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record PromoteRollout(String tenant, String stream, String module, int percent)
+  record PromoteRollout(String tenant, String stream, String module, int percent, int version)
       implements CatalogRequest<Deployment>, ModuleChange {}
 
   /**
@@ -201,9 +205,10 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    * nothing.
    *
    * @param isForced as in {@link RollBackModule}
+   * @param version as in {@link PromoteRollout}
    */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record AbortRollout(String tenant, String stream, String module, boolean isForced)
+  record AbortRollout(String tenant, String stream, String module, boolean isForced, int version)
       implements CatalogRequest<Deployment>, ModuleChange {}
 
   /** A module after a request to change it. Unless {@code isChanged}, it is as it was. */

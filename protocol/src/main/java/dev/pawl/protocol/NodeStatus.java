@@ -57,7 +57,8 @@ public record NodeStatus(
     List<DiskMark> diskMarks,
     boolean hasRecovered,
     int maxClusterVersion,
-    int coldReplicaCount, boolean isVolumeLow) {
+    int coldReplicaCount,
+    boolean isVolumeLow) {
   public static final long NO_CLUSTER = 0;
 
   /** A replica that waits for the node {@code awaitedNodeId}. */

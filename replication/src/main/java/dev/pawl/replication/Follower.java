@@ -66,8 +66,8 @@ final class Follower {
     }
     boolean isFull = !group.host.storage.hasFreeSpace();
     long tenantLimitBytes = group.host.storage.getTenantLimitBytes();
- boolean isLow = isFull || tenantLimitBytes != Long.MAX_VALUE;
- if (isLow || hasReportedLow) {
+    boolean isLow = isFull || tenantLimitBytes != Long.MAX_VALUE;
+    if (isLow || hasReportedLow) {
       boolean isExhausted = group.host.storage.isSpaceExhausted();
       send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes(), tenantLimitBytes));
     }

@@ -113,7 +113,8 @@ final class FrameReader {
           new AppendRejected(readNonNegative(), readPosition(), readPosition());
       case FrameWriter.KEEP_ALIVE -> new KeepAlive(readNonNegative());
       case FrameWriter.VOLUME_STATUS ->
-          new VolumeStatus(fields.readBoolean(), fields.readBoolean(), readNonNegative(), readNonNegative());
+          new VolumeStatus(
+              fields.readBoolean(), fields.readBoolean(), readNonNegative(), readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->

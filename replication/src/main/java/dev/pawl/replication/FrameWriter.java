@@ -147,7 +147,8 @@ final class FrameWriter {
               .writeByte(VOLUME_STATUS)
               .writeBoolean(status.isFull())
               .writeBoolean(status.isExhausted())
-              .writeVarint(status.storeBytes()).writeVarint(status.tenantLimitBytes());
+              .writeVarint(status.storeBytes())
+              .writeVarint(status.tenantLimitBytes());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

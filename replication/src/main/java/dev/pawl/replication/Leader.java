@@ -76,8 +76,8 @@ final class Leader {
   }
 
   long getTenantLimitBytes() {
- return tenantLimitBytes;
- }
+    return tenantLimitBytes;
+  }
 
   boolean hasSpace() {
     return hasQuorumWithSpace && host.storage.hasFreeSpace();
@@ -241,7 +241,7 @@ final class Leader {
     boolean hasLowVolume = localLimitBytes != Long.MAX_VALUE;
     for (Replicator replicator : replicatorsByNodeId.values()) {
       hasFullFollower |= replicator.isVolumeFull();
- hasLowVolume |= replicator.isVolumeLow();
+      hasLowVolume |= replicator.isVolumeLow();
       replicator.setPaused(
           replicator.isVolumeExhausted()
               && group.id != ReplicaHost.CATALOG_GROUP_ID
@@ -253,7 +253,10 @@ final class Leader {
       replicator.process(confirmationRound, lastIndex);
     }
     hasQuorumWithSpace = !hasFullFollower || hasQuorumWithout(Replicator::isVolumeFull);
- tenantLimitBytes = hasLowVolume ? getQuorumValue(localLimitBytes, Replicator::getTenantLimitBytes) : Long.MAX_VALUE;
+    tenantLimitBytes =
+        hasLowVolume
+            ? getQuorumValue(localLimitBytes, Replicator::getTenantLimitBytes)
+            : Long.MAX_VALUE;
     fetcher.process();
   }
 

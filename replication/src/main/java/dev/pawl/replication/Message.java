@@ -111,7 +111,8 @@ sealed interface Message {
    * @param storeBytes the size of its rows of this group
    * @param tenantLimitBytes see {@link Replica#getTenantLimitBytes}
    */
-  record VolumeStatus(boolean isFull, boolean isExhausted, long storeBytes, long tenantLimitBytes) implements Message {}
+  record VolumeStatus(boolean isFull, boolean isExhausted, long storeBytes, long tenantLimitBytes)
+      implements Message {}
 
   /** Asks for one or more commands with their inputs, newest first. */
   record FetchRequest(List<LogPosition> positions) implements Message {}

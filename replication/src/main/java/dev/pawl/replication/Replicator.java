@@ -111,8 +111,8 @@ final class Replicator {
   }
 
   boolean isVolumeLow() {
- return tenantLimitBytes != Long.MAX_VALUE;
- }
+    return tenantLimitBytes != Long.MAX_VALUE;
+  }
 
   boolean isVolumeFull() {
     return fullVolume != null;
@@ -120,8 +120,8 @@ final class Replicator {
 
   /** The space of a silent follower is of no use to a quorum. */
   long getTenantLimitBytes() {
- return isResponsive() ? tenantLimitBytes : 0;
- }
+    return isResponsive() ? tenantLimitBytes : 0;
+  }
 
   boolean isVolumeExhausted() {
     return fullVolume != null && fullVolume.isExhausted();
@@ -145,7 +145,7 @@ final class Replicator {
         && isNormal
         && isWarm
         && fullVolume == null
- && !isVolumeLow()
+        && !isVolumeLow()
         && matchIndex == log.getLastIndex()
         && sentCommitIndex == matchIndex
         && unappliedCount == 0
@@ -287,7 +287,7 @@ final class Replicator {
   /** A paused follower misses deletions, so a snapshot replaces its rows once they have shrunk. */
   private void onVolumeStatus(VolumeStatus report) {
     fullVolume = report.isFull() ? report : null;
- tenantLimitBytes = report.tenantLimitBytes();
+    tenantLimitBytes = report.tenantLimitBytes();
     fullVolumeExpiryNanos = host.getNowNanos() + host.electionTimeoutNanos;
     if (isPaused
         && snapshotSender == null

@@ -60,12 +60,12 @@ final class LoopStorage implements Storage {
   @Override
   public boolean isSpaceExhausted() {
     return node.isSpaceExhausted();
- }
+  }
 
   @Override
   public long getTenantLimitBytes() {
- return node.getTenantLimitBytes();
- }
+    return node.getTenantLimitBytes();
+  }
 
   @Override
   public void setOwner(long clusterId, int nodeId) {

@@ -217,11 +217,11 @@ public final class NodeStorage implements Closeable {
 
   boolean isSpaceExhausted() {
     return context.volume().isSpaceExhausted();
- }
+  }
 
   long getTenantLimitBytes() {
- return context.volume().getTenantLimitBytes();
- }
+    return context.volume().getTenantLimitBytes();
+  }
 
   /** See {@link Storage#hasFreeSpace}. */
   public boolean hasFreeSpace() {

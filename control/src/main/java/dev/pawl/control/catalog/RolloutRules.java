@@ -19,9 +19,9 @@ public final class RolloutRules {
   }
 
   /** Returns the module's rollout with the share {@code percent}, which it may have already. */
-  public static Rollout promoteRollout(ModuleDefinition module, int percent) {
+  public static Rollout promoteRollout(ModuleDefinition module, int version, int percent) {
     requireValidPercent(percent);
-    Rollout rollout = getCurrentRollout(module);
+    Rollout rollout = getCurrentRollout(module, version);
     if (rollout.isRolledBack()) {
       String reason = rollout.stopReason();
       throw createRefusal(
@@ -39,8 +39,8 @@ public final class RolloutRules {
   }
 
   /** Returns the number of the version to which an abort returns. */
-  public static int getAbortTarget(ModuleDefinition module) {
-    Rollout rollout = getCurrentRollout(module);
+  public static int getAbortTarget(ModuleDefinition module, int version) {
+    Rollout rollout = getCurrentRollout(module, version);
     if (rollout.state() == Rollout.State.COMPLETED) {
       throw createRefusal(
           "the rollout of version %d of module %s is complete; undo it with 'pawl module rollback'"
@@ -60,12 +60,16 @@ public final class RolloutRules {
     }
   }
 
-  private static Rollout getCurrentRollout(ModuleDefinition module) {
+  private static Rollout getCurrentRollout(ModuleDefinition module, int version) {
     Rollout rollout = module.findCurrentRollout();
     if (rollout == null) {
       throw createRefusal(
           "module %s has no rollout; start one with 'pawl module deploy --percent'"
               .formatted(module.name()));
+    } else if (rollout.version() != version) {
+      throw createRefusal(
+          "the rollout of version %d of module %s started after this request began, so the request left it unchanged"
+              .formatted(rollout.version(), module.name()));
     }
     return rollout;
   }

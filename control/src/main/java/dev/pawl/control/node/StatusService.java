@@ -1,6 +1,5 @@
 package dev.pawl.control.node;
 
-import dev.pawl.storage.Storage;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.ClusterRow;
@@ -21,11 +20,11 @@ import dev.pawl.replication.Replica;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
+import dev.pawl.storage.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -191,7 +190,8 @@ public final class StatusService {
         diskMarks.getMarks(),
         diskMarks.hasRecovered(),
         maxClusterVersion,
-        getGroupIds(replicas, replica -> !replica.isWarm()).size(), storage.getTenantLimitBytes() != Long.MAX_VALUE);
+        getGroupIds(replicas, replica -> !replica.isWarm()).size(),
+        storage.getTenantLimitBytes() != Long.MAX_VALUE);
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -114,7 +114,7 @@ public final class CatalogService {
     limiter = new ChangeLimiter(clock);
     new VersionCollector(writer, clock, timers, peers).start();
     new RolloutMonitor(writer, clock, timers, poller, rounds).start();
- new QuotaLender(writer, timers, poller, random.nextLong()).scheduleRound();
+    new QuotaLender(writer, timers, poller, random.nextLong()).scheduleRound();
   }
 
   /** Serves an authorized request. Only a change has a {@code changeId}. */

@@ -112,7 +112,9 @@ final class ModuleCommands {
     if (previous != null
         && previous.findRunningRollout() != null
         && VersionRules.isCurrent(previous, valid.code())) {
-      return setRollout(request, RolloutRules.promoteRollout(previous, percent));
+      return setRollout(
+          request,
+          RolloutRules.promoteRollout(previous, previous.getCurrentVersion().number(), percent));
     }
     Deployment deployment = addCode(request, valid, request.resetState(), nowMillis);
     return percent == Rollout.FULL_PERCENT || !deployment.isChanged()
@@ -153,14 +155,15 @@ final class ModuleCommands {
 
   Deployment promoteRollout(PromoteRollout request) {
     ModuleDefinition module = getModule(getStream(request), request.module());
-    return setRollout(request, RolloutRules.promoteRollout(module, request.percent()));
+    return setRollout(
+        request, RolloutRules.promoteRollout(module, request.version(), request.percent()));
   }
 
   /** {@code stopReason} is null unless the cluster itself ends the rollout. */
   Deployment abortRollout(AbortRollout request, @Nullable String stopReason, long nowMillis) {
     StreamRow stream = getStream(request);
     ModuleDefinition module = getModule(stream, request.module());
-    int targetNumber = RolloutRules.getAbortTarget(module);
+    int targetNumber = RolloutRules.getAbortTarget(module, request.version());
     Rollout running = module.findRunningRollout();
     if (running != null) {
       module = module.withRollout(running.toRolledBack(stopReason));

@@ -51,10 +51,15 @@ final class QuotaLender {
     }
     List<QuotaKey> keys = requestedKeys.stream().limit(ExchangeQuotaUse.MAX_KEY_COUNT).toList();
     keys.forEach(requestedKeys::remove);
-    ExchangeQuotaUse request = new ExchangeQuotaUse(round++, List.copyOf(totalsByKey.values()), keys);
+    ExchangeQuotaUse request =
+        new ExchangeQuotaUse(round++, List.copyOf(totalsByKey.values()), keys);
     totalsByKey.clear();
     poller.poll(
-        request, HEDGE_INTERVAL_MILLIS, RevisionBarrier.TIMEOUT_MILLIS, (_, report) -> onReport(report), this::finishRound);
+        request,
+        HEDGE_INTERVAL_MILLIS,
+        RevisionBarrier.TIMEOUT_MILLIS,
+        (_, report) -> onReport(report),
+        this::finishRound);
   }
 
   private void onReport(QuotaReport report) {

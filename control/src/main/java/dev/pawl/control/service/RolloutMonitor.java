@@ -144,19 +144,21 @@ final class RolloutMonitor {
         _ -> timers.schedule(RETRY_DELAY_MILLIS, () -> rollout.isStopping = false),
         () -> {
           if (isRunning(rollout)) {
-            writer.update(transaction -> stopRollout(transaction, rollout.module, reason));
+            writer.update(transaction -> stopRollout(transaction, rollout, reason));
           }
         });
   }
 
-  private void stopRollout(Transaction transaction, ModuleId id, String reason) {
+  private void stopRollout(Transaction transaction, MonitoredRollout rollout, String reason) {
+    ModuleId id = rollout.module;
     StreamDefinition stream = requireNonNull(writer.getCatalog().findStream(id.streamId()));
     String module = requireNonNull(writer.getCatalog().findModule(id)).name();
     LOG.info(
         "Stopping the rollout of {}/{}/{}: {}", stream.tenant(), stream.name(), module, reason);
     new ModuleCommands(transaction, Principal.OPERATOR)
         .abortRollout(
-            new AbortRollout(stream.tenant(), stream.name(), module, /* isForced= */ false),
+            new AbortRollout(
+                stream.tenant(), stream.name(), module, /* isForced= */ false, rollout.version),
             reason,
             clock.getEpochMillis());
   }

@@ -1,25 +1,24 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.schedule.Tenant;
-import dev.pawl.protocol.StoredQuota;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.PartitionRequest.QuotaKey;
 import dev.pawl.protocol.PartitionRequest.QuotaReport;
 import dev.pawl.protocol.PartitionRequest.QuotaUse;
 import dev.pawl.protocol.Quotas;
-import java.util.ArrayList;
+import dev.pawl.protocol.StoredQuota;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of each stored quota one partition may use: an equal share, or more if the tenant's other
- * partitions leave theirs unused. It asks the catalog's leader for a loan from half of its share on,
- * so that steady growth never waits. A new leader asks again. See journal/resource-pools.md.
+ * How much of each stored quota one partition may use: an equal share, or more if the tenant's
+ * other partitions leave theirs unused. It asks the catalog's leader for a loan from half of its
+ * share on, so that steady growth never waits. A new leader asks again. See
+ * journal/resource-pools.md.
  */
 final class QuotaLoans {
 
@@ -72,7 +71,9 @@ final class QuotaLoans {
     long quota = kind.getValue(tenant.getQuotas());
     long share = getShare(quota);
     Loan loan = getAmount(key) >= share / 2 ? loansByKey.computeIfAbsent(key, Loan::new) : null;
-    return loan == null || loan.decision == null ? share : Math.max(share, loan.decision.computeLimit(quota));
+    return loan == null || loan.decision == null
+        ? share
+        : Math.max(share, loan.decision.computeLimit(quota));
   }
 
   /** Returns whether a limit that has been reached may be about to rise, and if so hastens that. */
@@ -84,7 +85,8 @@ final class QuotaLoans {
       return false;
     }
     Decision decision = loan.decision;
-    if (decision != null && decision.total().amount() - decision.own().amount() + getAmount(key) >= quota) {
+    if (decision != null
+        && decision.total().amount() - decision.own().amount() + getAmount(key) >= quota) {
       return false;
     }
     if (loan.waitingUntilNanos == NOT_WAITING) {
@@ -107,7 +109,9 @@ final class QuotaLoans {
     return new QuotaReport(
         reportedUsesByKey.values().stream().filter(use -> use.amount() > 0).toList(),
         loansByKey.values().stream()
-            .sorted(Comparator.comparingLong(loan -> isWaiting(loan) ? Long.MIN_VALUE : loan.decidedAtNanos))
+            .sorted(
+                Comparator.comparingLong(
+                    loan -> isWaiting(loan) ? Long.MIN_VALUE : loan.decidedAtNanos))
             .limit(ExchangeQuotaUse.MAX_KEY_COUNT)
             .map(loan -> loan.key)
             .toList(),
@@ -139,7 +143,8 @@ final class QuotaLoans {
   }
 
   private long getShare(long quota) {
-    return Math.ceilDiv(quota, leader.loop().directory().getDefinitions().getPartitioner().partitionCount());
+    return Math.ceilDiv(
+        quota, leader.loop().directory().getDefinitions().getPartitioner().partitionCount());
   }
 
   private long getNowNanos() {

@@ -162,8 +162,10 @@ final class Rebuild {
       return Failure.of(
           ErrorCode.GENERATION_MISMATCH, "the instance was deleted during the rebuild");
     } else if (!copy.hasTargetVersion(stream.getModule(request.module()))) {
-      return Failure.of(
-          ErrorCode.GENERATION_MISMATCH, "a rollout reached the key during the rebuild");
+      // As after a deploy, the whole rebuild ends. The instance still needs one.
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "the rollout of module " + request.module() + " was promoted during the rebuild");
     }
     Failure failure = batch.findFailure(copy);
     if (failure != null) {

@@ -1,6 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
@@ -17,6 +16,7 @@ import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;

@@ -1,7 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.replication.Replica;
-import dev.pawl.protocol.StoredQuota;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Slice;
@@ -17,6 +15,8 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.RolloutCounts;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StoredQuota;
+import dev.pawl.replication.Replica;
 import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,9 @@ final class StorageQuotas {
   }
 
   private static long getQueuedBytes(ResourceUsage usage) {
-    return usage.get(Resource.BACKLOG_BYTES) + usage.get(Resource.DEAD_LETTER_BYTES) + usage.get(Resource.OUTBOX_BYTES);
+    return usage.get(Resource.BACKLOG_BYTES)
+        + usage.get(Resource.DEAD_LETTER_BYTES)
+        + usage.get(Resource.OUTBOX_BYTES);
   }
 
   /** Refuses the largest tenants while most of the partition's volumes are low. */
@@ -135,7 +137,8 @@ final class StorageQuotas {
 
   private @Nullable Failure checkDeadLetters(Tenant tenant) {
     if (areDeadLettersFull(tenant)) {
-      return describeLimit(tenant, StoredQuota.DEAD_LETTER_BYTES, " with dead letters; resubmit or discard them");
+      return describeLimit(
+          tenant, StoredQuota.DEAD_LETTER_BYTES, " with dead letters; resubmit or discard them");
     }
     return null;
   }
@@ -145,7 +148,9 @@ final class StorageQuotas {
    */
   @Nullable Failure checkResubmission(Tenant tenant, ActiveModule[] modules, Slice key) {
     if (areOutboxesBacklogged(tenant)) {
-      return describeRefusal(tenant, StoredQuota.BACKLOG_BYTES,
+      return describeRefusal(
+          tenant,
+          StoredQuota.BACKLOG_BYTES,
           " with outputs and forwarded messages; consume and commit its outputs, and check that the"
               + " streams which it forwards to have modules and room in their quotas");
     }
@@ -162,12 +167,15 @@ final class StorageQuotas {
     // Outboxes borrow nothing, because they would only lengthen the delay of a pipeline.
     return outboxBytes > 0
         && (outboxBytes * getPartitionCount() >= tenant.getQuotas().backlogBytes()
-            || outboxBytes + usage.get(Resource.BACKLOG_BYTES) >= loans.getLimit(tenant, StoredQuota.BACKLOG_BYTES));
+            || outboxBytes + usage.get(Resource.BACKLOG_BYTES)
+                >= loans.getLimit(tenant, StoredQuota.BACKLOG_BYTES));
   }
 
   private @Nullable Failure checkStoredData(Tenant tenant, ActiveModule[] modules, Slice key) {
     if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
-      return describeLimit(tenant, StoredQuota.BACKLOG_BYTES,
+      return describeLimit(
+          tenant,
+          StoredQuota.BACKLOG_BYTES,
           "; consume and commit its outputs, or delete an unused subscription");
     }
     if (hasReached(tenant, StoredQuota.STATE_BYTES)) {
@@ -224,7 +232,9 @@ final class StorageQuotas {
     if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
       return describeLimit(tenant, StoredQuota.BACKLOG_BYTES, advice);
     }
-    return hasReached(tenant, StoredQuota.STATE_BYTES) && getAmount(tenant, StoredQuota.STATE_BYTES) / 2 >= loans.getLimit(tenant, StoredQuota.STATE_BYTES)
+    return hasReached(tenant, StoredQuota.STATE_BYTES)
+            && getAmount(tenant, StoredQuota.STATE_BYTES) / 2
+                >= loans.getLimit(tenant, StoredQuota.STATE_BYTES)
         ? describeLimit(tenant, StoredQuota.STATE_BYTES, advice)
         : checkVolume(tenant);
   }
@@ -268,7 +278,8 @@ final class StorageQuotas {
 
   /** Failed upgrades may fill half of the partition's share of the dead letters' allowance. */
   boolean hasRoomForUpgradeDeadLetter(Tenant tenant) {
-    return 2 * getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES) * getPartitionCount() < tenant.getQuotas().backlogBytes();
+    return 2 * getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES) * getPartitionCount()
+        < tenant.getQuotas().backlogBytes();
   }
 
   private boolean areDeadLettersFull(Tenant tenant) {
@@ -304,7 +315,8 @@ final class StorageQuotas {
     if (loans.awaitDecision(tenant, kind)) {
       return Failure.of(
           ErrorCode.UNAVAILABLE,
-          "partition %d has reached its share of the %s quota, and is borrowing more; retry".formatted(leader.partitionId(), kind.getOptionName()));
+          "partition %d has reached its share of the %s quota, and is borrowing more; retry"
+              .formatted(leader.partitionId(), kind.getOptionName()));
     }
     return describeRefusal(tenant, kind, advice);
   }

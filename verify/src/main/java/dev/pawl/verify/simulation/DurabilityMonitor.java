@@ -189,12 +189,12 @@ final class DurabilityMonitor {
     @Override
     public boolean isSpaceExhausted() {
       return storage.isSpaceExhausted();
- }
+    }
 
-  @Override
-  public long getTenantLimitBytes() {
- return storage.getTenantLimitBytes();
- }
+    @Override
+    public long getTenantLimitBytes() {
+      return storage.getTenantLimitBytes();
+    }
 
     @Override
     public void setOwner(long clusterId, int ownerId) {

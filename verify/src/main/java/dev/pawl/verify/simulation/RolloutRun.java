@@ -132,7 +132,7 @@ final class RolloutRun {
 
   private void continueRollout() {
     switch (environment.getRandom().nextInt(7)) {
-      case 0 -> setShare(new AbortRollout(NAME, NAME, NAME, false), 0);
+      case 0 -> setShare(new AbortRollout(NAME, NAME, NAME, false, binary.number()), 0);
       case 1 -> setShare(new RollBackModule(NAME, NAME, NAME, 0, false), 0);
       case 2 ->
           setShare(
@@ -140,7 +140,7 @@ final class RolloutRun {
       default -> {
         int next =
             Math.min(Rollout.FULL_PERCENT, percent + environment.getRandom().nextInt(1, 100));
-        setShare(new PromoteRollout(NAME, NAME, NAME, next), next);
+        setShare(new PromoteRollout(NAME, NAME, NAME, next, binary.number()), next);
       }
     }
   }
