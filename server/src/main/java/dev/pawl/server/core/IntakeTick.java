@@ -30,7 +30,14 @@ final class IntakeTick {
   private static final double LATE_FRACTION = 0.01;
   private static final double MIN_SCALE = 0.5;
 
+  /**
+   * The fraction of an interval between the ticks of consecutive node ids. Nodes on one machine
+   * share a clock, and would otherwise all need its CPUs and its disk at the same moment.
+   */
+  private static final double PHASE_STEP = 0.35;
+
   private final TickConfig config;
+  private final double phase;
   private final AtomicLong burstStartNanos;
   private final LongAdder burstBytes = new LongAdder();
   private double bytesPerSecond;
@@ -38,7 +45,8 @@ final class IntakeTick {
   private double scale = MIN_SCALE;
   private volatile long intervalNanos;
 
-  IntakeTick(TickConfig config, long nowNanos) {
+  IntakeTick(TickConfig config, int nodeId, long nowNanos) {
+    phase = (nodeId - 1) * PHASE_STEP % 1;
     this.config = config;
     burstStartNanos = new AtomicLong(nowNanos);
   }
@@ -61,7 +69,8 @@ final class IntakeTick {
   /** Returns the first tick after {@code nowNanos}, or that time itself while the interval is 0. */
   long getNextTickNanos(long nowNanos) {
     long interval = intervalNanos;
-    return interval == 0 ? nowNanos : nowNanos + interval - Math.floorMod(nowNanos, interval);
+    long shiftedNanos = nowNanos + (long) (phase * interval);
+    return interval == 0 ? nowNanos : nowNanos + interval - Math.floorMod(shiftedNanos, interval);
   }
 
   private synchronized void endBurst(long elapsedNanos) {

@@ -52,7 +52,7 @@ class IntakeQueueTest {
           return true;
         }
       };
-  private final IntakeTick tick = new IntakeTick(TickConfig.DEFAULT, nowNanos);
+  private final IntakeTick tick = new IntakeTick(TickConfig.DEFAULT, 1, nowNanos);
   private final IntakeQueue queue = new IntakeQueue(clock, tick, _ -> wakeUpCount++);
 
   @Test
