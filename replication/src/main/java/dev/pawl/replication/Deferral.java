@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * soon as an entry has been on only one disk for the fallback timeout.
  *
  * <p>Under light load, a frame and a sync cost far more than the entries in them. So committed
- * entries wait until they fill a batch, or for up to half a heartbeat interval.
+ * entries wait until they fill a batch, or for up to half a heartbeat interval. A full batch leaves with the next entry, so that it shares the frames and wake-ups of that turn.
  */
 final class Deferral {
   private static final long MIN_FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long TRIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TRIAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final int FULL_BATCH_BYTES = 64 << 10;
 
   private final Group group;
   private final HostContext host;
@@ -44,6 +44,7 @@ final class Deferral {
   /** The last entry that the deferred follower may receive. Later commits form the open batch. */
   private long releasedIndex;
 
+  private long lastSeenIndex;
   private long batchBytes;
   private long batchDeadlineNanos;
 
@@ -91,8 +92,11 @@ final class Deferral {
   }
 
   private void releaseBatchIfDue() {
+    boolean hasNewEntry = log.getLastIndex() > lastSeenIndex;
+    lastSeenIndex = log.getLastIndex();
     if (deferred == null
-        || batchBytes >= Math.min(MAX_BATCH_BYTES, host.chunkBytes)
+        || (hasNewEntry && batchBytes >= FULL_BATCH_BYTES)
+        || batchBytes >= host.chunkBytes
         || host.getNowNanos() >= batchDeadlineNanos) {
       releasedIndex = log.getCommitIndex();
       batchBytes = 0;
