@@ -27,6 +27,9 @@ final class GroupRuns {
 
   static final long LARGE_MERGE_BYTES = 1 << 20;
 
+  /** A pause with this many {@linkplain #isLargeWrite large writes} is followed by another. */
+  private static final int MIN_WRITE_COUNT_TO_EXTEND_PAUSE = 3;
+
   /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
   record LatentDamage(Run run, DamagedDataException cause) {}
 
@@ -52,6 +55,7 @@ final class GroupRuns {
   private boolean isMerging;
   private boolean needsMergeCheck;
   private boolean isMergePaused;
+  private int largeWriteCount;
   private @Nullable Runnable onPurgeEnded;
 
   /** See {@link Manifest.Group#purgeMillis}. */
@@ -146,8 +150,15 @@ final class GroupRuns {
       purgeMillis = Math.min(purgeMillis, batchPurgeMillis);
       laterPurgeMillis = Math.min(laterPurgeMillis, batchPurgeMillis);
       replaceRuns(0, 0, written);
+      largeWriteCount += isLargeWrite(batch.getSizeBytes()) ? 1 : 0;
     }
     requestMerge();
+  }
+
+  /** Returns whether writes of this size soon replace the group's runs, if they overwrite rows. */
+  private boolean isLargeWrite(long sizeBytes) {
+    long totalBytes = runs.stream().mapToLong(Run::getSizeBytes).sum();
+    return sizeBytes >= Math.max(LARGE_MERGE_BYTES, totalBytes / (2L * MergePolicy.TARGET_RUN_COUNT));
   }
 
   /** Replaces all runs with {@code staged}, and takes over its references. */
@@ -354,14 +365,23 @@ final class GroupRuns {
             || output.size() < inputs.size()
             || output.getFirst().getSizeBytes() < inputs.getFirst().getSizeBytes();
     if (!isMergePaused && output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES) {
-      isMergePaused = true;
-      threads.schedule(StoreThreads.Pool.MERGE, MERGE_PAUSE, this::resumeMerging);
+      pauseMerging();
     }
     replaceRuns(start, start + inputs.size(), output);
   }
 
-  private synchronized void resumeMerging() {
-    isMergePaused = false;
-    requestMerge();
+  private void pauseMerging() {
+    isMergePaused = true;
+    largeWriteCount = 0;
+    threads.schedule(StoreThreads.Pool.MERGE, MERGE_PAUSE, this::onPauseEnded);
+  }
+
+  private synchronized void onPauseEnded() {
+    if (largeWriteCount >= MIN_WRITE_COUNT_TO_EXTEND_PAUSE) {
+      pauseMerging();
+    } else {
+      isMergePaused = false;
+      requestMerge();
+    }
   }
 }
