@@ -35,8 +35,38 @@ public final class UsageTotals implements RowKind {
   private final BitSet dirtyPages = new BitSet();
   private long[] slots = new long[0];
   private int length;
+  private final long[] pending = new long[Prefetcher.MESSAGE_COUNT * SLOT_LENGTH];
+  private final int[] pendingSlots = new int[Prefetcher.MESSAGE_COUNT];
+  private int pendingLength;
 
+  /** Collects additions, so that the cache misses of their slots overlap. */
   void add(int tenantId, int streamId, long messageCount, long fuel) {
+    pending[pendingLength + TENANT] = tenantId;
+    pending[pendingLength + STREAM] = streamId;
+    pending[pendingLength + MESSAGE_COUNT] = messageCount;
+    pending[pendingLength + FUEL] = fuel;
+    pendingLength += SLOT_LENGTH;
+    if (pendingLength == pending.length) {
+      applyPending();
+    }
+  }
+
+  private void applyPending() {
+    int count = pendingLength / SLOT_LENGTH;
+    for (int index = 0; index < count; index++) {
+      int start = index * SLOT_LENGTH;
+      pendingSlots[index] = findOrAddSlot((int) pending[start + TENANT], (int) pending[start + STREAM]);
+    }
+    for (int index = 0; index < count; index++) {
+      int slot = pendingSlots[index];
+      slots[slot + MESSAGE_COUNT] += pending[index * SLOT_LENGTH + MESSAGE_COUNT];
+      slots[slot + FUEL] += pending[index * SLOT_LENGTH + FUEL];
+      dirtyPages.set(slot / PAGE_LENGTH);
+    }
+    pendingLength = 0;
+  }
+
+  private int findOrAddSlot(int tenantId, int streamId) {
     int slot = slotsByStreamId.get(streamId);
     if (slot == NO_SLOT) {
       slot = length;
@@ -48,13 +78,12 @@ public final class UsageTotals implements RowKind {
       slots[slot + TENANT] = tenantId;
       slots[slot + STREAM] = streamId;
     }
-    slots[slot + MESSAGE_COUNT] += messageCount;
-    slots[slot + FUEL] += fuel;
-    dirtyPages.set(slot / PAGE_LENGTH);
+    return slot;
   }
 
   /** Lists the totals of the tenants that {@code tenantFilter} accepts. */
   public List<StreamTotals> list(IntPredicate tenantFilter) {
+    applyPending();
     List<StreamTotals> totals = new ArrayList<>();
     for (int slot = 0; slot < length; slot += SLOT_LENGTH) {
       if (tenantFilter.test((int) slots[slot + TENANT])) {
@@ -102,11 +131,13 @@ public final class UsageTotals implements RowKind {
     for (WireReader reader = new WireReader(row.value()); reader.hasRemaining(); ) {
       add(reader.readCount(), reader.readCount(), reader.readVarint(), reader.readVarint());
     }
+    applyPending();
     dirtyPages.clear();
   }
 
   @Override
   public void collectChanges(WriteBatch batch) {
+    applyPending();
     for (int page = dirtyPages.nextSetBit(0); page >= 0; page = dirtyPages.nextSetBit(page + 1)) {
       WireWriter row = new WireWriter();
       for (int index = page * PAGE_LENGTH;
