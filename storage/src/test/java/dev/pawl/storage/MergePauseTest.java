@@ -1,5 +1,7 @@
 package dev.pawl.storage;
 
+import java.util.stream.IntStream;
+import java.util.Random;
 import static dev.pawl.storage.TestNode.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,13 +28,32 @@ class MergePauseTest {
     assertThat(getWrittenBytes() - pausedBytes).as("a merge").isGreaterThan(1_000_000);
   }
 
-  private void writeRows(int rowCount) {
-    WriteBatch batch = new WriteBatch();
-    for (int index = 0; index < rowCount; index++) {
-      batch.put(encodeText("key" + index), new byte[ROW_BYTES]);
+  @Test
+  void runsThatLaterFlushesOverwriteAreHardlyCopied() {
+    Random random = new Random(1);
+    long flushedBytes = 0;
+    long beforeBytes = 0;
+    for (int round = 0; round < 40; round++) {
+      if (round == 10) {
+        flushedBytes = 0;
+        beforeBytes = getWrittenBytes();
+      }
+      flushedBytes += writeRows(IntStream.range(0, 4_000).filter(_ -> random.nextBoolean()));
     }
+    assertThat(getWrittenBytes() - beforeBytes).isLessThan(flushedBytes * 105 / 100);
+  }
+
+  private void writeRows(int rowCount) {
+    writeRows(IntStream.range(0, rowCount));
+  }
+
+  private long writeRows(IntStream indexes) {
+    WriteBatch batch = new WriteBatch();
+    indexes.forEach(index -> batch.put(encodeText("key" + index), new byte[ROW_BYTES]));
+    long sizeBytes = batch.getSizeBytes();
     node.writeDurably(1, batch);
     node.runFor(Duration.ofSeconds(2));
+    return sizeBytes;
   }
 
   private long getWrittenBytes() {

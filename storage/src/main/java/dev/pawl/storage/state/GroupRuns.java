@@ -27,8 +27,8 @@ final class GroupRuns {
 
   static final long LARGE_MERGE_BYTES = 1 << 20;
 
-  /** A pause with this many {@linkplain #isLargeWrite large writes} is followed by another. */
-  private static final int MIN_WRITE_COUNT_TO_EXTEND_PAUSE = 3;
+  /** After this many {@linkplain #isLargeWrite large writes}, a pause follows any merge or pause. */
+  private static final int MIN_WRITE_COUNT_FOR_PAUSE = 3;
 
   /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
   record LatentDamage(Run run, DamagedDataException cause) {}
@@ -364,7 +364,8 @@ final class GroupRuns {
         isPurge
             || output.size() < inputs.size()
             || output.getFirst().getSizeBytes() < inputs.getFirst().getSizeBytes();
-    if (!isMergePaused && output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES) {
+    boolean isLarge = output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES;
+    if (!isMergePaused && (isLarge || largeWriteCount >= MIN_WRITE_COUNT_FOR_PAUSE)) {
       pauseMerging();
     }
     replaceRuns(start, start + inputs.size(), output);
@@ -377,10 +378,11 @@ final class GroupRuns {
   }
 
   private synchronized void onPauseEnded() {
-    if (largeWriteCount >= MIN_WRITE_COUNT_TO_EXTEND_PAUSE) {
+    if (largeWriteCount >= MIN_WRITE_COUNT_FOR_PAUSE) {
       pauseMerging();
     } else {
       isMergePaused = false;
+      largeWriteCount = 0;
       requestMerge();
     }
   }
