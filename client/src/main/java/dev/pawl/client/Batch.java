@@ -20,7 +20,12 @@ final class Batch {
   static final int FIRST_OF_CHAIN = 2;
 
   private static final int ENDED = 4;
-  private static final int TARGET_BYTES = 64 << 10;
+
+  /** Leaves room for a last message in a body of 64 KiB, which would otherwise double. */
+  static final int TARGET_BYTES = 60 << 10;
+
+  private static final int MAX_GROWING_BYTES = 4 << 10;
+
   private static final int INITIAL_MESSAGE_CAPACITY = 4;
 
   /** Orders a partition's batches. */
@@ -32,7 +37,7 @@ final class Batch {
   /** Whether a message starts its chain, and still needs an epoch before its first attempt. */
   private boolean needsEpoch;
 
-  private WireWriter body = new WireWriter();
+  private WireWriter body;
   private int size;
   private int pendingCount;
   private int[] ordinals = new int[INITIAL_MESSAGE_CAPACITY];
@@ -45,6 +50,10 @@ final class Batch {
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the reads of prefetchChains.
   private long prefetchedSum;
+
+  Batch(int capacityBytes) {
+    body = new WireWriter(capacityBytes);
+  }
 
   WireWriter getBody() {
     return body;
@@ -60,6 +69,13 @@ final class Batch {
 
   boolean isFull() {
     return body.getSize() >= TARGET_BYTES;
+  }
+
+  /** Returns whether a large body would soon grow, although its pool may have a larger one. */
+  boolean isNearCapacity() {
+    int capacityBytes = body.getArray().length;
+    return capacityBytes > MAX_GROWING_BYTES
+        && body.getSize() >= capacityBytes - capacityBytes / 16;
   }
 
   boolean needsEpoch() {

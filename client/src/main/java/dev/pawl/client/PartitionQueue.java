@@ -55,6 +55,8 @@ final class PartitionQueue {
   /** The newest queued batch, while it still takes messages. */
   private @Nullable Batch openBatch;
 
+  private int lastBatchBytes;
+
   /** Rises with each counted failure, so that batches sent together count as one failure. */
   private long round;
 
@@ -82,8 +84,10 @@ final class PartitionQueue {
   }
 
   Batch getOpenBatch() {
-    if (openBatch == null || openBatch.isFull()) {
-      openBatch = pool.acquire();
+    if (openBatch == null || openBatch.isFull() || openBatch.isNearCapacity()) {
+      int expectedBytes =
+          openBatch == null ? lastBatchBytes * 3 / 2 : openBatch.getBody().getSize() * 4;
+      openBatch = pool.acquire(Math.min(expectedBytes, Batch.TARGET_BYTES));
       queued.add(openBatch);
     }
     return openBatch;
@@ -146,6 +150,7 @@ final class PartitionQueue {
 
   private Batch dequeueOldest() {
     Batch batch = queued.remove();
+    lastBatchBytes = batch.getBody().getSize();
     if (batch == openBatch) {
       openBatch = null;
     }

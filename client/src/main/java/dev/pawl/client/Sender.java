@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sender {
   private static final int EXPIRY_INTERVAL_MILLIS = 100;
+  private static final int IDLE_MILLIS = 1_000;
   private static final long CALLER_TURN_INTERVAL_NANOS = 1_000_000;
   private static final int CALLER_TURN_GRACE_MILLIS = 3;
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the producer is closed");
@@ -53,6 +54,7 @@ final class Sender {
   // Guarded by this object's monitor.
   private final Ledger ledger;
   private final Linger linger;
+  private final BatchPool pool;
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
   private final Set<Connection> unflushed = new HashSet<>();
@@ -78,11 +80,11 @@ final class Sender {
     this.options = options;
     deliveryTimeoutMillis = options.deliveryTimeout().toMillis();
     ledger = new Ledger(options);
+    pool = new BatchPool(options.bufferBytes());
     linger = new Linger(options.maxLinger());
   }
 
   void start() {
-    BatchPool pool = new BatchPool();
     for (int partition = 1; partition <= getPartitioner().partitionCount(); partition++) {
       queues.add(new PartitionQueue(partition, router, epochs, ledger, pool, this::postAnswer));
     }
@@ -256,7 +258,10 @@ final class Sender {
       SendCallback callback,
       long tag) {
     Backlog backlog = chain.backlog;
-    Batch batch = backlog == null ? getQueue(chain.partition).getOpenBatch() : new Batch();
+    Batch batch =
+        backlog == null
+            ? getQueue(chain.partition).getOpenBatch()
+            : new Batch(BatchPool.MIN_CAPACITY_BYTES);
     message.write(
         MessageCursor.writeHeader(
             batch.getBody(),
@@ -439,6 +444,9 @@ final class Sender {
   private void expire(long nowMillis, Function<@Nullable Failure, Failure> describeExpiry) {
     ledger.expireBacklogs(nowMillis, describeExpiry);
     queues.forEach(queue -> queue.expire(nowMillis, describeExpiry));
+    if (ledger.isEmpty() && nowMillis - submitTimeMillis >= IDLE_MILLIS) {
+      pool.onIdle();
+    }
   }
 
   private PartitionQueue getQueue(int partition) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * soon as an entry has been on only one disk for the fallback timeout.
  *
  * <p>Under light load, a frame and a sync cost far more than the entries in them. So committed
- * entries wait until they fill a batch, or for up to half a heartbeat interval. A full batch leaves with the next entry, so that it shares the frames and wake-ups of that turn.
+ * entries wait until they fill a batch, or for up to half a heartbeat interval. A full batch leaves
+ * with the next entry, so that it shares the frames and wake-ups of that turn.
  */
 final class Deferral {
   private static final long MIN_FALLBACK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

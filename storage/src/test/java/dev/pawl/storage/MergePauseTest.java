@@ -1,11 +1,11 @@
 package dev.pawl.storage;
 
-import java.util.stream.IntStream;
-import java.util.Random;
 import static dev.pawl.storage.TestNode.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MergePauseTest {

@@ -55,7 +55,8 @@ public final class UsageTotals implements RowKind {
     int count = pendingLength / SLOT_LENGTH;
     for (int index = 0; index < count; index++) {
       int start = index * SLOT_LENGTH;
-      pendingSlots[index] = findOrAddSlot((int) pending[start + TENANT], (int) pending[start + STREAM]);
+      pendingSlots[index] =
+          findOrAddSlot((int) pending[start + TENANT], (int) pending[start + STREAM]);
     }
     for (int index = 0; index < count; index++) {
       int slot = pendingSlots[index];

@@ -62,7 +62,8 @@ public final class Node {
         new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
     id = settings.spec().id();
     EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
-    IntakeTick tick = new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
+    IntakeTick tick =
+        new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();
     List<PartitionLoop> hostingLoops = new ArrayList<>();
     for (int loopIndex = 1; loopIndex < loops.size(); loopIndex++) {

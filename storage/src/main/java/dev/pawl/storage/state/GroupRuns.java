@@ -27,7 +27,9 @@ final class GroupRuns {
 
   static final long LARGE_MERGE_BYTES = 1 << 20;
 
-  /** After this many {@linkplain #isLargeWrite large writes}, a pause follows any merge or pause. */
+  /**
+   * After this many {@linkplain #isLargeWrite large writes}, a pause follows any merge or pause.
+   */
   private static final int MIN_WRITE_COUNT_FOR_PAUSE = 3;
 
   /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
@@ -158,7 +160,8 @@ final class GroupRuns {
   /** Returns whether writes of this size soon replace the group's runs, if they overwrite rows. */
   private boolean isLargeWrite(long sizeBytes) {
     long totalBytes = runs.stream().mapToLong(Run::getSizeBytes).sum();
-    return sizeBytes >= Math.max(LARGE_MERGE_BYTES, totalBytes / (2L * MergePolicy.TARGET_RUN_COUNT));
+    return sizeBytes
+        >= Math.max(LARGE_MERGE_BYTES, totalBytes / (2L * MergePolicy.TARGET_RUN_COUNT));
   }
 
   /** Replaces all runs with {@code staged}, and takes over its references. */

@@ -46,7 +46,9 @@ final class MergePolicy {
   static Optional<Merge> chooseMerge(List<Run> runs) {
     MergePolicy policy = new MergePolicy(runs);
     if (runs.size() > TARGET_RUN_COUNT) {
-      return policy.findDropOfOldestRuns().or(() -> policy.chooseWindow(2, Long.MAX_VALUE, policy::getSkew));
+      return policy
+          .findDropOfOldestRuns()
+          .or(() -> policy.chooseWindow(2, Long.MAX_VALUE, policy::getSkew));
     }
     boolean hasExcessGarbage =
         sum(policy.garbageBytes, 0, runs.size()) >= MIN_GARBAGE_BYTES
@@ -99,7 +101,9 @@ final class MergePolicy {
     return Optional.ofNullable(best);
   }
 
-  /** Returns the merge of the two oldest runs, if newer ones have overwritten nearly all of both. */
+  /**
+   * Returns the merge of the two oldest runs, if newer ones have overwritten nearly all of both.
+   */
   private Optional<Merge> findDropOfOldestRuns() {
     int end = runs.size();
     return getNetCostOfDrop(end - 2, end) < -MIN_GARBAGE_BYTES
