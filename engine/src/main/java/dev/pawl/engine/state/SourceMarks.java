@@ -220,7 +220,15 @@ public final class SourceMarks implements RowKind {
 
   @Override
   public void dropStream(StreamState stream) {
-    retain(slot -> Math.abs(getStreamId(slot)) != stream.getId());
+    // A rebuild for each of many streams took a loop for up to 200 ms.
+    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+      while (Math.abs(getStreamId(slot)) == stream.getId()) {
+        remove(slot);
+      }
+    }
+    if (slots.length > MIN_BYTES && (long) size * SLOT_BYTES < slots.length / 16) {
+      retain(_ -> true);
+    }
     stream.getUsage().add(Resource.SOURCES, -stream.getUsage().get(Resource.SOURCES));
     stream.getUsage().add(Resource.FORWARD_MARKS, -stream.getUsage().get(Resource.FORWARD_MARKS));
   }

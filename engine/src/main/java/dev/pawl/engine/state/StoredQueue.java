@@ -239,7 +239,7 @@ final class StoredQueue<E extends Comparable<E>> {
 
   private void scan(E after, int maxBytes, Consumer<Page<E>> callback) {
     KeyRange remaining = range.startAfter(layout.createKey(after));
-    queues.getStore().read(view -> readRows(view, remaining, maxBytes), callback);
+    queues.getReader().read(view -> readRows(view, remaining, maxBytes), callback);
   }
 
   /** Runs on a thread of the store. */

@@ -11,6 +11,7 @@ import java.util.List;
 final class StoredQueues implements RowKind {
   private final Replica replica;
   private final QueueBudget budget;
+  private final BatchedReader reader;
   private final List<KeyRange> droppedRanges = new ArrayList<>();
   private final List<Runnable> deferredLoads = new ArrayList<>();
   private List<StoredQueue<?>> changedQueues = new ArrayList<>();
@@ -21,11 +22,12 @@ final class StoredQueues implements RowKind {
   StoredQueues(Replica replica, QueueBudget budget) {
     this.replica = replica;
     this.budget = budget;
+    reader = new BatchedReader(replica.getStore());
     budget.addPartitions(1);
   }
 
-  StoreReader getStore() {
-    return replica.getStore();
+  BatchedReader getReader() {
+    return reader;
   }
 
   void addChanged(StoredQueue<?> queue) {
