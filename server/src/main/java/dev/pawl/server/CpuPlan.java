@@ -16,6 +16,10 @@ final class CpuPlan {
   private static final List<String> IO_PREFIXES =
       List.of("pawl-io-", "pawl-wal-writer", "pawl-wal-syncer");
 
+  /** None of these starts a thread on which intake depends, and which would inherit its priority. */
+  private static final List<String> BACKGROUND_PREFIXES =
+      List.of("C2 Compiler", "G1 Conc", "pawl-heap-prefa", "pawl-wal-reader");
+
   /** The cores that the process uses when its load becomes light, and when it stops being so. */
   private static final double LOW_CORE_COUNT = 0.4;
 
@@ -31,6 +35,11 @@ final class CpuPlan {
 
   void addSample(double usedCoreCount) {
     isLoadLight = usedCoreCount < (isLoadLight ? HIGH_CORE_COUNT : LOW_CORE_COUNT);
+  }
+
+  /** Returns whether the thread should yield to a pinned one, which cannot move to an idle CPU. */
+  static boolean isBackground(String threadName) {
+    return BACKGROUND_PREFIXES.stream().anyMatch(threadName::startsWith);
   }
 
   List<Integer> getCpus(String threadName) {

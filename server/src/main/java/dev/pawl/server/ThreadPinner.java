@@ -1,5 +1,6 @@
 package dev.pawl.server;
 
+import dev.pawl.storage.local.ThreadPriority;
 import com.sun.management.OperatingSystemMXBean;
 import dev.pawl.storage.local.CpuAffinity;
 import java.io.IOException;
@@ -29,6 +30,10 @@ final class ThreadPinner {
   private record Visit(String threadName, boolean isNameFinal, List<Integer> cpus) {}
 
   private final CpuPlan plan;
+
+  /** Gives a thread a tenth of a CPU that it shares with a busy loop. */
+  private final int backgroundNiceValue = ThreadPriority.getNiceValue(0) + 10;
+
   private Map<Integer, Visit> visitsByThreadId = Map.of();
 
   ThreadPinner(CpuPlan plan) {
@@ -63,6 +68,9 @@ final class ThreadPinner {
         List<Integer> cpus = plan.getCpus(name);
         if (last == null || !cpus.equals(last.cpus())) {
           CpuAffinity.setCpus(threadId, cpus);
+        }
+        if (last != null && !last.isNameFinal() && CpuPlan.isBackground(name)) {
+          ThreadPriority.setNiceValue(threadId, backgroundNiceValue);
         }
         visits.put(threadId, new Visit(name, last != null, cpus));
       }

@@ -1,5 +1,6 @@
 package dev.pawl.server;
 
+import dev.pawl.storage.local.ThreadPriority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -52,6 +53,23 @@ class ThreadPinnerTest {
 
       assertThat(getCpus(parent)).containsExactly(cpus.getFirst());
       assertThat(getCpus(child)).isEqualTo(cpus);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyBackgroundThreadsLosePriority() throws Exception {
+    List<Integer> cpus = CpuAffinity.getCpus(0);
+    int initialValue = ThreadPriority.getNiceValue(0);
+    assumeTrue(cpus.size() > 1 && initialValue < 19);
+    ThreadPinner pinner = new ThreadPinner(new CpuPlan(cpus));
+    try (ExecutorService reader = createExecutor("pawl-wal-reader-0")) {
+      assertThat(getCpus(reader)).isEqualTo(cpus);
+      pinner.visitThreads();
+      pinner.visitThreads();
+
+      assertThat(reader.submit(() -> ThreadPriority.getNiceValue(0)).get()).isGreaterThan(initialValue);
+      assertThat(ThreadPriority.getNiceValue(0)).isEqualTo(initialValue);
     }
   }
 
