@@ -3,10 +3,17 @@ package dev.pawl.replication;
 import dev.pawl.storage.LogEntry;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The newest entries of one log, in a ring buffer indexed by log index. */
 final class EntryCache {
+  /**
+   * How long entries are kept for an absent replica. After its restart, WAL reads would take half a
+   * core.
+   */
+  static final long MAX_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   /** What an entry costs in memory and in a frame, apart from its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 

@@ -32,7 +32,7 @@ final class FrameReader {
       long epochMillis,
       int syncDelayMillis,
       StallStatus stallStatus,
-      int utilizationPercent,
+      int loadPercent,
       boolean isStopping,
       List<Envelope> envelopes) {}
 
@@ -61,7 +61,7 @@ final class FrameReader {
     long epochMillis = reader.readLong();
     int syncDelayMillis = reader.readInt();
     StallStatus stallStatus = new StallStatus(reader.readInt(), reader.readBoolean());
-    int utilizationPercent = reader.readByte();
+    int loadPercent = reader.readByte();
     boolean isStopping = reader.readBoolean();
     int fieldOffset = reader.skip(payloadOffset - reader.getPosition());
     WireReader fields = new WireReader(frame, fieldOffset, payloadOffset);
@@ -70,8 +70,7 @@ final class FrameReader {
       throw new MalformedDataException(
           "replication frame has " + reader.getRemaining() + " trailing bytes");
     }
-    return new Frame(
-        epochMillis, syncDelayMillis, stallStatus, utilizationPercent, isStopping, envelopes);
+    return new Frame(epochMillis, syncDelayMillis, stallStatus, loadPercent, isStopping, envelopes);
   }
 
   private List<Envelope> readEnvelopes(int senderId) {

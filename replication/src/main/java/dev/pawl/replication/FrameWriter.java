@@ -27,7 +27,7 @@ import java.util.List;
  *
  * <pre>
  * version:u8  isDeferrable:u8  payloadOffset:i32  epochMillis:i64  health  message...  payload...
- * health = syncDelayMillis:i32  recentStallMillis:i32  isStallRepeated:u8  utilizationPercent:u8
+ * health = syncDelayMillis:i32  recentStallMillis:i32  isStallRepeated:u8  loadPercent:u8
  *          isStopping:u8
  * message = groupId  term  senderBootId^previous  receiverBootId^previous  type:u8  fields
  * </pre>
@@ -83,14 +83,14 @@ final class FrameWriter {
       long epochMillis,
       int syncDelayMillis,
       StallStatus stallStatus,
-      int utilizationPercent,
+      int loadPercent,
       boolean isStopping) {
     WireWriter header = new WireWriter(HEADER_BYTES);
     header.writeByte(FORMAT_VERSION).writeBoolean(isDeferrable);
     header.writeInt(HEADER_BYTES + fields.getSize());
     header.writeLong(epochMillis).writeInt(syncDelayMillis);
     header.writeInt(stallStatus.recentMillis()).writeBoolean(stallStatus.isRepeated());
-    header.writeByte(utilizationPercent).writeBoolean(isStopping);
+    header.writeByte(loadPercent).writeBoolean(isStopping);
     WireWriter frame = new WireWriter(HEADER_BYTES + getSizeBytes());
     frame.writeRaw(header.getArray(), 0, HEADER_BYTES);
     frame.writeRaw(fields.getArray(), 0, fields.getSize());

@@ -106,6 +106,11 @@ final class Group {
     return applier != null && applier.isLeading();
   }
 
+  /** Returns whether this replica follows a leader, and is not warm yet. */
+  boolean isWarmingUp() {
+    return follower != null && applier != null && !applier.pollWarm();
+  }
+
   /** Returns the target, unless it is older than the one behind the current membership. */
   @Nullable Membership findTargetMembership() {
     return targetMembership != null && targetMembership.version() >= log.getMembership().version()
@@ -247,7 +252,7 @@ final class Group {
     if (isClosed) {
       return;
     }
-    long unneededIndex = current.getAppliedIndex();
+    long unneededIndex = Math.min(current.getAppliedIndex(), log.getRecentDemotionIndex());
     if (leader != null) {
       leader.process();
       unneededIndex = Math.min(unneededIndex, leader.getUnneededIndex());
@@ -272,6 +277,7 @@ final class Group {
   void becomeLeader() {
     leaderId = host.nodeId;
     leader = new Leader(this);
+    host.handoverPacer.onElectionWon();
     reportEvent(ReplicaEvent.ELECTION_WON, "leads");
     recovery.onTarget(createRecoveryTarget());
   }

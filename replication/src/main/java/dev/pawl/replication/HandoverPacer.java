@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Paces a host's planned handovers. A node that has just started runs uncompiled code, and stalls
  * if it gains much traffic at once. So traffic moves to each peer at a bounded rate, and not at all
- * while that peer's loop is busy. See journal/rolling-restart.md.
+ * while that peer's loop is busy or warming up. See journal/rolling-restart.md.
  */
 final class HandoverPacer {
   /** The intake, in bytes per second, that a peer gains in one second. */
@@ -15,14 +15,29 @@ final class HandoverPacer {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-  private static final int BUSY_PERCENT = 60;
+  private static final int BUSY_PERCENT = 45;
 
   /** A peer that is no more than this above the local loop is not busy, but shares an overload. */
   private static final int MARGIN_PERCENT = 10;
 
   private static final double AVERAGING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Above any utilization and its margin. */
+  private static final int REFUSING_PERCENT = 127;
+
+  /**
+   * A host refuses handovers for this long after its first election, half as long after its second,
+   * and so on.
+   */
+  private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Below this utilization, even uncompiled code keeps up, so there is no slow start. */
+  private static final int LIGHT_PERCENT = 10;
+
   private final Scheduler scheduler;
+  private boolean isWarmingUp;
+  private long wonElectionCount;
+  private long refusalEndNanos;
   private double utilization;
   private long lastTurnNanos;
 
@@ -37,8 +52,25 @@ final class HandoverPacer {
         (utilization * AVERAGING_NANOS + durationNanos) / (AVERAGING_NANOS + elapsedNanos);
   }
 
+  /** Sets whether a replica of this host is replaying its log or loading its state. */
+  void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  void onElectionWon() {
+    refusalEndNanos = scheduler.getNowNanos() + SLOW_START_NANOS / ++wonElectionCount;
+  }
+
+  /** Returns what peers are told: the utilization, or a higher value to refuse all handovers. */
+  int getLoadPercent() {
+    int percent = getUtilizationPercent();
+    boolean isStartingSlowly =
+        scheduler.getNowNanos() < refusalEndNanos && percent >= LIGHT_PERCENT;
+    return isWarmingUp || isStartingSlowly ? REFUSING_PERCENT : percent;
+  }
+
   /** Returns the share of the recent time that this loop's turns have taken. */
-  int getUtilizationPercent() {
+  private int getUtilizationPercent() {
     return (int) (100 * utilization);
   }
 
@@ -46,8 +78,7 @@ final class HandoverPacer {
   boolean tryAcquire(Peer peer, double bytesPerSecond) {
     long startNanos = Math.max(scheduler.getNowNanos(), peer.nextHandoverNanos);
     if (startNanos > scheduler.getNowNanos() + BURST_NANOS
-        || peer.utilizationPercent
-            > Math.max(BUSY_PERCENT, getUtilizationPercent() + MARGIN_PERCENT)) {
+        || peer.loadPercent > Math.max(BUSY_PERCENT, getUtilizationPercent() + MARGIN_PERCENT)) {
       return false;
     }
     long intervalNanos = (long) (1e9 * bytesPerSecond / GROWTH_PER_SECOND);

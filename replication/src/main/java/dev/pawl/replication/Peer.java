@@ -17,8 +17,8 @@ final class Peer {
   /** The node's stalls as of its last frame. */
   StallStatus stallStatus = StallStatus.NONE;
 
-  /** The node's {@link HandoverPacer#getUtilizationPercent} as of its last frame. */
-  int utilizationPercent;
+  /** The node's {@link HandoverPacer#getLoadPercent} as of its last frame. */
+  int loadPercent;
 
   /** The {@link Scheduler} time until which earlier handovers to the node delay planned ones. */
   long nextHandoverNanos;

@@ -100,7 +100,7 @@ final class Peers {
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
-    peer.utilizationPercent = frame.utilizationPercent();
+    peer.loadPercent = frame.loadPercent();
     if (frame.isStopping() && !peer.isStopping) {
       peer.stoppingSinceNanos = scheduler.getNowNanos();
     }
@@ -163,7 +163,7 @@ final class Peers {
             clock.getEpochMillis(),
             clampedDelayMillis,
             scheduler.getStallStatus(),
-            handoverPacer.getUtilizationPercent(),
+            handoverPacer.getLoadPercent(),
             isLocalNodeStopping));
   }
 }

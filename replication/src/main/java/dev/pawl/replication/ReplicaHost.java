@@ -283,6 +283,7 @@ public final class ReplicaHost {
     if (scheduler.pollHeartbeat()) {
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
       damagedReplicas.deleteReplacedData();
+      context.handoverPacer.setWarmingUp(groupsById.values().stream().anyMatch(Group::isWarmingUp));
     }
     // No acknowledgement waits for a follower to apply, so the sync and the frames go first.
     processActiveGroups(0);

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 final class ReplicaLog {
   private final GroupLog wal;
   private final WalSyncer walSyncer;
+  private final Scheduler scheduler;
   private final EntryCache cache;
   private final Runnable onWrite;
   private final Set<Integer> retainingFollowerIds = new HashSet<>();
@@ -23,6 +24,7 @@ final class ReplicaLog {
   private StoreCut storedCut = StoreCut.EMPTY;
   private MembershipEntry latestMembership =
       new MembershipEntry(LogPosition.ZERO, Membership.EMPTY);
+  private long demotionExpiryNanos;
   private long durableIndex;
   private long commitIndex;
   private long releasedIndex;
@@ -34,6 +36,7 @@ final class ReplicaLog {
     this.wal = wal;
     this.onWrite = onWrite;
     walSyncer = host.walSyncer;
+    scheduler = host.scheduler;
     cache = new EntryCache(host);
     hardState = HardState.decode(wal.getHardState(), wal.getLastIndex() == 0);
     durableHardState = hardState;
@@ -193,6 +196,7 @@ final class ReplicaLog {
     }
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       saveMembershipEntry(entry);
+      demotionExpiryNanos = scheduler.getNowNanos() + EntryCache.MAX_ABSENCE_NANOS;
     }
     wal.append(entry);
     walSyncer.onAppended(EntryCache.getSizeBytes(entry));
@@ -242,6 +246,16 @@ final class ReplicaLog {
   /** Returns an index at or after that of the latest membership's entry. */
   long getMembershipIndex() {
     return latestMembership.position().index();
+  }
+
+  /**
+   * Returns the entry after which a replica that is probably restarting will need the log, or
+   * {@link Long#MAX_VALUE}. Every replica caches those entries, since it may lead by then.
+   */
+  long getRecentDemotionIndex() {
+    return getMembership().demoted().isEmpty() || scheduler.getNowNanos() >= demotionExpiryNanos
+        ? Long.MAX_VALUE
+        : getMembershipIndex();
   }
 
   boolean isMembershipCommitted() {

@@ -31,9 +31,6 @@ final class Replicator {
   private static final double MAX_SHRUNK_FRACTION = 0.85;
   private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Longer than a restart, after which reading the WAL would take a third of a core. */
-  private static final long MAX_CACHED_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   final int nodeId;
   private final Group group;
   private final HostContext host;
@@ -133,7 +130,7 @@ final class Replicator {
 
   /** Returns the last entry that need not stay in the cache for this follower. */
   long getUnneededIndex() {
-    if (getSilenceNanos() >= MAX_CACHED_SILENCE_NANOS || isPaused) {
+    if (getSilenceNanos() >= EntryCache.MAX_ABSENCE_NANOS || isPaused) {
       return Long.MAX_VALUE;
     }
     return snapshotSender == null ? nextIndex - 1 : snapshotSender.getCoveredIndex();

@@ -3,6 +3,8 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +13,7 @@ class PlannedHandoverTest {
   private final TestCluster cluster = TestCluster.startPlacedGroup(3, 3);
   private final TestNode leader = cluster.getNode(1);
   private final TestNode preferred = cluster.getNode(2);
+  private final Scheduler scheduler = new Scheduler(leader, 200 * EventQueue.NANOS_PER_MILLI);
 
   @Test
   void coldReplicaVotesButIsHandedNoLeadership() {
@@ -74,8 +77,25 @@ class PlannedHandoverTest {
   }
 
   @Test
+  void loadedHostRefusesHandoversForLessTimeAfterEachElection() {
+    HandoverPacer pacer = new HandoverPacer(scheduler);
+    List<Long> refusalSeconds = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      long startMillis = cluster.events.getNowMillis();
+      pacer.onElectionWon();
+      do {
+        cluster.runFor(100);
+        scheduler.readClock();
+        pacer.onTurnEnded(30 * EventQueue.NANOS_PER_MILLI);
+      } while (pacer.getLoadPercent() > 100);
+      refusalSeconds.add((cluster.events.getNowMillis() - startMillis) / 1_000);
+    }
+
+    assertThat(refusalSeconds).containsExactly(4L, 2L, 1L);
+  }
+
+  @Test
   void idleGroupsMoveAtOnceAndBusyOnesOneAtATime() {
-    Scheduler scheduler = new Scheduler(leader, 200 * EventQueue.NANOS_PER_MILLI);
     HandoverPacer pacer = new HandoverPacer(scheduler);
     Peer peer = new Peer(2);
 

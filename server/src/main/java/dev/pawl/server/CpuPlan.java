@@ -16,7 +16,9 @@ final class CpuPlan {
   private static final List<String> IO_PREFIXES =
       List.of("pawl-io-", "pawl-wal-writer", "pawl-wal-syncer");
 
-  /** None of these starts a thread on which intake depends, and which would inherit its priority. */
+  /**
+   * None of these starts a thread on which intake depends, and which would inherit its priority.
+   */
   private static final List<String> BACKGROUND_PREFIXES =
       List.of("C2 Compiler", "G1 Conc", "pawl-heap-prefa", "pawl-wal-reader");
 

@@ -1,8 +1,8 @@
 package dev.pawl.server;
 
-import dev.pawl.storage.local.ThreadPriority;
 import com.sun.management.OperatingSystemMXBean;
 import dev.pawl.storage.local.CpuAffinity;
+import dev.pawl.storage.local.ThreadPriority;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;

@@ -1,10 +1,10 @@
 package dev.pawl.server;
 
-import dev.pawl.storage.local.ThreadPriority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.pawl.storage.local.CpuAffinity;
+import dev.pawl.storage.local.ThreadPriority;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,7 +68,8 @@ class ThreadPinnerTest {
       pinner.visitThreads();
       pinner.visitThreads();
 
-      assertThat(reader.submit(() -> ThreadPriority.getNiceValue(0)).get()).isGreaterThan(initialValue);
+      assertThat(reader.submit(() -> ThreadPriority.getNiceValue(0)).get())
+          .isGreaterThan(initialValue);
       assertThat(ThreadPriority.getNiceValue(0)).isEqualTo(initialValue);
     }
   }

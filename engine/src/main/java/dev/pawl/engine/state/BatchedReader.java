@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Runs small queries together, so that they share a thread's wake-up, open files and blocks. After a
- * restart, a partition reads the head of every stream's outputs at once.
+ * Runs small queries together, so that they share a thread's wake-up, open files and blocks. After
+ * a restart, a partition reads the head of every stream's outputs at once.
  *
  * <p>A query may be delayed, and then sees later writes. Its callback still runs after those of the
  * writes that it has seen, and before those of the others.

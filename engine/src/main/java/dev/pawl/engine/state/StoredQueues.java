@@ -2,7 +2,6 @@ package dev.pawl.engine.state;
 
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.KeyRange;
-import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,8 @@ import java.lang.invoke.MethodHandle;
 /** The nice value of a thread. Linux only; a thread id is the kernel's, or 0 for self. */
 public final class ThreadPriority {
   private static final int PRIO_PROCESS = 0;
-  private static final MethodHandle GET_PRIORITY = Libc.linkFunction("getpriority", JAVA_INT, JAVA_INT);
+  private static final MethodHandle GET_PRIORITY =
+      Libc.linkFunction("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SET_PRIORITY =
       Libc.linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
 
