@@ -40,8 +40,10 @@ class SlowLinkTest {
         (import "pawl" "input_size" (func $input_size (result i32)))
         (import "pawl" "input_read" (func $input_read (param i32 i32 i32)))
         (import "pawl" "emit" (func $emit (param i32 i32)))
+        (import "pawl" "state_resize" (func $state_resize (param i32)))
         (memory (export "memory") 16)
         (func (export "on_message")
+          (call $state_resize (i32.const 1))
           (call $input_read (i32.const 0) (i32.const 0) (call $input_size))
           (call $emit (i32.const 0) (call $input_size))))
       """;
