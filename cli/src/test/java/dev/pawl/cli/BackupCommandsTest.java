@@ -62,6 +62,19 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
+  void deletesARestoredSourceThatHasOnlyFilters() throws IOException {
+    sendCsv(0, 50).assertSuccess();
+    run("backup", "create", target).assertSuccess();
+
+    try (LocalCluster other = startSingleNode(5)) {
+      runOn(other, "backup", "restore", target, "--tenant", tenant).assertSuccess();
+      runOn(other, "source", "delete", stream, "trips").assertSuccess();
+
+      assertThat(resendCsv(other, 100, 120).parseColumn("applied_count")).containsExactly("20");
+    }
+  }
+
+  @Test
   void restoresOneTenantIntoItsRunningCluster() throws IOException {
     fillTenant(100);
     List<String> expected = describeTenant(cluster);

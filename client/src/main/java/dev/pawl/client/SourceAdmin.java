@@ -64,7 +64,9 @@ record SourceAdmin(PawlClient client, int streamId) {
     PawlClient.await(client.call(1, new DeleteSource(streamId, UNUSED, UNUSED)));
     SourceOpen.Opened<OpenedMarks> opened =
         PawlClient.await(new SourceOpen(client, streamId, sourceId, null).openExistingMarks());
-    if (opened.joinReplies().stream().allMatch(reply -> reply.marks().isEmpty())) {
+    // A restored source may have only filters, which no open reports.
+    boolean isRestored = client.getRouting().partitioner().findOrigin(streamId) != null;
+    if (!isRestored && opened.joinReplies().stream().allMatch(reply -> reply.marks().isEmpty())) {
       throw new PawlException(ErrorCode.NOT_FOUND, "the stream has no source " + description);
     }
     try {

@@ -160,21 +160,24 @@ final class SourceRequests {
     if (mark != SourceMarks.NO_SLOT && marks.getEpoch(mark) != request.epoch()) {
       throw new PawlException(
           ErrorCode.SOURCE_FENCED, "a producer has opened the source meanwhile");
-    } else if (mark != SourceMarks.NO_SLOT) {
-      leader
-          .log()
-          .append(
-              RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), request.sourceId(), 0);
-      for (SourceFilter filter : filters.listFilters(stream.id(), request.sourceId())) {
-        long filterId =
-            Sources.getFilterId(request.sourceId(), filter.partitionCount(), filter.partition());
-        leader
-            .log()
-            .appendToOpenEntry(
-                RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), filterId, 0);
-      }
+    }
+    leader.log().proposeIfFull();
+    if (mark != SourceMarks.NO_SLOT) {
+      dropMark(stream, request.sourceId());
+    }
+    for (SourceFilter filter : filters.listFilters(stream.id(), request.sourceId())) {
+      dropMark(
+          stream,
+          Sources.getFilterId(request.sourceId(), filter.partitionCount(), filter.partition()));
     }
     call.replyAfterConfirmation(new Done());
+  }
+
+  private void dropMark(ActiveStream stream, long sourceId) {
+    leader
+        .log()
+        .appendToOpenEntry(
+            RecordType.OPEN_SOURCE, stream.tenant().getId(), stream.id(), sourceId, 0);
   }
 
   void claimIdempotencyKey(Call call, ActiveStream stream, ClaimIdempotencyKey request) {
