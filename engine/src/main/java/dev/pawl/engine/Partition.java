@@ -6,6 +6,7 @@ import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.leader.TimerHold;
 import dev.pawl.engine.log.Format1Entry;
 import dev.pawl.engine.log.RecordCursor;
+import dev.pawl.engine.state.LoggedStates;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.replication.Replica;
@@ -26,6 +27,7 @@ final class Partition implements StateMachine {
   private final LoopServices loop;
   private final Consumer<Partition> onClosed;
   private final PartitionState state;
+  private final LoggedStates loggedStates;
   private final RecordApplier applier;
   private final TimerHold timerHold;
   private final BackupCut backupCut;
@@ -48,6 +50,7 @@ final class Partition implements StateMachine {
             this::onStoreEvent);
     applier = new RecordApplier(state, replica);
     backupCut = new BackupCut(id, replica, state, loop);
+    loggedStates = state.getInstances().getLoggedStates();
     lastSweepNanos = loop.scheduler().getNowNanos();
     lastRemovalCheckNanos = lastSweepNanos;
     timerHold = new TimerHold(state, loop.clock().getMonotonicNanos());
@@ -164,6 +167,7 @@ final class Partition implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
+    loggedStates.checkResolved();
     timerHold.onLeadershipGained(loop.clock().getMonotonicNanos(), loop.clock().getEpochMillis());
     leader = new Leader(id, replica, state, applier, timerHold, backupCut, loop);
   }
@@ -191,6 +195,27 @@ final class Partition implements StateMachine {
   public void collectChanges(WriteBatch batch) {
     state.collectChanges(batch);
     backupCut.onCollecting();
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch, long minReferencedIndex) {
+    state.getInstances().setMinReferencedIndex(minReferencedIndex);
+    collectChanges(batch);
+  }
+
+  @Override
+  public long getFirstReferencedIndex() {
+    return loggedStates.getFirstReferencedIndex();
+  }
+
+  @Override
+  public long getReferableBytes() {
+    return loggedStates.getSizeBytes();
+  }
+
+  @Override
+  public void resolveReferences(long index, byte[] payload) {
+    loggedStates.resolve(index, payload);
   }
 
   @Override

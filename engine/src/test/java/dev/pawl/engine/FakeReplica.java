@@ -40,6 +40,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   long lostInputsIndex = -1;
   long writtenBytes;
   boolean canCommit = true;
+  long minReferencedIndex = StateMachine.NO_REFERENCES;
+
+  /** The entries at the end of the log that a restart has yet to apply. */
+  int unappliedCount;
+
   boolean hasCapacity = true;
   boolean isOutOfSpace;
   long tenantLimitBytes = Long.MAX_VALUE;
@@ -72,7 +77,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
     isFlushRequested = false;
     stateMachine.proposePending();
     WriteBatch batch = new WriteBatch();
-    stateMachine.collectChanges(batch);
+    stateMachine.collectChanges(batch, minReferencedIndex);
     stateMachine.continueCollecting();
     return batch;
   }
@@ -130,7 +135,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public long getAppliedIndex() {
-    return log.size();
+    return (long) log.size() - unappliedCount;
   }
 
   @Override

@@ -61,6 +61,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private long monotonicNanos;
   private long lastRequestId;
   private int flushedEntryCount;
+  private long firstReferencedIndex = StateMachine.NO_REFERENCES;
 
   PartitionFixture(long memoryBudgetBytes) {
     this.memoryBudgetBytes = memoryBudgetBytes;
@@ -83,8 +84,12 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     engine.setDefinitions(catalog);
     partition = engine.create(1, replica);
     replica.runStoreCallbacks();
+    for (long index = firstReferencedIndex; index <= flushedEntryCount; index++) {
+      partition.resolveReferences(index, replica.log.get((int) index - 1));
+    }
     int prefetchedIndex = 0;
     for (int index = flushedEntryCount; index < replica.log.size(); index++) {
+      replica.unappliedCount = replica.log.size() - index;
       while (!partition.apply(index + 1, replica.log.get(index))) {
         prefetchedIndex = Math.max(prefetchedIndex, index);
         while (prefetchedIndex + 1 < replica.log.size()
@@ -95,6 +100,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
         applyWaitCount++;
       }
     }
+    replica.unappliedCount = 0;
     partition.onLeadershipGained();
     runTurns(1);
   }
@@ -116,6 +122,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
 
   void finishFlush(WriteBatch batch) {
     replica.write(partition, batch);
+    firstReferencedIndex = partition.getFirstReferencedIndex();
   }
 
   void runTurns(int count) {

@@ -31,6 +31,12 @@ final class Applier implements Replica {
   private final StateMachine stateMachine;
   private long appliedIndex;
   private long prefetchedIndex;
+
+  /**
+   * How many entries up to the store's cut have yet to pass {@link StateMachine#resolveReferences}.
+   */
+  private long unresolvedCount;
+
   private Membership appliedMembership;
   private HistoryEpochs appliedEpochs;
 
@@ -47,6 +53,7 @@ final class Applier implements Replica {
     cursor = new LogCursor(group, group.host.chunkBytes);
     flusher = new Flusher(group);
     appliedIndex = log.getStoredCut().position().index();
+    unresolvedCount = appliedIndex - log.getStoredCut().releasableIndex();
     appliedMembership = log.getStoredCut().membership();
     appliedEpochs = log.getStoredCut().epochs();
     stateMachine = group.host.stateMachineFactory.create(group.id, this);
@@ -62,6 +69,7 @@ final class Applier implements Replica {
         isWarm
             || (group.recovery.isNormal()
                 && log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT
+                && unresolvedCount == 0
                 && stateMachine.isWarm());
     return isWarm;
   }
@@ -80,6 +88,10 @@ final class Applier implements Replica {
       gate.failAll();
     }
     if (!stateMachine.isLoaded()) {
+      return;
+    }
+    log.getWal().setReferencedBytes(stateMachine.getReferableBytes());
+    if (!resolveReferences(budgetBytes)) {
       return;
     }
     applyCommitted(budgetBytes);
@@ -121,6 +133,7 @@ final class Applier implements Replica {
   void close() {
     gate.failAll();
     isClosed = true;
+    log.getWal().setReferencedBytes(0);
     flusher.close();
     stateMachine.close();
   }
@@ -249,6 +262,27 @@ final class Applier implements Replica {
     }
   }
 
+  /**
+   * Reads about {@code budgetBytes} of the entries that the store refers to; returns whether all
+   * are read.
+   */
+  private boolean resolveReferences(int budgetBytes) {
+    for (long remainingBytes = budgetBytes; unresolvedCount > 0; unresolvedCount--) {
+      if (remainingBytes <= 0) {
+        group.activate();
+        return false;
+      }
+      LogEntry entry = readEntry(appliedIndex - unresolvedCount + 1);
+      if (entry == null) {
+        return false;
+      } else if (entry.isCommand()) {
+        stateMachine.resolveReferences(entry.index(), entry.payload());
+      }
+      remainingBytes -= EntryCache.getSizeBytes(entry);
+    }
+    return true;
+  }
+
   private void applyCommitted(int budgetBytes) {
     long remainingBytes = budgetBytes;
     while (appliedIndex < log.getCommitIndex() && !isClosed) {
@@ -256,7 +290,7 @@ final class Applier implements Replica {
         group.activate();
         return;
       }
-      LogEntry entry = readNextEntry();
+      LogEntry entry = readEntry(appliedIndex + 1);
       if (entry == null) {
         return;
       }
@@ -284,13 +318,13 @@ final class Applier implements Replica {
     }
   }
 
-  private @Nullable LogEntry readNextEntry() {
-    if (cursor.isMissing(appliedIndex + 1)) {
+  private @Nullable LogEntry readEntry(long index) {
+    if (cursor.isMissing(index)) {
       throw new IllegalStateException(
           "group %d: committed entry %d is in neither the store nor the log"
-              .formatted(group.id, appliedIndex + 1));
+              .formatted(group.id, index));
     }
-    return cursor.get(appliedIndex + 1);
+    return cursor.get(index);
   }
 
   private void markApplied(LogEntry entry) {

@@ -7,10 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one state machine's changes to the store: collects them as of one entry, holds them until
- * that entry is committed, and releases the log once the store is durable.
+ * that entry is committed, and releases the log once the store is durable. A flush that nobody has
+ * requested may refer to recent entries, which then stay unreleased.
  */
 final class Flusher {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** A flush also releases this part of the entries that may still stay, to delay the next one. */
+  private static final double EARLY_RELEASE_FRACTION = 0.25;
 
   /** Changes that wait until {@code position} is committed. */
   private record Collected(
@@ -26,6 +30,7 @@ final class Flusher {
 
   private long deadlineNanos = NO_DEADLINE;
   private boolean isRequested;
+  private boolean forbidsReferences;
   private boolean isInProgress;
 
   /** Whether the WAL needs space, so that the next write must become durable soon. */
@@ -40,6 +45,7 @@ final class Flusher {
   }
 
   void requestFlush() {
+    forbidsReferences = true;
     isRequested = true;
   }
 
@@ -49,6 +55,10 @@ final class Flusher {
 
   void onApplied(LogEntry entry) {
     unflushedBytes += EntryCache.getSizeBytes(entry);
+    setDeadlineIfAbsent();
+  }
+
+  private void setDeadlineIfAbsent() {
     if (deadlineNanos == NO_DEADLINE) {
       // The jitter keeps groups that started together from flushing together.
       long intervalNanos = TimeUnit.MILLISECONDS.toNanos(host.config.flushIntervalMillis());
@@ -76,12 +86,22 @@ final class Flusher {
 
   void collect(
       StateMachine stateMachine, long appliedIndex, Membership membership, HistoryEpochs epochs) {
+    long minReferencedIndex = getMinReferencedIndex(appliedIndex);
     isRequested = false;
+    forbidsReferences = false;
     unflushedBytes = 0;
     deadlineNanos = NO_DEADLINE;
     WriteBatch batch = new WriteBatch();
-    stateMachine.collectChanges(batch);
+    stateMachine.collectChanges(batch, minReferencedIndex);
     collected = new Collected(batch, group.log.getPosition(appliedIndex), membership, epochs);
+  }
+
+  private long getMinReferencedIndex(long appliedIndex) {
+    if (forbidsReferences || unflushedBytes == 0) {
+      return StateMachine.NO_REFERENCES;
+    }
+    long flushIndex = group.log.getWal().getFlushIndex();
+    return flushIndex + 1 + (long) ((appliedIndex - flushIndex) * EARLY_RELEASE_FRACTION);
   }
 
   void writeIfCommitted(StateMachine stateMachine) {
@@ -93,14 +113,25 @@ final class Flusher {
       return;
     }
     host.flushQueue.remove(group);
-    if (collected.position().index() > group.log.getCommitIndex()) {
-      return;
-    }
+    long index = collected.position().index();
+    long releasableIndex = Math.min(index, stateMachine.getFirstReferencedIndex() - 1);
     StoreCut cut =
         new StoreCut(
-            collected.position(), group.getTerm(), collected.membership(), collected.epochs());
+            collected.position(),
+            group.getTerm(),
+            collected.membership(),
+            collected.epochs(),
+            releasableIndex);
+    // Entries may commit without this disk.
+    if (index > group.log.getCommitIndex()
+        || (cut.hasReferences() && index > group.log.getDurableIndex())) {
+      return;
+    }
     WriteBatch batch = collected.batch();
     collected = null;
+    if (cut.hasReferences()) {
+      setDeadlineIfAbsent(); // If the group stays idle, that flush replaces them.
+    }
     cut.writeTo(batch);
     group.log.setStoredCut(cut);
     unwrittenBytes = batch.getSizeBytes();
@@ -148,7 +179,7 @@ final class Flusher {
   private void onDurable(StoreCut cut, boolean isSynced) {
     if (!isClosed) {
       isSyncInProgress &= !isSynced;
-      group.log.release(cut.position().index());
+      group.log.release(cut.releasableIndex());
     }
   }
 }

@@ -64,6 +64,7 @@ final class Group {
   private boolean isRunning;
 
   private boolean isClosed;
+  private boolean isApplierObsolete;
   private boolean isQueued;
   private boolean isSyncQueued;
 
@@ -244,7 +245,12 @@ final class Group {
     if (leader != null) {
       leader.advanceCommitIndex();
     }
+    if (isApplierObsolete && applier != null) {
+      applier.endLeadership();
+      closeApplier();
+    }
     if (applier == null) {
+      isApplierObsolete = false;
       applier = new Applier(this);
     }
     Applier current = applier;
@@ -316,6 +322,14 @@ final class Group {
   void onOverwrite(long index) {
     if (applier != null && applier.getAppliedIndex() >= index) {
       closeApplier();
+    }
+  }
+
+  /** Replaces a state machine that cannot flush, because its own proposals have not committed. */
+  void discardSpeculativeState() {
+    if (applier != null && applier.getAppliedIndex() > log.getCommitIndex()) {
+      isApplierObsolete = true;
+      activate();
     }
   }
 
@@ -397,6 +411,10 @@ final class Group {
         StoreCut::readFrom,
         cut -> {
           if (isClosed) {
+            return;
+          }
+          if (!log.canResolveReferences(cut)) {
+            log.getWal().reportMissingEntries(cut.releasableIndex() + 1, cut.position().index());
             return;
           }
           log.load(cut, isSnapshot);

@@ -76,7 +76,10 @@ public interface Replica {
   /** Like {@link #afterCommit}, and until a majority confirms this leader after this call. */
   void afterConfirmedCommit(GatedAction action);
 
-  /** Asks for a flush soon, even if no entry was applied since the last one. */
+  /**
+   * Asks for a flush soon, even if no entry was applied since the last one. The next flush that
+   * starts leaves no references to the log in the store.
+   */
   void requestFlush();
 
   /**

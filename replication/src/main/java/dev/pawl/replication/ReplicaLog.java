@@ -58,8 +58,14 @@ final class ReplicaLog {
     commitIndex = position.index();
     durableIndex = wal.getLastIndex();
     releasedIndex = 0;
-    release(position.index());
+    release(cut.releasableIndex());
     findLatestMembership();
+  }
+
+  /** Returns whether the log has all entries that a store with this cut may refer to. */
+  boolean canResolveReferences(StoreCut cut) {
+    return !cut.hasReferences()
+        || (contains(cut.position()) && wal.getBaseIndex() <= cut.releasableIndex());
   }
 
   HardState getHardState() {
@@ -306,7 +312,7 @@ final class ReplicaLog {
     return cache;
   }
 
-  /** Returns the underlying log, for reading only. */
+  /** Returns the underlying log, whose entries only this object may change. */
   GroupLog getWal() {
     return wal;
   }

@@ -99,19 +99,34 @@ final class SnapshotSender {
     }
   }
 
-  /** Takes a permit and starts a flush; returns whether that has ended or timed out. */
+  /**
+   * Takes a permit and starts a flush; returns whether that has ended or timed out. A store with
+   * references to the log is never sent.
+   */
   private boolean pollFlush() {
     if (!hasPermit) {
       if (!host.catchUpThrottle.tryAcquireTransfer(group)) {
         return false;
       }
       hasPermit = true;
-      flushIndex = group.log.getCommitIndex();
-      flushDeadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
-      group.requestFlush();
+      requestFlush();
     }
-    return group.log.getStoredCut().position().index() >= flushIndex
-        || host.getNowNanos() >= flushDeadlineNanos;
+    StoreCut cut = group.log.getStoredCut();
+    boolean hasTimedOut = host.getNowNanos() >= flushDeadlineNanos;
+    if (cut.hasReferences() && hasTimedOut) {
+      // The flush may wait for a commit that needs this follower.
+      if (group.log.getCommitIndex() == flushIndex) {
+        group.discardSpeculativeState();
+      }
+      requestFlush();
+    }
+    return !cut.hasReferences() && (cut.position().index() >= flushIndex || hasTimedOut);
+  }
+
+  private void requestFlush() {
+    flushIndex = group.log.getCommitIndex();
+    flushDeadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
+    group.requestFlush();
   }
 
   private void onRows(List<KeyValue> rows) {

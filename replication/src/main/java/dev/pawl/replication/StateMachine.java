@@ -10,6 +10,9 @@ import dev.pawl.storage.WriteBatch;
  * installed, the state machine is closed, and a new one is created from the store and the log.
  */
 public interface StateMachine {
+  /** An index that no entry has. */
+  long NO_REFERENCES = Long.MAX_VALUE;
+
   /** Returns whether the initial reads of the store are complete. Nothing is applied before. */
   boolean isLoaded();
 
@@ -61,6 +64,32 @@ public interface StateMachine {
    * is in progress at a time.
    */
   void collectChanges(WriteBatch batch);
+
+  /**
+   * Like {@link #collectChanges(WriteBatch)}, but the batch may refer to the commands from {@code
+   * minReferencedIndex} on, instead of repeating their values. It replaces all earlier references.
+   */
+  default void collectChanges(WriteBatch batch, long minReferencedIndex) {
+    collectChanges(batch);
+  }
+
+  /**
+   * Returns the first command that the last complete batch refers to, or {@link #NO_REFERENCES}.
+   */
+  default long getFirstReferencedIndex() {
+    return NO_REFERENCES;
+  }
+
+  /** Returns the size of the values that the next batch could refer to. */
+  default long getReferableBytes() {
+    return 0;
+  }
+
+  /**
+   * Takes the values that the loaded store refers to from a command that it reflects. It gets each
+   * command from the first referenced one on, before any entry is applied.
+   */
+  default void resolveReferences(long index, byte[] payload) {}
 
   /**
    * Adds a bounded part of what {@link #collectChanges} has left, and returns whether the batch is

@@ -13,20 +13,33 @@ import dev.pawl.storage.WriteBatch;
  * @param currentTerm the writer's term, which is at least the one in which the position committed
  * @param membership as of the position
  * @param epochs up to the position
+ * @param releasableIndex the rows need no entry up to it; they may refer to those that follow, up
+ *     to the position
  */
 record StoreCut(
-    LogPosition position, long currentTerm, Membership membership, HistoryEpochs epochs) {
+    LogPosition position,
+    long currentTerm,
+    Membership membership,
+    HistoryEpochs epochs,
+    long releasableIndex) {
   static final StoreCut EMPTY =
-      new StoreCut(LogPosition.ZERO, 0, Membership.EMPTY, HistoryEpochs.INITIAL);
+      new StoreCut(LogPosition.ZERO, 0, Membership.EMPTY, HistoryEpochs.INITIAL, 0);
 
   private static final byte[] KEY = {0};
   private static final int FORMAT_VERSION = 2;
+
+  boolean hasReferences() {
+    return releasableIndex < position.index();
+  }
 
   void writeTo(WriteBatch batch) {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     position.writeTo(writer);
     writer.writeVarint(currentTerm).writeSized(membership.encode());
     epochs.writeTo(writer);
+    if (hasReferences()) {
+      writer.writeVarint(releasableIndex);
+    }
     batch.put(KEY, writer.toByteArray());
   }
 
@@ -38,10 +51,12 @@ record StoreCut(
     WireReader reader = new WireReader(value);
     int version =
         FormatVersions.requireSupported("a replica's store cut", reader.readByte(), FORMAT_VERSION);
+    LogPosition position = LogPosition.readFrom(reader);
     return new StoreCut(
-        LogPosition.readFrom(reader),
+        position,
         reader.readVarint(),
         Membership.decode(reader.readSized()),
-        version == 1 ? HistoryEpochs.INITIAL : HistoryEpochs.readFrom(reader));
+        version == 1 ? HistoryEpochs.INITIAL : HistoryEpochs.readFrom(reader),
+        reader.hasRemaining() ? reader.readVarint() : position.index());
   }
 }

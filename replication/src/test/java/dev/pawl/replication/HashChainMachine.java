@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +26,7 @@ final class HashChainMachine implements StateMachine {
 
   private final Replica replica;
   private final LongSupplier termEpoch;
+  private final BooleanSupplier usesReferences;
   private final GroupChecker checker;
   private final RandomGenerator random;
   private final long[] rows = new long[ROW_COUNT];
@@ -34,6 +36,11 @@ final class HashChainMachine implements StateMachine {
   private long commandCount;
   private long hash;
   private int storedFlushCount;
+  private long lastCommandIndex;
+
+  /** The command whose resulting hash the store lacks. */
+  private long referencedIndex = NO_REFERENCES;
+
   private long blockedIndex;
   private boolean isWaitingForStore;
   private boolean isApplyBlocked;
@@ -45,7 +52,12 @@ final class HashChainMachine implements StateMachine {
 
   /** {@code termEpoch} supplies the history epoch of the replica's current term. */
   HashChainMachine(
-      Replica replica, LongSupplier termEpoch, GroupChecker checker, RandomGenerator random) {
+      Replica replica,
+      LongSupplier termEpoch,
+      BooleanSupplier usesReferences,
+      GroupChecker checker,
+      RandomGenerator random) {
+    this.usesReferences = usesReferences;
     this.termEpoch = termEpoch;
     this.replica = replica;
     this.checker = checker;
@@ -132,6 +144,7 @@ final class HashChainMachine implements StateMachine {
       return false;
     }
     blockedIndex = 0;
+    lastCommandIndex = index;
     WireReader reader = new WireReader(payload);
     require(reader.readLong() == hash, "entry " + index + " was proposed on another state");
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
@@ -171,6 +184,7 @@ final class HashChainMachine implements StateMachine {
     // The resulting hash stands in for the inputs.
     byte[] payload = writer.writeLong(hash).toByteArray();
     long index = replica.propose(payload);
+    lastCommandIndex = index;
     InputChecker.Proposal proposal = checker.inputs.createProposal(index, payload);
     long proposedHash = hash;
     long epoch = replica.getHistoryEpoch();
@@ -189,11 +203,37 @@ final class HashChainMachine implements StateMachine {
   }
 
   @Override
+  public long getFirstReferencedIndex() {
+    return referencedIndex;
+  }
+
+  @Override
+  public void resolveReferences(long index, byte[] payload) {
+    if (index == referencedIndex) {
+      WireReader reader = new WireReader(payload);
+      hash = reader.readLong();
+      for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+        hash = extendHash(hash, reader.readLong());
+      }
+      lastCommandIndex = index;
+      checkLoadedState();
+    }
+  }
+
+  @Override
+  public void collectChanges(WriteBatch batch, long minReferencedIndex) {
+    boolean refersToLog = usesReferences.getAsBoolean() && lastCommandIndex >= minReferencedIndex;
+    referencedIndex = refersToLog ? lastCommandIndex : NO_REFERENCES;
+    collectChanges(batch);
+  }
+
+  @Override
   public void collectChanges(WriteBatch batch) {
     require(isLoaded && !isFlushing, "collectChanges while loading or flushing");
     require(pendingCommands.isEmpty(), "collectChanges before proposePending");
     isFlushing = true;
-    WireWriter head = new WireWriter().writeLong(commandCount).writeLong(hash);
+    WireWriter head = new WireWriter().writeLong(commandCount).writeLong(referencedIndex);
+    head.writeLong(referencedIndex == NO_REFERENCES ? hash : 0);
     batch.put(HEAD_KEY, head.writeInt(Arrays.hashCode(rows)).toByteArray());
     for (int rowIndex : dirtyRowIndexes) {
       byte[] value = new WireWriter().writeLong(rows[rowIndex]).toByteArray();
@@ -224,15 +264,26 @@ final class HashChainMachine implements StateMachine {
         rows[row.key()[1]] = reader.readLong();
       } else {
         commandCount = reader.readLong();
+        referencedIndex = reader.readLong();
         hash = reader.readLong();
         expectedChecksum = reader.readInt();
       }
     }
     require(Arrays.hashCode(rows) == expectedChecksum, "the store is not a consistent cut");
+    if (referencedIndex == NO_REFERENCES) {
+      checkLoadedState();
+    }
+    isLoaded = true;
+  }
+
+  private void checkLoadedState() {
     if (!mayBeInherited()) {
       checker.checkCommittedState(replica.getHistoryEpoch(), commandCount, hash);
     }
-    isLoaded = true;
+  }
+
+  private static long extendHash(long hash, long command) {
+    return hash * 0x9e3779b97f4a7c15L + command;
   }
 
   /**
@@ -245,7 +296,7 @@ final class HashChainMachine implements StateMachine {
 
   private void execute(long command) {
     commandCount++;
-    hash = hash * 0x9e3779b97f4a7c15L + command;
+    hash = extendHash(hash, command);
     int rowIndex = Math.floorMod(command, ROW_COUNT);
     rows[rowIndex] = hash;
     dirtyRowIndexes.add(rowIndex);

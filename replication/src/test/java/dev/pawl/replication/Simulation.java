@@ -51,6 +51,7 @@ final class Simulation {
     ReplicationConfig config =
         random.nextInt(4) == 0 ? ReplicationConfig.DEFAULT : TestCluster.SMALL_CONFIG;
     cluster = new TestCluster(random.nextLong(), nodeCount, config);
+    cluster.usesReferences = seed % 2 == 0;
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       List<Integer> voters = drawVoters();
       placements.add(new TestPlacement(groupId, voters, voters, 0));
@@ -98,6 +99,7 @@ final class Simulation {
       node.restart();
     }
     run();
+    cluster.runFor(8_000); // A planned stop may still be due, and would end a read of the check.
     placements.forEach(it -> getInputChecker(it).checkCopies(cluster.getNodes()));
   }
 

@@ -122,7 +122,7 @@ class SnapshotTest {
     Storage storage = node.disk.createLoopStorage(Runnable::run);
     WriteBatch batch = new WriteBatch();
     LogPosition position = new LogPosition(cut.position().term(), cut.position().index() + 10);
-    new StoreCut(position, 7, cut.membership(), cut.epochs()).writeTo(batch);
+    new StoreCut(position, 7, cut.membership(), cut.epochs(), position.index()).writeTo(batch);
     storage.openStore(GROUP).write(batch, () -> {}, () -> {});
     cluster.runFor(10_000);
 

@@ -31,6 +31,9 @@ final class TestCluster {
   private final Map<Integer, GroupChecker> checkersByGroupId = new HashMap<>();
   private final Map<Integer, Membership> membershipsByGroupId = new HashMap<>();
 
+  /** Whether flushes refer to the log wherever they may. */
+  boolean usesReferences;
+
   private long lastHistoryEpoch;
 
   TestCluster(long seed, int nodeCount, ReplicationConfig config) {

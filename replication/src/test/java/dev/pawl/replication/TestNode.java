@@ -227,6 +227,7 @@ final class TestNode implements Clock, ReplicaListener {
         new HashChainMachine(
             replica,
             () -> getStatus(groupId).getHistoryEpoch(),
+            () -> cluster.usesReferences,
             cluster.getChecker(groupId),
             cluster.random));
     return machinesByGroupId.get(groupId);

@@ -49,6 +49,18 @@ public interface GroupLog {
   /** Returns whether unreleased entries pin old segments, so that the group should flush. */
   boolean isFlushNeeded();
 
+  /** Returns the index up to which entries should be released now. */
+  long getFlushIndex();
+
+  /**
+   * Sets the size of the values that unreleased entries hold instead of the state store. The log's
+   * budget grows by twice as much. Not durable.
+   */
+  void setReferencedBytes(long bytes);
+
+  /** Treats the group as damaged, because its store refers to entries that this log lacks. */
+  void reportMissingEntries(long firstIndex, long lastIndex);
+
   /**
    * Reads consecutive entries from {@code fromIndex}, about {@code maxBytes} of them and at least
    * one, as the log was at this call. The list is empty if that entry is no longer held.

@@ -97,7 +97,6 @@ class PurgeTest {
     assertThat(node.readEntries(2, 1, 1 << 20)).hasSize(3);
   }
 
-  /** Smaller entries end closer to a segment's limit, and so overwrite less of the old file. */
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 15", "5, 0"})
   void recycledSegmentsLoseTheirOldContent(int historyMinutes, int entriesPerSecond) {
@@ -111,6 +110,17 @@ class PurgeTest {
         appendReleased(1, "other");
       }
       node.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(searchFiles()).isEmpty();
+  }
+
+  /** Smaller entries end closer to a segment's limit, and so overwrite less of the old file. */
+  @Test
+  void segmentsThatAreReusedAtOnceKeepNoOldTail() {
+    node.getDisk().setConfig(new StorageConfig(Duration.ZERO, 0, 128 << 20));
+    for (int count = 0; count < 3_000; count++) {
+      appendReleased(1, count < 300 ? SECRET.repeat(1_000) : "other");
+      node.runFor(Duration.ofMillis(10));
     }
     assertThat(searchFiles()).isEmpty();
   }

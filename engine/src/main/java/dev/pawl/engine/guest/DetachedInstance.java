@@ -95,10 +95,14 @@ public final class DetachedInstance {
         effects.toByteArray());
   }
 
-  /** Goes back to before the checkpoint with these {@code effects}. */
-  public void undo(byte[] effects) {
+  /** Goes back to before the checkpoint with these {@code effects}, or only its timers do. */
+  public void undo(byte[] effects, boolean keepsState) {
     WireReader reader = new WireReader(effects);
-    state = Delta.undo(reader, state);
+    if (keepsState) {
+      Delta.skip(reader);
+    } else {
+      state = Delta.undo(reader, state);
+    }
     timers = Delta.undo(reader, timers);
   }
 

@@ -1,12 +1,14 @@
 package dev.pawl.engine.leader;
 
 import dev.pawl.engine.guest.DetachedInstance;
+import dev.pawl.engine.log.FullState;
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.HistoryParser;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.WireReader;
 import dev.pawl.replication.LogPosition;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
@@ -98,11 +100,29 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
         expiredCount = visitedCount;
       }
     }
-    for (int index = 0; index < expiredCount; index++) {
-      checkpoints.removeFirst();
-    }
+    removeOldest(expiredCount);
     skippedCount += expiredCount;
     isFromCreation &= expiredCount == 0;
+  }
+
+  /** Starts the history after its oldest {@link FullState}, and returns that, or null. */
+  byte @Nullable [] skipThroughFirstFullState() {
+    int visitedCount = 0;
+    for (RecordedCallback checkpoint : List.copyOf(checkpoints)) {
+      visitedCount++;
+      WireReader effects = new WireReader(checkpoint.effects());
+      if (FullState.isNext(effects)) {
+        removeOldest(visitedCount);
+        return FullState.read(effects).toByteArray();
+      }
+    }
+    return null;
+  }
+
+  private void removeOldest(int count) {
+    for (int index = 0; index < count; index++) {
+      checkpoints.removeFirst();
+    }
   }
 
   private void collectPartsWithInputs() {

@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.engine.guest.DetachedInstance;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
@@ -151,6 +153,10 @@ final class LeaderLog {
     if (execution.isStateOnly()) {
       for (int index = 0; index < count; index++) {
         Execution.Step step = execution.getStep(index);
+        if (!isMerged && step.checkpoint.mayHaveLargeDelta()) {
+          appendStep(execution, step);
+          continue;
+        }
         applier.applyStateRuns(step.checkpoint, step.slot);
         if (!isMerged) {
           entry.writeCheckpoint(step.checkpoint);
@@ -308,13 +314,22 @@ final class LeaderLog {
 
   private void appendSteps(Execution execution) {
     for (int index = 0; index < execution.getStepCount(); index++) {
-      Checkpoint checkpoint = execution.getStep(index).checkpoint;
-      if (checkpoint.startsLifetime()) {
-        entry.advancePosition();
-      }
-      LogRecord record = entry.writeCheckpoint(checkpoint);
-      applier.applyCheckpoint(record, entry.getArray(), execution.getStep(index).slot);
+      appendStep(execution, execution.getStep(index));
     }
+  }
+
+  private void appendStep(Execution execution, Execution.Step step) {
+    Checkpoint checkpoint = step.checkpoint;
+    if (checkpoint.mayHaveLargeDelta()) {
+      byte[] instance =
+          state.getInstances().find(checkpoint.getModuleId(), execution.getInvocation().getKey());
+      checkpoint.convertLargeDelta(Instances.viewState(requireNonNull(instance), new Slice()));
+    }
+    if (checkpoint.startsLifetime()) {
+      entry.advancePosition();
+    }
+    LogRecord record = entry.writeCheckpoint(checkpoint);
+    applier.applyCheckpoint(record, entry.getArray(), step.slot);
   }
 
   private void addUsage(ActiveStream stream, Execution execution) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes an instance's history again. It starts from nothing if history reaches the instance's
- * creation, and otherwise from the stored state with each retained checkpoint undone.
+ * creation, and otherwise from the stored state with each retained checkpoint undone. A full state
+ * cannot be undone, so the oldest one is then the start.
  */
 final class ReplayRequests {
   private static final int MAX_REPLY_BYTES = 4 << 20;
@@ -77,6 +78,10 @@ final class ReplayRequests {
     private final EffectComparison comparison = new EffectComparison();
     private DetachedInstance instance;
     private @Nullable Iterator<RecordedCallback> toUndo;
+
+    /** The state at which the replay starts, if the history has it. */
+    private byte @Nullable [] fullState;
+
     private long stepCount;
     private int replyBytes;
     private boolean doAllStepsMatch = true;
@@ -114,6 +119,7 @@ final class ReplayRequests {
                 .formatted(leader.partitionId(), history.findDamage()));
       }
       if (!history.isFromCreation() && toUndo == null) {
+        fullState = history.skipThroughFirstFullState();
         if (history.getCheckpoints().isEmpty() && history.getSkippedCount() > 0) {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
@@ -125,15 +131,15 @@ final class ReplayRequests {
               ErrorCode.HISTORY_EXPIRED,
               "nothing was replayed, because the history on the leader of partition "
                   + leader.partitionId()
-                  + " has no callback of this instance; history-hours and history-mib limit it");
+                  + " has no callback of this instance whose earlier state is known; history-hours and history-mib limit it");
         }
-        instance = new DetachedInstance(storedState, storedTimers);
+        instance = new DetachedInstance(fullState == null ? storedState : fullState, storedTimers);
         toUndo = history.getCheckpoints().descendingIterator();
       }
       if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
         RecordedCallback undone = toUndo.next();
         if (!undone.isMergedWithNext()) {
-          instance.undo(undone.effects());
+          instance.undo(undone.effects(), /* keepsState= */ fullState != null);
         }
         leader
             .loop()
@@ -188,7 +194,9 @@ final class ReplayRequests {
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)
               && comparison.addCallback(
-                  result.effects(), recorded.isMergedWithNext() ? null : recorded.effects());
+                  result.effects(),
+                  instance.getState(),
+                  recorded.isMergedWithNext() ? null : recorded.effects());
       doAllStepsMatch &= isMatch;
       addStep(
           new ReplayStep(

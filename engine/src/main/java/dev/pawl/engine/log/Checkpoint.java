@@ -18,7 +18,11 @@ public final class Checkpoint {
 
   private final DeltaRuns runs = new DeltaRuns();
   private WireWriter effects = new WireWriter();
+  private WireWriter spareEffects = new WireWriter(0);
   private boolean isStateOnly;
+
+  /** Where the effects have the bytes of a {@link FullState}, or 0. */
+  int fullStateOffset;
 
   int moduleId;
   long generation;
@@ -44,6 +48,7 @@ public final class Checkpoint {
     effects.truncate(0);
     runs.clear();
     isStateOnly = false;
+    fullStateOffset = 0;
     return this;
   }
 
@@ -62,6 +67,23 @@ public final class Checkpoint {
   public void markInPlace(boolean isStateOnly) {
     flags |= IN_PLACE_FLAG;
     this.isStateOnly = isStateOnly;
+  }
+
+  public boolean mayHaveLargeDelta() {
+    return effects.getSize() >= FullState.MIN_BYTES && generation != 0;
+  }
+
+  /** Replaces the delta of {@code oldState} by a {@link FullState}, if that is about as large. */
+  public void convertLargeDelta(Slice oldState) {
+    if (FullState.isWorthwhile(effects.toReader(), oldState.getLength())) {
+      WireWriter converted = spareEffects;
+      converted.truncate(0);
+      fullStateOffset = FullState.convertEffects(effects.toReader(), oldState, converted);
+      spareEffects = effects.getSize() > RETAINED_BUFFER_BYTES ? new WireWriter(0) : effects;
+      effects = converted;
+      flags &= ~IN_PLACE_FLAG;
+      isStateOnly = false;
+    }
   }
 
   /** Returns whether the callback's only effect is to overwrite {@link #getRuns} of the state. */

@@ -55,10 +55,15 @@ final class DeltaMerger {
     messageFields[start + KEY_LENGTH] = subject.keyLength;
   }
 
-  void addCheckpoint(int effectsOffset, DeltaRuns runs) {
+  void addCheckpoint(int effectsOffset, Checkpoint checkpoint) {
     if (isMessageMergeable) {
+      DeltaRuns runs = checkpoint.getRuns();
       int start = reserveFields(1 + runs.getCopyLength());
-      messageFields[start] = effectsOffset;
+      // A negative offset is that of a full state's bytes.
+      messageFields[start] =
+          checkpoint.fullStateOffset == 0
+              ? effectsOffset
+              : -(effectsOffset + checkpoint.fullStateOffset);
       runs.copyTo(messageFields, start + 1);
     }
   }
@@ -95,7 +100,12 @@ final class DeltaMerger {
     }
     for (int index = 0, field = start + CHECKPOINTS; index < count; index++) {
       DeltaRuns runs = checkpoints[index].getRuns();
-      runs.mergeIntoDelta(checkpoints[index].getEffects().getArray(), records, fields[field]);
+      byte[] encoded = checkpoints[index].getEffects().getArray();
+      if (fields[field] < 0) {
+        runs.applyToState(encoded, records, -fields[field]);
+      } else {
+        runs.mergeIntoDelta(encoded, records, fields[field]);
+      }
       field += 1 + runs.getCopyLength();
     }
     return fields[start + SUBJECT_INDEX];

@@ -14,10 +14,13 @@ public final class EffectComparison {
    *
    * @param recorded null if the callback's delta was merged with that of the next one
    */
-  public boolean addCallback(byte[] replayed, byte @Nullable [] recorded) {
+  public boolean addCallback(byte[] replayed, byte[] replayedState, byte @Nullable [] recorded) {
     byte[] total = mergedEffects == null ? replayed.clone() : mergedEffects;
     boolean isMerged = mergedEffects == null || tryMergeEffects(replayed, total);
     mergedEffects = recorded == null ? total : null;
+    if (recorded != null && FullState.isNext(new WireReader(recorded))) {
+      total = FullState.replaceDelta(replayed, replayedState);
+    }
     return isMerged && (recorded == null || Arrays.equals(recorded, total));
   }
 

@@ -198,7 +198,7 @@ public final class EntryWriter {
       records.writeVarint(timeMillis - checkpoint.timeMillis);
     }
     writeEffects(checkpoint.getEffects().getArray(), checkpoint.getEffects().getSize());
-    merger.addCheckpoint(last.effectsOffset, checkpoint.getRuns());
+    merger.addCheckpoint(last.effectsOffset, checkpoint);
     if ((checkpoint.flags & Checkpoint.SEEDED_FLAG) != 0) {
       inputs.writeLong(checkpoint.seed);
     }

@@ -91,7 +91,7 @@ public final class BackupReader {
         }
       }
       case INSTANCES -> {
-        return addInstance(InstanceRows.read(store, row), items);
+        return addInstance(InstanceRows.requireState(InstanceRows.read(store, row)), items);
       }
       default -> {
         return addBody(store, RetainedRows.PARTITION_INDEX.decode(row), items);

@@ -153,7 +153,8 @@ final class ColdDeltas {
       Map<String, InstanceDeltas> changes, StoreReader.View store, WriteBatch batch) {
     InstanceRows rows = new InstanceRows();
     for (InstanceDeltas deltas : new TreeMap<>(changes).values()) {
-      byte[] instance = InstanceRows.readPages(store, deltas.absent, deltas.pages);
+      byte[] instance =
+          InstanceRows.requireState(InstanceRows.readPages(store, deltas.absent, deltas.pages));
       deltas.applyTo(instance);
       Instances.setDirtyPages(instance, deltas.pages);
       rows.write(instance, batch);

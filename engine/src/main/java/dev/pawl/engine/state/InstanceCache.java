@@ -1,7 +1,9 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.RowKind.TableLoad;
 import dev.pawl.replication.Replica;
+import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.KeyRange;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
@@ -38,6 +40,7 @@ public final class InstanceCache implements RowKind {
   private final Streams streams;
   private final Runnable onInstancesLoaded;
   private final InstanceTable table;
+  private final LoggedStates loggedStates;
   private final InstanceCollector collector;
   private final ColdDeltas coldDeltas;
   private final Slice keyView = new Slice();
@@ -61,6 +64,7 @@ public final class InstanceCache implements RowKind {
 
   private long droppedInstanceCount;
   private int evictionSlot;
+  private long minReferencedIndex = StateMachine.NO_REFERENCES;
 
   InstanceCache(
       Replica replica,
@@ -74,14 +78,21 @@ public final class InstanceCache implements RowKind {
     this.onInstancesLoaded = onInstancesLoaded;
     table = new InstanceTable(hashSeed, budget);
     pendingLoads = new InstanceTable(hashSeed, new MemoryBudget(Long.MAX_VALUE));
-    collector = new InstanceCollector(table);
+    loggedStates = new LoggedStates(table);
+    collector = new InstanceCollector(table, loggedStates);
     coldDeltas = new ColdDeltas(replica, budget);
+  }
+
+  @Override
+  public List<TableLoad> listLoads(int formatVersion) {
+    return List.of(
+        new TableLoad(Table.LOGGED_STATES, row -> nonResidentCount -= loggedStates.load(row)));
   }
 
   /** Starts to load the store's instances, as far as the budget has room. */
   @Override
   public void onLoaded() {
-    nonResidentCount = countRows(streams.getTotal());
+    nonResidentCount += countRows(streams.getTotal());
     warmCache(Table.INSTANCES.getRange());
   }
 
@@ -224,7 +235,7 @@ public final class InstanceCache implements RowKind {
 
   private void admitStored(byte[] instance, int flags) {
     if (isMissing(instance)) {
-      long dirtyPages = coldDeltas.applyTo(instance);
+      long dirtyPages = coldDeltas.applyTo(InstanceRows.requireState(instance));
       collector.markDirty(instance, dirtyPages);
       admit(instance, dirtyPages == 0 ? flags : flags | InstanceTable.DIRTY);
     }
@@ -263,6 +274,15 @@ public final class InstanceCache implements RowKind {
     return table;
   }
 
+  public LoggedStates getLoggedStates() {
+    return loggedStates;
+  }
+
+  /** Sets the first entry that the next flush may refer to. */
+  public void setMinReferencedIndex(long index) {
+    minReferencedIndex = index;
+  }
+
   ColdDeltas getColdDeltas() {
     return coldDeltas;
   }
@@ -290,7 +310,9 @@ public final class InstanceCache implements RowKind {
     if (!droppedModuleIds.isEmpty()) {
       purgeDroppedModules(batch);
     }
-    collector.begin(batch);
+    // An instance with a reference cannot be evicted.
+    collector.begin(batch, budget.isExceeded() ? StateMachine.NO_REFERENCES : minReferencedIndex);
+    minReferencedIndex = StateMachine.NO_REFERENCES;
     coldDeltas.collectChanges(batch);
   }
 
@@ -359,6 +381,7 @@ public final class InstanceCache implements RowKind {
 
   /** Counts the instance in {@code slot} as no longer resident, and returns true. */
   private boolean prepareRemoval(int slot) {
+    loggedStates.remove(table.get(slot));
     if (Instances.exists(table.get(slot))) {
       nonResidentCount++;
     }

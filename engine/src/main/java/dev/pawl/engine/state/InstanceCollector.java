@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.engine.log.Delta;
+import dev.pawl.replication.StateMachine;
 import dev.pawl.storage.WriteBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,11 @@ final class InstanceCollector {
 
   private static final int PREFETCH_COUNT = 32;
 
+  /** References bring the next flush forward, so they must save most of this one's bytes. */
+  private static final int MIN_REFERABLE_BYTES_PER_DIRTY_BYTE = 3;
+
   private final InstanceTable table;
+  private final LoggedStates loggedStates;
   private final InstanceRows rows = new InstanceRows();
   private final int[] slots = new int[PREFETCH_COUNT];
   private @Nullable WriteBatch batch;
@@ -37,7 +42,8 @@ final class InstanceCollector {
   @SuppressWarnings("unused")
   private int sink;
 
-  InstanceCollector(InstanceTable table) {
+  InstanceCollector(InstanceTable table, LoggedStates loggedStates) {
+    this.loggedStates = loggedStates;
     this.table = table;
   }
 
@@ -47,12 +53,28 @@ final class InstanceCollector {
     Instances.setDirtyPages(instance, oldPages | pages);
   }
 
+  /** See {@link LoggedStates#add}. */
+  void markLogged(byte[] instance, long entryIndex) {
+    dirtiedBytes =
+        Math.max(0, dirtiedBytes - getPageBytes(instance, Instances.getDirtyPages(instance)));
+    loggedStates.add(instance, entryIndex);
+  }
+
+  /** Must precede the replacement of an instance's array. */
+  void unmarkLogged(byte[] instance) {
+    markDirty(instance, loggedStates.remove(instance));
+  }
+
   long getUncollectedBytes() {
     return dirtiedBytes
+        + loggedStates.getSizeBytes()
         + (batch == null ? 0 : Math.max(0, expectedBatchBytes - batch.getSizeBytes()));
   }
 
-  void begin(WriteBatch newBatch) {
+  void begin(WriteBatch newBatch, long minReferencedIndex) {
+    boolean usesReferences =
+        loggedStates.getSizeBytes() >= MIN_REFERABLE_BYTES_PER_DIRTY_BYTE * dirtiedBytes;
+    loggedStates.beginFlush(usesReferences ? minReferencedIndex : StateMachine.NO_REFERENCES);
     expectedBatchBytes = dirtiedBytes;
     dirtiedBytes = 0;
     batch = newBatch;
@@ -78,7 +100,8 @@ final class InstanceCollector {
         sliceBytes += collect(sweepSlot);
       }
     }
-    if (uncollectedCount == 0) {
+    if (uncollectedCount == 0 && batch != null) {
+      loggedStates.finishFlush(batch);
       batch = null;
     }
     return batch == null;
@@ -103,12 +126,17 @@ final class InstanceCollector {
   /** Returns about how many bytes the batch has gained. */
   private int collect(int slot) {
     byte[] instance = table.get(slot);
-    int dirtyBytes = getPageBytes(instance, Instances.getDirtyPages(instance));
-    rows.write(instance, requireNonNull(batch));
-    Instances.setDirtyPages(instance, 0);
     table.clearFlags(slot, InstanceTable.UNCOLLECTED);
     uncollectedCount--;
-    return dirtyBytes;
+    if (loggedStates.tryCollect(instance, requireNonNull(batch))) {
+      table.setFlags(slot, InstanceTable.DIRTY);
+      return instance.length - Instances.getStateSize(instance);
+    }
+    long dirtyPages = Instances.getDirtyPages(instance) | loggedStates.remove(instance);
+    Instances.setDirtyPages(instance, dirtyPages);
+    rows.write(instance, requireNonNull(batch));
+    Instances.setDirtyPages(instance, 0);
+    return getPageBytes(instance, dirtyPages);
   }
 
   private static int getPageBytes(byte[] instance, long pages) {

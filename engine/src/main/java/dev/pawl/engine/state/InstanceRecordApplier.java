@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Delta;
 import dev.pawl.engine.log.EffectCursor;
+import dev.pawl.engine.log.FullState;
 import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -95,6 +96,10 @@ final class InstanceRecordApplier {
 
     byte[] after = table.get(slot);
     updateWakeup(record, after);
+    if (record.getType() == RecordType.CHECKPOINT
+        && FullState.isNext(record.openEffects(entry, effects))) {
+      collector.markLogged(after, replica.getAppliedIndex() + 1);
+    }
     int addedInstances = Boolean.compare(Instances.exists(after), didExist);
     int addedStateBytes = Instances.getStateSize(after) - oldStateSize;
     int addedTimers = (Instances.getTimersSize(after) - oldTimersSize) / Timers.TIMER_BYTES;
@@ -158,13 +163,8 @@ final class InstanceRecordApplier {
 
   private void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
     record.openEffects(entry, effects);
-    byte[] instance = table.get(slot);
-
-    int stateSize = Delta.readNewSize(effects, Instances.getStateSize(instance));
-    instance = resize(slot, stateSize, Instances.getTimersSize(instance));
-    markDirty(
-        instance,
-        Delta.applyRuns(effects, instance, Instances.getStateOffset(instance), stateSize));
+    byte[] instance = FullState.isNext(effects) ? applyFullState(slot) : applyStateDelta(slot);
+    int stateSize = Instances.getStateSize(instance);
 
     int timersSize = Delta.readNewSize(effects, Instances.getTimersSize(instance));
     instance = resize(slot, stateSize, timersSize);
@@ -182,6 +182,21 @@ final class InstanceRecordApplier {
     if (Instances.isEmpty(instance)) {
       endLifetime(slot);
     }
+  }
+
+  private byte[] applyStateDelta(int slot) {
+    int stateSize = Delta.readNewSize(effects, Instances.getStateSize(table.get(slot)));
+    byte[] instance = resize(slot, stateSize, Instances.getTimersSize(table.get(slot)));
+    return markDirty(
+        instance,
+        Delta.applyRuns(effects, instance, Instances.getStateOffset(instance), stateSize));
+  }
+
+  private byte[] applyFullState(int slot) {
+    Slice newState = FullState.read(effects);
+    byte[] instance = resize(slot, newState.getLength(), Instances.getTimersSize(table.get(slot)));
+    Instances.setState(instance, newState);
+    return markDirty(instance, Delta.getPages(0, newState.getLength()));
   }
 
   private void applyPut(LogRecord record, byte[] entry, int slot) {
@@ -255,12 +270,13 @@ final class InstanceRecordApplier {
     return stateSize == Instances.getStateSize(instance)
             && timersSize == Instances.getTimersSize(instance)
         ? instance
-        : replace(slot, Instances.resize(instance, stateSize, timersSize));
+        : replace(slot, stateSize, timersSize);
   }
 
-  private byte[] replace(int slot, byte[] resized) {
+  private byte[] replace(int slot, int newSize, int timersSize) {
+    collector.unmarkLogged(table.get(slot));
     int oldSize = Instances.getStateSize(table.get(slot));
-    int newSize = Instances.getStateSize(resized);
+    byte[] resized = Instances.resize(table.get(slot), newSize, timersSize);
     table.replace(slot, resized);
     return markDirty(
         resized,

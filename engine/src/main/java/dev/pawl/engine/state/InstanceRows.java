@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * head row: | generation | first generation | version | attempted version | wake-up time + 1,
  *           or 0 | state size | timers, sized | first page of the state |
  * </pre>
+ *
+ * <p>The head row of one of the {@link LoggedStates} lacks the page, and its other rows are stale.
+ * That instance is in memory, so a reader either discards the result or calls {@link
+ * #requireState}.
  */
 final class InstanceRows {
   private static final int KEY_OFFSET = Table.FIELDS_OFFSET + Integer.BYTES;
@@ -35,7 +39,11 @@ final class InstanceRows {
       int start = page * Delta.PAGE_BYTES;
       byte[] rowKey = createKey(moduleId, Instances.viewKey(instance, view), page);
       if (page == 0 && Instances.exists(instance)) {
-        encodeHead(instance);
+        encodeHead(instance)
+            .writeRaw(
+                instance,
+                Instances.getStateOffset(instance),
+                Math.min(stateSize, Delta.PAGE_BYTES));
         batch.put(rowKey, head.getArray(), 0, head.getSize());
       } else if (start < stateSize) {
         int length = Math.min(Delta.PAGE_BYTES, stateSize - start);
@@ -46,7 +54,15 @@ final class InstanceRows {
     }
   }
 
-  private void encodeHead(byte[] instance) {
+  /** Adds an instance's head row without its state to {@code batch}, and returns that row. */
+  byte[] writeWithoutState(byte[] instance, WriteBatch batch) {
+    byte[] row = encodeHead(instance).toByteArray();
+    batch.put(
+        createKey(Instances.getModuleId(instance), Instances.viewKey(instance, view), 0), row);
+    return row;
+  }
+
+  private WireWriter encodeHead(byte[] instance) {
     int stateSize = Instances.getStateSize(instance);
     long wakeupMillis = Instances.getWakeupMillis(instance);
     head.truncate(0);
@@ -57,8 +73,7 @@ final class InstanceRows {
         .writeVarint(wakeupMillis == Instances.NO_WAKEUP ? 0 : wakeupMillis + 1)
         .writeVarint(stateSize);
     Instances.viewTimers(instance, view).writeTo(head);
-    head.writeRaw(
-        instance, Instances.getStateOffset(instance), Math.min(stateSize, Delta.PAGE_BYTES));
+    return head;
   }
 
   /** Returns the stored instance with the identity of {@code absent}, or else {@code absent}. */
@@ -76,6 +91,16 @@ final class InstanceRows {
   /** Returns the instance whose head row was found by a scan. */
   static byte[] read(StoreReader.View store, KeyValue headRow) {
     return decode(store, createAbsent(headRow), headRow.value(), ALL_PAGES);
+  }
+
+  /** Returns a result of a read, or throws if its state is in the log. */
+  static byte[] requireState(byte[] instance) {
+    if (Instances.getDirtyPages(instance) == ALL_PAGES) {
+      throw new IllegalStateException(
+          "an instance of module %d is read from the store, but its state is in the log"
+              .formatted(Instances.getModuleId(instance)));
+    }
+    return instance;
   }
 
   /** Returns the instance of a head row, without its state and timers. */
@@ -103,18 +128,29 @@ final class InstanceRows {
     return fields;
   }
 
-  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow, long pages) {
-    WireReader reader = new WireReader(headRow);
+  /** Reads a head row up to its page, and returns the instance with a state of zeros. */
+  static byte[] decodeWithoutState(byte[] absent, WireReader reader) {
     byte[] fields = decodeFields(absent, reader);
     int stateSize = reader.readCount();
     byte[] timers = reader.readSized();
     byte[] instance = Instances.resize(fields, stateSize, timers.length);
     System.arraycopy(timers, 0, instance, Instances.getTimersOffset(instance), timers.length);
+    return instance;
+  }
+
+  private static byte[] decode(StoreReader.View store, byte[] absent, byte[] headRow, long pages) {
+    WireReader reader = new WireReader(headRow);
+    byte[] instance = decodeWithoutState(absent, reader);
+    if (Instances.getStateSize(instance) > 0 && !reader.hasRemaining()) {
+      Instances.setDirtyPages(instance, ALL_PAGES); // Marks it for requireState.
+      return instance;
+    }
     copyPage(instance, 0, Arrays.copyOfRange(headRow, reader.getPosition(), headRow.length));
     int moduleId = Instances.getModuleId(instance);
     Slice key = Instances.viewKey(instance, new Slice());
     // A scan would read a block of every run. A get reads only from the run that has the page.
-    long remainingPages = pages & Delta.getPages(Delta.PAGE_BYTES, stateSize);
+    long remainingPages =
+        pages & Delta.getPages(Delta.PAGE_BYTES, Instances.getStateSize(instance));
     for (; remainingPages != 0; remainingPages &= remainingPages - 1) {
       int page = Long.numberOfTrailingZeros(remainingPages);
       copyPage(instance, page, store.get(createKey(moduleId, key, page)));

@@ -87,6 +87,12 @@ public final class Instances {
     return view.wrap(instance, getStateOffset(instance), getStateSize(instance));
   }
 
+  /** Overwrites the state with one of the same size. */
+  static void setState(byte[] instance, Slice state) {
+    System.arraycopy(
+        state.getArray(), state.getOffset(), instance, getStateOffset(instance), state.getLength());
+  }
+
   public static Slice viewTimers(byte[] instance, Slice view) {
     return view.wrap(instance, getTimersOffset(instance), getTimersSize(instance));
   }

@@ -23,6 +23,8 @@ enum Table {
   TOTALS('t'),
   /** By module and key: an instance's fields, timers and first page. */
   INSTANCES('i'),
+  /** One row, if the log holds any state in place of the store: those instances. */
+  LOGGED_STATES('l'),
   /** By module: the number of its instances on each version. */
   VERSION_COUNTS('v'),
   /** By module: the callbacks of both versions of its last rollout. */

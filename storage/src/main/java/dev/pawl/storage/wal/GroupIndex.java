@@ -126,6 +126,11 @@ final class GroupIndex {
     return openLog == null ? 0 : openLog.getRelocatedBytes();
   }
 
+  /** See {@link WalLog#setReferencedBytes}. */
+  long getReferencedBytes() {
+    return openLog == null ? 0 : openLog.getReferencedBytes();
+  }
+
   /** Asks the group to release its entries up to {@code ordinal}. */
   void requestFlush(long ordinal) {
     if (openLog != null) {

@@ -19,11 +19,15 @@ final class LogWindow {
   /** A group counts as stalled if it has no entry in this newest fraction of the log. */
   private static final double IDLE_DEPTH = 0.25;
 
+  /** Lets most values that the state store refers to be overwritten before they leave the log. */
+  private static final int BYTES_PER_REFERENCED_BYTE = 2;
+
   private final WalIndex index;
   private final Segments segments;
   private final long logBytes;
   private final long extendedBytes;
   private final List<long[]> startOrdinals;
+  private long extraBytes;
 
   LogWindow(WalRecovery recovery, long logBytes, long historyBytes) {
     this.index = recovery.tail().index();
@@ -44,24 +48,24 @@ final class LogWindow {
    * @param overdueStart a group with unreleased entries before this segment counts as stalled
    */
   boolean advance(long forcedStart, long overdueStart) {
+    List<GroupIndex> groups = index.getGroups();
+    extraBytes =
+        BYTES_PER_REFERENCED_BYTE * groups.stream().mapToLong(GroupIndex::getReferencedBytes).sum();
     long oldStart = index.getLogStartSegment();
     long minStart = Math.max(oldStart, forcedStart);
-    long targetStart = Math.max(minStart, segments.findFirstWithinBytes(logBytes));
-    long extendedStart = Math.max(minStart, segments.findFirstWithinBytes(extendedBytes));
+    long targetStart = Math.max(minStart, findFirstWithinBytes(logBytes));
+    long extendedStart = Math.max(minStart, findFirstWithinBytes(extendedBytes));
     long newStart = targetStart;
-    List<GroupIndex> groups = index.getGroups();
     // Copies widen the window, or they could push each other out of it without end.
     long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();
     long pinnedEnd =
         Math.max(
             oldStart,
-            segments.findFirstWithinBytes(
-                (long) (logBytes * RELOCATION_DEPTH) + 2 * relocatedBytes));
-    long idleStart =
-        Math.max(oldStart, segments.findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
+            findFirstWithinBytes((long) (logBytes * RELOCATION_DEPTH) + 2 * relocatedBytes));
+    long idleStart = Math.max(oldStart, findFirstWithinBytes((long) (logBytes * IDLE_DEPTH)));
     for (int slot = 0; slot < groups.size(); slot++) {
       GroupIndex group = groups.get(slot);
-      long flushStart = segments.findFirstWithinBytes(getFlushDepthBytes(group.getGroupId()));
+      long flushStart = findFirstWithinBytes(getFlushDepthBytes(group.getGroupId()));
       group.requestFlush(getStartOrdinal(Math.max(minStart, flushStart), slot));
       group.raiseBase(
           getStartOrdinal(group.hasExtendedRetention() ? extendedStart : targetStart, slot));
@@ -79,6 +83,10 @@ final class LogWindow {
     startOrdinals.subList(0, (int) (newStart - oldStart)).clear();
     index.setLogStartSegment(newStart);
     return newStart > oldStart;
+  }
+
+  private long findFirstWithinBytes(long depthBytes) {
+    return segments.findFirstWithinBytes(depthBytes + extraBytes);
   }
 
   private long getFlushDepthBytes(int groupId) {

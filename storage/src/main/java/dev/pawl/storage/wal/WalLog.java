@@ -13,6 +13,7 @@ final class WalLog implements GroupLog {
   private final LoopWal wal;
   private volatile long flushOrdinal;
   private volatile long relocatedBytes;
+  private volatile long referencedBytes;
   private long relocationOrdinal;
   private boolean deleted;
 
@@ -87,7 +88,33 @@ final class WalLog implements GroupLog {
 
   @Override
   public boolean isFlushNeeded() {
-    return state.getReleasedIndex() < state.getLastIndexUpTo(flushOrdinal);
+    return state.getReleasedIndex() < getFlushIndex();
+  }
+
+  @Override
+  public long getFlushIndex() {
+    return state.getLastIndexUpTo(flushOrdinal);
+  }
+
+  @Override
+  public void setReferencedBytes(long bytes) {
+    if (bytes != referencedBytes) {
+      referencedBytes = bytes;
+    }
+  }
+
+  /** Any thread may call it. */
+  long getReferencedBytes() {
+    return referencedBytes;
+  }
+
+  @Override
+  public void reportMissingEntries(long firstIndex, long lastIndex) {
+    wal.reportDamage(
+        groupId,
+        new DamagedDataException(
+            "the store of group %d refers to entries %d to %d, which the WAL lacks"
+                .formatted(groupId, firstIndex, lastIndex)));
   }
 
   @Override

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 record GuestInput(long messageId, Action action, int argument, int delayMillis, int paddingBytes) {
   private static final int HEADER_BYTES = 28;
   private static final int MAX_DELAY_MILLIS = 1_500;
+  private static final List<Action> REWRITING_ACTIONS =
+      List.of(Action.RESIZE, Action.FILL, Action.FILL, Action.FILL, Action.FILL, Action.FILL);
   private static final List<Action> WEIGHTED_ACTIONS =
       Stream.of(Action.values())
           .flatMap(action -> Collections.nCopies(action.weight, action).stream())
@@ -48,17 +50,22 @@ record GuestInput(long messageId, Action action, int argument, int delayMillis, 
     }
   }
 
-  static GuestInput draw(Environment environment, long messageId, int maxStateBytes) {
+  static GuestInput draw(Environment environment, long messageId, Scenario scenario) {
+    int maxStateBytes = scenario.maxStateBytes();
+    int minStateBytes = scenario.rewritesStates() ? maxStateBytes / 4 : GuestModel.MIN_STATE_BYTES;
     RandomGenerator random = environment.getRandom();
-    Action action = environment.drawElement(WEIGHTED_ACTIONS);
+    Action action =
+        environment.drawElement(
+            scenario.rewritesStates() && environment.drawBoolean(0.85)
+                ? REWRITING_ACTIONS
+                : WEIGHTED_ACTIONS);
     int argument =
         switch (action) {
           case SET_TIMER, CANCEL_TIMER -> random.nextInt(GuestModel.TIMER_COUNT);
           default ->
               (int)
                   Math.min(
-                      maxStateBytes,
-                      environment.drawLogUniform(GuestModel.MIN_STATE_BYTES, 2L * maxStateBytes));
+                      maxStateBytes, environment.drawLogUniform(minStateBytes, 2L * maxStateBytes));
         };
     int paddingBytes = (int) environment.drawLogUniform(1, 500);
     return new GuestInput(

@@ -59,6 +59,21 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupL
   }
 
   @Override
+  public long getFlushIndex() {
+    return log.getFlushIndex();
+  }
+
+  @Override
+  public void setReferencedBytes(long bytes) {
+    log.setReferencedBytes(bytes);
+  }
+
+  @Override
+  public void reportMissingEntries(long firstIndex, long lastIndex) {
+    log.reportMissingEntries(firstIndex, lastIndex);
+  }
+
+  @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     log.read(fromIndex, maxBytes, callback);
   }

@@ -16,6 +16,8 @@ import java.util.random.RandomGenerator;
  * snapshots happen all the time, and each seed enables its own subset of the faults.
  *
  * @param nodeCount including those that join after the first {@code initialNodeCount}
+ * @param rewritesStates whether most messages overwrite a large state, so that flushes refer to the
+ *     log
  * @param usesOverride whether the operator proceeds without every node that blocks a recovery,
  *     which is safe only if no node loses data
  * @param faults a fault appears in proportion to its weight
@@ -33,6 +35,7 @@ record Scenario(
     long turnDelayNanos,
     int keyCount,
     int maxStateBytes,
+    boolean rewritesStates,
     long durationMillis,
     long sendIntervalMillis,
     long adminIntervalMillis,
@@ -72,12 +75,13 @@ record Scenario(
     if (losesMajorities) {
       faults.replaceAll(fault -> fault.fitsDataLossRun() ? fault : Fault.CRASH_ONE);
     }
+    boolean rewritesStates = environment.drawBoolean(0.25);
     return new Scenario(
         nodeCount,
         replacesNodes ? REPLICA_COUNT + 1 : random.nextInt(REPLICA_COUNT, nodeCount + 1),
         random.nextInt(2, 4),
         random.nextInt(replacesNodes ? 2 : 1, 5),
-        environment.drawLogUniform(1 << 10, 1 << 20),
+        environment.drawLogUniform(rewritesStates ? 1 << 16 : 1 << 10, 1 << 20),
         new ReplicationConfig(
             heartbeatIntervalMillis,
             heartbeatIntervalMillis * random.nextInt(3, 7),
@@ -102,7 +106,8 @@ record Scenario(
         (int) environment.drawLogUniform(2, 40),
         environment.drawBoolean(0.03)
             ? Limits.MAX_STATE_BYTES
-            : (int) environment.drawLogUniform(64, 8_000),
+            : (int) environment.drawLogUniform(rewritesStates ? 2_000 : 64, 8_000),
+        rewritesStates,
         isLong ? 40_000 : 10_000,
         environment.drawLogUniform(isLong ? 600 : 80, 800),
         environment.drawLogUniform(50, 1_000),

@@ -92,8 +92,7 @@ final class Source {
           messages.isEmpty() ? Sources.NO_SEQUENCE : messages.getLast().sequence;
       lastSequence += environment.getRandom().nextInt(1, 4);
       GuestInput input =
-          GuestInput.draw(
-              environment, workload.history.getNextMessageId(), workload.scenario.maxStateBytes());
+          GuestInput.draw(environment, workload.history.getNextMessageId(), workload.scenario);
       Message message =
           new Message(streamId, sourceId, partition, previousSequence, lastSequence, key, input);
       workload.history.messages.add(message);

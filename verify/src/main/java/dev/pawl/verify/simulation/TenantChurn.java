@@ -300,7 +300,7 @@ final class TenantChurn {
     String key = workload.topology.drawKey(environment);
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(random.nextLong());
-    GuestInput input = GuestInput.draw(environment, 0, workload.scenario.maxStateBytes());
+    GuestInput input = GuestInput.draw(environment, 0, workload.scenario);
     Message message =
         new Message(streamId, sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
     client.callUntilSuccess(
