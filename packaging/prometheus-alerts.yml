@@ -64,3 +64,16 @@ groups:
           severity: warning
         annotations:
           description: "The certificate of {{ $labels.instance }} expires within 30 days. Replace it, and restart the node."
+      - alert: PawlConsumerLagging
+        expr: pawl_subscription_lag_seconds > 300
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: "Subscription {{ $labels.subscription }} {{ $labels.tenant }} {{ $labels.stream }} has left outputs uncommitted for 5 minutes. A full backlog stops its tenant's intake."
+      - alert: PawlDeadLettersGrowing
+        expr: delta(pawl_usage_dead_letters[15m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          description: "Tenant {{ $labels.tenant }} has new dead letters. Run `pawl dead-letter list`."

@@ -67,8 +67,13 @@ public final class Backups {
       try {
         return describeBackup(writer.writeBackup(random.nextLong(1, Long.MAX_VALUE)));
       } catch (PawlException e) {
-        if (attempt == MAX_ATTEMPT_COUNT || !INTERRUPTIONS.contains(e.getCode())) {
+        if (!INTERRUPTIONS.contains(e.getCode())) {
           throw e;
+        } else if (attempt == MAX_ATTEMPT_COUNT) {
+          throw new PawlException(
+              ErrorCode.UNAVAILABLE,
+              "all %d attempts of the backup were interrupted: %s"
+                  .formatted(attempt, e.getMessage()));
         }
       }
     }

@@ -139,7 +139,10 @@ final class TenantCommand {
   @Command(
       name = "usage",
       description = "Shows what each stream of a tenant holds, and has used in total.")
-  static final class ShowUsage extends OneTenant {
+  static final class ShowUsage extends ClientCommand {
+    @Parameters(arity = "0..1", paramLabel = "TENANT", description = "The tenant (default: all).")
+    private @Nullable String tenant;
+
     @Override
     void run(PawlClient client, Printer printer) {
       Rows.describeUsage(client.getAdmin(), tenant).forEach(printer::printRow);

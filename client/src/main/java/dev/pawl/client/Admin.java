@@ -555,18 +555,24 @@ public final class Admin {
   /** Returns what a stream holds, summed over all partitions. */
   public StreamUsage getUsage(String tenant, String stream) {
     int streamId = findStreamId(tenant, stream);
-    return getUsageByStreamId(streamId)
-        .getOrDefault(streamId, new StreamUsage(streamId, 0, 0, 0, 0, 0, 0));
+    return getUsageByStreamId(streamId).getOrDefault(streamId, UsageRow.createEmptyUsage(streamId));
   }
 
   /**
-   * Returns the messages and fuel of a tenant since its creation, by stream id, with its removed
-   * streams. They are replicated with the states, so they are exact across any fault.
+   * Returns the messages and fuel of a tenant (of all, if it is null) since its creation, by stream
+   * id, with its removed streams. They are replicated with the states, so they are exact across any
+   * fault.
    */
-  public Map<Integer, StreamTotals> getTotals(String tenant) {
-    return PawlClient.await(client.callPartitions(new GetTotals(getTenant(tenant).id()))).stream()
+  public Map<Integer, StreamTotals> getTotals(@Nullable String tenant) {
+    int tenantId = tenant == null ? Principal.ALL_TENANTS : getTenant(tenant).id();
+    return PawlClient.await(client.callPartitions(new GetTotals(tenantId))).stream()
         .flatMap(reply -> reply.streams().stream())
         .collect(Collectors.toMap(StreamTotals::streamId, totals -> totals, StreamTotals::add));
+  }
+
+  /** Lists the usage and the totals of each stream of a tenant or, if it is null, of all. */
+  public List<UsageRow> listUsage(@Nullable String tenant) {
+    return UsageRow.fetchRows(this, tenant);
   }
 
   /** Sums the usage of one stream, or of each of {@link PartitionRequest#ALL_STREAMS}. */

@@ -407,7 +407,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record Usage(List<StreamUsage> streams) {}
 
-  /** Reads the totals of one tenant's streams, removed ones included. */
+  /**
+   * Reads the totals of one tenant's streams, or of {@link Principal#ALL_TENANTS}, removed streams
+   * included.
+   */
   @Operation(roles = READ, effect = NONE)
   record GetTotals(int tenantId) implements PartitionRequest<Totals> {}
 

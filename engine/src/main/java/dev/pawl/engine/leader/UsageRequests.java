@@ -45,7 +45,8 @@ final class UsageRequests {
 
   void getTotals(Call call, int tenantId) {
     call.getPrincipal().require(Principal.Role.READ, tenantId);
-    List<StreamTotals> totals = leader.state().getTotals().list(id -> id == tenantId);
+    List<StreamTotals> totals =
+        leader.state().getTotals().list(id -> id == tenantId || tenantId == Principal.ALL_TENANTS);
     call.reserveReply((long) TOTALS_BYTES * totals.size());
     call.replyAfterConfirmation(new Totals(totals));
   }

@@ -223,6 +223,8 @@ final class Api {
             Route.of("DELETE", STREAM, bindAdmin(CatalogEndpoints::removeStream)),
             Route.of("GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions)),
             Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage)),
+            Route.of(
+                "GET", "/v1/usage", bindAdmin((_, admin) -> CatalogEndpoints.getAllUsage(admin))),
             Route.of("GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens)),
             Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens)),
             Route.of(
@@ -281,6 +283,10 @@ final class Api {
             Route.of("GET", "/healthz", this::checkHealth),
             Route.of("GET", "/readyz", this::checkReadiness),
             Route.of("GET", "/metrics", this::getMetrics),
+            Route.of(
+                "GET",
+                "/metrics/usage",
+                bindAdmin((_, admin) -> createMetricsResponse(UsageMetrics.fetchSample(admin)))),
             Route.of("GET", "/openapi.yaml", Api::getSpecification),
             Route.of("GET", "/", exchange -> getConsoleFile(exchange, "index.html")),
             Route.of(
@@ -446,11 +452,12 @@ final class Api {
 
   private void getMetrics(Exchange exchange) throws IOException {
     authenticate(exchange).principal().require(Principal.Role.READ, Principal.ALL_TENANTS);
-    exchange.respond(
-        Responses.createText(
-            HttpResponseStatus.OK,
-            "text/plain; version=0.0.4; charset=utf-8",
-            metrics.formatSample()));
+    exchange.respond(createMetricsResponse(metrics.formatSample()));
+  }
+
+  private static FullHttpResponse createMetricsResponse(String sample) {
+    return Responses.createText(
+        HttpResponseStatus.OK, "text/plain; version=0.0.4; charset=utf-8", sample);
   }
 
   private void getCaller(Exchange exchange) throws IOException {

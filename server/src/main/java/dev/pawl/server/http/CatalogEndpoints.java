@@ -96,6 +96,10 @@ final class CatalogEndpoints {
     return Responses.createJson(new Row().add("streams", streams));
   }
 
+  static FullHttpResponse getAllUsage(Admin admin) throws IOException {
+    return Responses.createJson(new Row().add("streams", Rows.describeUsage(admin, null)));
+  }
+
   static FullHttpResponse listVersions(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     ModuleDefinition module = admin.getModule(path.tenant(), path.stream(), path.module());

@@ -292,8 +292,12 @@ final class Metrics {
   }
 
   /** By Prometheus's convention, the names of counters, and no others, end in {@code _total}. */
+  static String getType(String name) {
+    return name.endsWith("_total") ? "counter" : "gauge";
+  }
+
   private static void writeMetric(StringBuilder text, String name, String help, Number value) {
-    writeHeader(text, name, name.endsWith("_total") ? "counter" : "gauge", help);
+    writeHeader(text, name, getType(name), help);
     writeValue(text, name, value);
   }
 

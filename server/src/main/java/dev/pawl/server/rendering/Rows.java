@@ -6,6 +6,7 @@ import dev.pawl.client.ModuleStats;
 import dev.pawl.client.RebuildSummary;
 import dev.pawl.client.SourceStatus;
 import dev.pawl.client.SubscriptionLag;
+import dev.pawl.client.UsageRow;
 import dev.pawl.protocol.CallbackCounts;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.DeadLetter;
@@ -15,17 +16,13 @@ import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
-import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
-import dev.pawl.protocol.StreamDefinition;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Describes each kind of object once, for both the command line and the HTTP API. */
@@ -166,34 +163,25 @@ public final class Rows {
   }
 
   /** Has a row for each stream of a tenant, and one without a name for its removed streams. */
-  public static List<Row> describeUsage(Admin admin, String tenant) {
-    Map<Integer, StreamTotals> totals = new HashMap<>(admin.getTotals(tenant));
-    List<Row> rows = new ArrayList<>();
-    for (StreamDefinition stream : admin.listStreams(tenant)) {
-      rows.add(
-          describeUsage(
-              stream.name(), admin.getUsage(tenant, stream.name()), totals.remove(stream.id())));
-    }
-    totals.values().stream()
-        .reduce(StreamTotals::add)
-        .ifPresent(
-            removed ->
-                rows.add(describeUsage(null, new StreamUsage(0, 0, 0, 0, 0, 0, 0), removed)));
-    return rows;
+  public static List<Row> describeUsage(Admin admin, @Nullable String tenant) {
+    return admin.listUsage(tenant).stream()
+        .map(
+            row ->
+                addUsage(tenant == null ? new Row().add("tenant", row.tenant()) : new Row(), row))
+        .toList();
   }
 
-  private static Row describeUsage(
-      @Nullable String stream, StreamUsage usage, @Nullable StreamTotals totals) {
-    return new Row()
-        .add("stream", stream)
+  private static Row addUsage(Row row, UsageRow source) {
+    StreamUsage usage = source.usage();
+    return row.add("stream", source.stream())
         .add("instance_count", usage.instanceCount())
         .add("state_bytes", usage.stateBytes())
         .add("timer_count", usage.timerCount())
         .add("backlog_bytes", usage.backlogBytes())
         .add("dead_letter_count", usage.deadLetterCount())
         .add("failed_upgrade_count", usage.failedUpgradeCount())
-        .add("applied_message_count", totals == null ? 0 : totals.appliedMessageCount())
-        .add("fuel_used", totals == null ? 0 : totals.fuelUsed());
+        .add("applied_message_count", source.totals().appliedMessageCount())
+        .add("fuel_used", source.totals().fuelUsed());
   }
 
   /** Omits the steps. */

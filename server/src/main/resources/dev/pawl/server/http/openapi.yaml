@@ -673,6 +673,13 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/UsageList" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/usage:
+    get:
+      operationId: getAllUsage
+      summary: Shows what each stream of every tenant holds, and has used in total.
+      responses:
+        "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/UsageList" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tokens:
     get:
       operationId: listAllTokens
@@ -785,6 +792,13 @@ paths:
     get:
       operationId: getMetrics
       summary: Prometheus metrics, for a cluster-wide token with the role read, consume or admin.
+      responses:
+        "200": { description: Success, content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /metrics/usage:
+    get:
+      operationId: getUsageMetrics
+      summary: The exact usage of every tenant and the lag of subscriptions, for Prometheus. Every node gives the same answer.
       responses:
         "200": { description: Success, content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1128,6 +1142,7 @@ components:
       type: object
       required: [stream, instance_count, state_bytes, timer_count, backlog_bytes, dead_letter_count, failed_upgrade_count, applied_message_count, fuel_used]
       properties:
+        tenant: { type: string, description: "Present in the usage of all tenants." }
         stream: { type: [string, "null"], description: "Null for the totals of the removed streams." }
         applied_message_count: { type: integer, format: int64 }
         fuel_used: { type: integer, format: int64 }

@@ -408,5 +408,13 @@ class HttpApiTest extends HttpTestBase {
     }
     // A message is counted again if leadership changes before it commits.
     assertThat(appliedCount).isBetween(30L, 90L);
+    assertThat(operator.callSuccessfully("GET", "/metrics/usage", ""))
+        .contains(
+            "pawl_usage_messages_applied_total{tenant=\"metrics\"} 30\n",
+            "pawl_subscription_pending_outputs{tenant=\"metrics\",stream=");
+    Caller tenant = new Caller(1, createTenant("unprivileged").token(), "");
+    for (String path : List.of("/metrics/usage", "/v1/usage")) {
+      assertProblem(tenant.call("GET", path, ""), 403, "PERMISSION_DENIED");
+    }
   }
 }

@@ -6,7 +6,6 @@ import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.ObjectStore;
 import dev.pawl.client.PawlClient;
-import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PawlException;
@@ -52,7 +51,7 @@ final class BackupOperator {
         startNanosById.put(backups.createBackup(new Access(), false).id(), startNanos);
         backups.deleteOldBackups(KEPT_BACKUP_COUNT);
       } catch (PawlException e) {
-        Client.requireExpected("a backup", e.toFailure(), ErrorCode.NOT_FOUND);
+        Client.requireExpected("a backup", e.toFailure());
         Invariant.PROGRESS.require(hadFaults, "a backup failed without a fault: %s", e);
       }
     }
