@@ -50,6 +50,21 @@ final class InstanceCommand {
     String key;
   }
 
+  abstract static class OneOrAllInstances extends ClientCommand {
+    @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
+    ModuleName name;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "KEY",
+        description = "Put -- before one that starts with -.")
+    @Nullable String key;
+
+    @Option(names = "--all", description = "Every instance of the module, instead of KEY.")
+    boolean selectsAll;
+  }
+
   abstract static class ChangeOneInstance extends OneInstance {
     private final Change change;
     private final String pastTense;
@@ -202,20 +217,7 @@ final class InstanceCommand {
   }
 
   @Command(name = "evict", description = "Drops instances from memory. Their state is kept.")
-  static final class Evict extends ClientCommand {
-    @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
-    private ModuleName name;
-
-    @Parameters(
-        index = "1",
-        arity = "0..1",
-        paramLabel = "KEY",
-        description = "Put -- before one that starts with -.")
-    private @Nullable String key;
-
-    @Option(names = "--all", description = "Evicts every instance of the module, instead of KEY.")
-    private boolean evictsAll;
-
+  static final class Evict extends OneOrAllInstances {
     @Option(
         names = "--if-generation",
         paramLabel = "N",
@@ -224,7 +226,7 @@ final class InstanceCommand {
 
     @Override
     void validateArguments() {
-      if (evictsAll == (key != null) || (evictsAll && ifGeneration != null)) {
+      if (selectsAll == (key != null) || (selectsAll && ifGeneration != null)) {
         throw createUsageError("Specify either KEY or --all; only KEY takes --if-generation");
       }
     }

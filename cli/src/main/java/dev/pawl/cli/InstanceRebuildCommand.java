@@ -16,27 +16,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "rebuild",
     description =
         "Recomputes states from their retained inputs with the current version, and emits nothing.")
-@SuppressWarnings("NullAway.Init")
-final class InstanceRebuildCommand extends ClientCommand {
-  @Parameters(index = "0", paramLabel = ModuleName.LABEL, description = "The module.")
-  private ModuleName name;
-
-  @Parameters(
-      index = "1",
-      arity = "0..1",
-      paramLabel = "KEY",
-      description = "Put -- before one that starts with -.")
-  private @Nullable String key;
-
-  @Option(names = "--all", description = "Rebuilds every instance of the module, instead of KEY.")
-  private boolean rebuildsAll;
-
+final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   @Option(names = "--dry-run", description = "Shows what would change, and replaces nothing.")
   private boolean isDryRun;
 
@@ -44,7 +29,7 @@ final class InstanceRebuildCommand extends ClientCommand {
 
   @Override
   void validateArguments() {
-    if (rebuildsAll == (key != null)) {
+    if (selectsAll == (key != null)) {
       throw createUsageError("Specify either KEY or --all");
     }
   }

@@ -1,6 +1,9 @@
 package dev.pawl.sandbox;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dylibso.chicory.wabt.Wat2Wasm;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -9,6 +12,14 @@ public final class WatCompiler {
   /** WABT puts terminal colour codes around the word "error". */
   private static final Pattern DIAGNOSTIC =
       Pattern.compile(":(\\d+):(\\d+): .*?error: \\e\\[0m(.{0,300})");
+
+  /** WABT refuses these features itself, and names only the instruction. */
+  private static final Map<String, String> FEATURES_BY_DIAGNOSTIC =
+      Map.of(
+          ".* initializer expression: i(32|64)\\.(add|sub|mul)", "extended constant expressions",
+          "opcode not allowed: return_call.*", "tail calls",
+          "opcode not allowed: (try|throw).*|tag not allowed", "exception handling",
+          "opcode not allowed: .*atomic.*|memories may not be shared", "threads");
 
   private WatCompiler() {}
 
@@ -29,6 +40,13 @@ public final class WatCompiler {
   }
 
   private static String formatDiagnostic(MatchResult match) {
-    return "line " + match.group(1) + ", column " + match.group(2) + ": " + match.group(3);
+    String diagnostic = requireNonNull(match.group(3));
+    String reason =
+        FEATURES_BY_DIAGNOSTIC.entrySet().stream()
+            .filter(entry -> diagnostic.matches(entry.getKey()))
+            .map(entry -> "unsupported feature: " + entry.getValue())
+            .findAny()
+            .orElse(diagnostic);
+    return "line " + match.group(1) + ", column " + match.group(2) + ": " + reason;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,21 @@ class LoadingTest {
     assertRefused(createModule(1, "00fc130b"), "wide arithmetic");
     assertRefused(createModule(1, "0012000b"), "tail calls");
     assertRefused(createModule(1, "0006400b0b"), "exception handling");
+  }
+
+  @Test
+  void namesUnsupportedFeaturesOfTheTextFormat() {
+    Map.of(
+            "(global i32 (i32.add (i32.const 1) (i32.const 2)))", "extended constant expressions",
+            "(func (return_call 0))", "tail calls",
+            "(tag)", "exception handling",
+            "(func try end)", "exception handling",
+            "(func atomic.fence)", "threads",
+            "(memory 1 1 shared)", "threads")
+        .forEach(
+            (field, feature) ->
+                assertThatThrownBy(() -> WatCompiler.compile("(module " + field + ")"))
+                    .hasMessageEndingWith("unsupported feature: " + feature));
   }
 
   @Test
