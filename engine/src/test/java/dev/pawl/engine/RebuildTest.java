@@ -261,6 +261,21 @@ class RebuildTest {
     assertThat(rebuildInstance("k").isChanged()).isFalse();
   }
 
+  @Test
+  void keepsAMessageThatRunsInTheTurnOfTheReplacement() {
+    for (int turnCount = 0; turnCount < 6; turnCount++) {
+      String key = "k" + turnCount;
+      fixture.send(1, key, "append a");
+      RebuildClient client = new RebuildClient(key, false);
+      fixture.runTurns(turnCount);
+
+      fixture.send(1, key, "append b");
+
+      assertThat(client.readAllPages()).singleElement().isInstanceOf(Rebuilt.class);
+      assertThat(fixture.getState(key)).isEqualTo("ab");
+    }
+  }
+
   /** The larger count overflows the buffer of new entries. */
   @ParameterizedTest
   @ValueSource(ints = {3, 6_000})
