@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.pawl</groupId>
+      <artifactId>pawl-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
       <artifactId>pawl-client</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,7 @@
 package dev.pawl.audit;
 
+import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,7 +12,7 @@ final class PipelineChecker {
   private record Route(int keyIndex, String depotKey) {}
 
   private final Violations violations;
-  private final Set<Report> acknowledgedReports = new HashSet<>();
+  private final Set<Report> acknowledgedReports = new LinkedHashSet<>();
 
   // The values are the counts that the first stage gave the reports.
   private final Map<Report, Integer> appliedCounts = new HashMap<>();
@@ -26,6 +28,15 @@ final class PipelineChecker {
 
   synchronized void addAcknowledgement(Report report) {
     acknowledgedReports.add(report);
+  }
+
+  /** Returns the reports in the order of their first acknowledgements. */
+  synchronized List<Report> listAcknowledgedReports() {
+    return List.copyOf(acknowledgedReports);
+  }
+
+  synchronized Map<String, Integer> getOutputCountsByKey() {
+    return Map.copyOf(outputCountsByKey);
   }
 
   synchronized void addFirstStageOutput(String key, byte[] output) {

@@ -42,6 +42,8 @@ enum Promise {
   REBUILD_MATCHES,
   /** An erased key has no instance or output, even after a resend, and other keys keep theirs. */
   ERASURE_IS_EXACT,
+  /** A backup has every earlier acknowledged message, and a resend after its restore applies each other once. */
+  RESTORE_IS_EXACT,
   /** Every reader gets the same outputs with the same ids, once and in order. */
   ORDERED_OUTPUTS,
   /** A reader that retains nothing gets every output after its cursor, or an error. */

@@ -27,11 +27,12 @@ final class Recording implements AutoCloseable {
   /** Far above what the workload needs, so that a quota's refusal is a wrong answer. */
   private static final long QUOTA = 1L << 36;
 
-  /** Without {@code kafkaBootstrapServers}, the Kafka connectors are left out. */
+  /** Without {@code kafkaBootstrapServers}, the Kafka connectors are left out, and without {@code backupTarget} the backups. */
   record Settings(
       ClientOptions operatorOptions,
       List<URI> httpUrls,
       @Nullable String kafkaBootstrapServers,
+      @Nullable String backupTarget,
       String tenant,
       int keyCount,
       int messagesPerSecond,
@@ -48,8 +49,10 @@ final class Recording implements AutoCloseable {
   private final HttpRecorder http;
   private final Operator operator;
   private final @Nullable KafkaRecorder kafka;
+  private final @Nullable BackupRecorder backups;
   private final List<Thread> writers = new ArrayList<>();
   private final List<Thread> javaConsumers = new ArrayList<>();
+  private final Thread httpConsumer;
   private final PipelineRecorder pipeline;
 
   Recording(Settings settings) throws Exception {
@@ -71,7 +74,7 @@ final class Recording implements AutoCloseable {
     javaConsumers.add(startThread("java-consumer", java::consumeOutputs));
     javaConsumers.add(startThread("first-stage-consumer", pipeline::consumeFirstStage));
     javaConsumers.add(startThread("second-stage-consumer", pipeline::consumeSecondStage));
-    startThread("http-consumer", http::consumeOutputs);
+    httpConsumer = startThread("http-consumer", http::consumeOutputs);
     double share = settings.messagesPerSecond() / (kafka == null ? 4.0 : 5.0);
     if (kafka != null) {
       KafkaRecorder recorder = kafka;
@@ -98,6 +101,11 @@ final class Recording implements AutoCloseable {
     startLoop(
         "rollout", settings.deployInterval().toMillis(), new RolloutRecorder(workload)::runRollout);
     startLoop("eraser", 500, new ErasureRecorder(workload)::eraseKey);
+    String target = settings.backupTarget();
+    backups = target == null ? null : new BackupRecorder(workload, pipeline.checker, settings.operatorOptions(), target);
+    if (backups != null) {
+      startLoop("backup", settings.deployInterval().toMillis() * 2, backups::createBackup);
+    }
     startAdministration();
     writers.add(startThread("lagging-reader", new LaggingReader(workload)::readOutputs));
     WatchdogRecorder watchdog = new WatchdogRecorder(workload, WatchdogRecorder.TIMEOUT);
@@ -127,6 +135,11 @@ final class Recording implements AutoCloseable {
           channel + " has delivered every output",
           () -> history.getOutputCount(channel) >= history.getOutputCount(Channel.JAVA));
     }
+    if (backups != null) {
+      http.close();
+      waitUntil(deadlineNanos, "the HTTP consumer ends", () -> !httpConsumer.isAlive());
+      backups.checkRestores();
+    }
   }
 
   @Override
@@ -136,6 +149,9 @@ final class Recording implements AutoCloseable {
     if (kafka != null) {
       kafka.close();
     }
+    if (backups != null) {
+ backups.close();
+ }
     http.close();
     httpApi.close();
     operator.close();

@@ -1,5 +1,7 @@
 package dev.pawl.audit;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
@@ -25,7 +27,7 @@ class AuditRunTest {
           "config.CONFIRMED",
           "rebuild.CONFIRMED",
           "rollout.CONFIRMED",
-          "erasure.CONFIRMED",
+          "erasure.CONFIRMED", "backup.CONFIRMED",
           "callback.TIMER",
           "callback.UPGRADE",
           "deploy.reset.CONFIRMED",
@@ -40,7 +42,7 @@ class AuditRunTest {
           "scenario.REMOVAL_IS_IN_FORCE");
 
   @Test
-  void findsNoViolationWhileANodeIsKilledAndRestarted() throws Exception {
+  void findsNoViolationWhileANodeIsKilledAndRestarted(@TempDir Path backupDirectory) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
             LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(6))) {
@@ -50,7 +52,7 @@ class AuditRunTest {
               .toList();
       Recording.Settings settings =
           new Recording.Settings(
-              cluster.getClientOptions(), httpUrls, null, "audit", 200, 600, Duration.ofSeconds(2));
+              cluster.getClientOptions(), httpUrls, null, backupDirectory.toString(), "audit", 200, 600, Duration.ofSeconds(2));
       try (Recording recording = new Recording(settings)) {
         History history = recording.history;
         waitForOutputs(history);
@@ -64,6 +66,7 @@ class AuditRunTest {
         HistoryChecker.check(history);
 
         assertThat(history.violations.getExamples()).isEmpty();
+assertThat(history.getCounters()).containsKey("restore.CONFIRMED");
       }
     }
   }
