@@ -49,7 +49,10 @@ public final class AuditCommand implements Callable<Integer> {
       })
   private @Nullable String kafkaBootstrapServers;
 
-  @Option(names = "--backup-target", description = "Adds backups to this directory or bucket. At the end, the tenant is restored from them.")
+  @Option(
+      names = "--backup-target",
+      description =
+          "Adds backups to this directory or bucket. At the end, the tenant is restored from them.")
   private @Nullable String backupTarget;
 
   @Option(names = "--tenant", description = "The tenant to create. It is kept for inspection.")
@@ -77,7 +80,8 @@ public final class AuditCommand implements Callable<Integer> {
         new Recording.Settings(
             ClientOptions.of(addresses, token).withCaCertificate(caCertificate),
             httpUrls,
-kafkaBootstrapServers, backupTarget,
+            kafkaBootstrapServers,
+            backupTarget,
             tenant,
             keyCount,
             messagesPerSecond,

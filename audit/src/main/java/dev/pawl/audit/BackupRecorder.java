@@ -38,7 +38,11 @@ final class BackupRecorder implements AutoCloseable {
   private final Backups backups;
   private final List<Backup> createdBackups = new ArrayList<>();
 
-  BackupRecorder(Workload workload, PipelineChecker checker, ClientOptions operatorOptions, String targetName) {
+  BackupRecorder(
+      Workload workload,
+      PipelineChecker checker,
+      ClientOptions operatorOptions,
+      String targetName) {
     this.workload = workload;
     this.checker = checker;
     client = PawlClient.connect(operatorOptions);
@@ -75,11 +79,16 @@ final class BackupRecorder implements AutoCloseable {
     List<Report> reports = checker.listAcknowledgedReports();
     try (Producer producer = client.createProducer()) {
       for (int index = 0; index < reports.size(); ) {
-        List<Report> batch = reports.subList(index, Math.min(reports.size(), index + RESEND_BATCH_SIZE));
+        List<Report> batch =
+            reports.subList(index, Math.min(reports.size(), index + RESEND_BATCH_SIZE));
         for (SendResult result : PipelineRecorder.sendSequenced(producer, streamId, batch)) {
-          boolean isExpected = index < backup.acknowledgedCount() ? result.status() == SendStatus.DUPLICATE : result.isAcknowledged();
+          boolean isExpected =
+              index < backup.acknowledgedCount()
+                  ? result.status() == SendStatus.DUPLICATE
+                  : result.isAcknowledged();
           if (!isExpected) {
-            workload.history.violations.add(Promise.RESTORE_IS_EXACT,
+            workload.history.violations.add(
+                Promise.RESTORE_IS_EXACT,
                 "after %s, %s ended as %s".formatted(backup, reports.get(index), result));
           }
           index++;
@@ -95,15 +104,21 @@ final class BackupRecorder implements AutoCloseable {
       Workload.sleepMillis(200);
     }
     if (!readCounts().equals(expectedCounts)) {
-      workload.history.violations.add(Promise.RESTORE_IS_EXACT, "the pipeline's counts differ after " + backup);
+      workload.history.violations.add(
+          Promise.RESTORE_IS_EXACT, "the pipeline's counts differ after " + backup);
     }
   }
 
   private Map<String, Integer> readCounts() {
     Map<String, Integer> countsByKey = new HashMap<>();
     for (String stream : List.of(FIRST_STREAM, SECOND_STREAM)) {
-      client.getAdmin().forEachInstance(workload.tenant, stream, MODULE,
-          instance -> countsByKey.put(instance.key(), Report.decodeState(instance.state())));
+      client
+          .getAdmin()
+          .forEachInstance(
+              workload.tenant,
+              stream,
+              MODULE,
+              instance -> countsByKey.put(instance.key(), Report.decodeState(instance.state())));
     }
     return countsByKey;
   }

@@ -42,7 +42,10 @@ enum Promise {
   REBUILD_MATCHES,
   /** An erased key has no instance or output, even after a resend, and other keys keep theirs. */
   ERASURE_IS_EXACT,
-  /** A backup has every earlier acknowledged message, and a resend after its restore applies each other once. */
+  /**
+   * A backup has every earlier acknowledged message, and a resend after its restore applies each
+   * other once.
+   */
   RESTORE_IS_EXACT,
   /** Every reader gets the same outputs with the same ids, once and in order. */
   ORDERED_OUTPUTS,

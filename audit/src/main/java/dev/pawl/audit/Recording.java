@@ -27,7 +27,10 @@ final class Recording implements AutoCloseable {
   /** Far above what the workload needs, so that a quota's refusal is a wrong answer. */
   private static final long QUOTA = 1L << 36;
 
-  /** Without {@code kafkaBootstrapServers}, the Kafka connectors are left out, and without {@code backupTarget} the backups. */
+  /**
+   * Without {@code kafkaBootstrapServers}, the Kafka connectors are left out, and without {@code
+   * backupTarget} the backups.
+   */
   record Settings(
       ClientOptions operatorOptions,
       List<URI> httpUrls,
@@ -102,7 +105,10 @@ final class Recording implements AutoCloseable {
         "rollout", settings.deployInterval().toMillis(), new RolloutRecorder(workload)::runRollout);
     startLoop("eraser", 500, new ErasureRecorder(workload)::eraseKey);
     String target = settings.backupTarget();
-    backups = target == null ? null : new BackupRecorder(workload, pipeline.checker, settings.operatorOptions(), target);
+    backups =
+        target == null
+            ? null
+            : new BackupRecorder(workload, pipeline.checker, settings.operatorOptions(), target);
     if (backups != null) {
       startLoop("backup", settings.deployInterval().toMillis() * 2, backups::createBackup);
     }
@@ -150,8 +156,8 @@ final class Recording implements AutoCloseable {
       kafka.close();
     }
     if (backups != null) {
- backups.close();
- }
+      backups.close();
+    }
     http.close();
     httpApi.close();
     operator.close();

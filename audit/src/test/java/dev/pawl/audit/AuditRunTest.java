@@ -1,18 +1,18 @@
 package dev.pawl.audit;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AuditRunTest {
   /** The run lasts until each of these has happened. */
@@ -27,7 +27,8 @@ class AuditRunTest {
           "config.CONFIRMED",
           "rebuild.CONFIRMED",
           "rollout.CONFIRMED",
-          "erasure.CONFIRMED", "backup.CONFIRMED",
+          "erasure.CONFIRMED",
+          "backup.CONFIRMED",
           "callback.TIMER",
           "callback.UPGRADE",
           "deploy.reset.CONFIRMED",
@@ -42,7 +43,8 @@ class AuditRunTest {
           "scenario.REMOVAL_IS_IN_FORCE");
 
   @Test
-  void findsNoViolationWhileANodeIsKilledAndRestarted(@TempDir Path backupDirectory) throws Exception {
+  void findsNoViolationWhileANodeIsKilledAndRestarted(@TempDir Path backupDirectory)
+      throws Exception {
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
             LocalClusterSpec.ofNodes(3).withSmallFootprint().withPartitionCount(6))) {
@@ -52,7 +54,14 @@ class AuditRunTest {
               .toList();
       Recording.Settings settings =
           new Recording.Settings(
-              cluster.getClientOptions(), httpUrls, null, backupDirectory.toString(), "audit", 200, 600, Duration.ofSeconds(2));
+              cluster.getClientOptions(),
+              httpUrls,
+              null,
+              backupDirectory.toString(),
+              "audit",
+              200,
+              600,
+              Duration.ofSeconds(2));
       try (Recording recording = new Recording(settings)) {
         History history = recording.history;
         waitForOutputs(history);
@@ -66,7 +75,7 @@ class AuditRunTest {
         HistoryChecker.check(history);
 
         assertThat(history.violations.getExamples()).isEmpty();
-assertThat(history.getCounters()).containsKey("restore.CONFIRMED");
+        assertThat(history.getCounters()).containsKey("restore.CONFIRMED");
       }
     }
   }

@@ -8,9 +8,11 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamOrigin;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ public final class Backups {
 
   private static final int THREAD_COUNT = 8;
   private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** It doubles, so the attempts outlast the handovers that follow a node's restart. */
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(2);
 
   /** The errors of a partition that has lost its cut, or of a node that holds one and is down. */
   private static final Set<ErrorCode> INTERRUPTIONS =
@@ -72,11 +77,18 @@ public final class Backups {
         } else if (attempt == MAX_ATTEMPT_COUNT) {
           throw new PawlException(
               ErrorCode.UNAVAILABLE,
-              "all %d attempts of the backup were interrupted: %s"
-                  .formatted(attempt, e.getMessage()));
+              "no backup was made in %d attempts: %s".formatted(attempt, e.getMessage()));
         }
+        waitFor(cluster, FIRST_RETRY_DELAY.multipliedBy(1L << (attempt - 1)));
       }
     }
+  }
+
+  private static void waitFor(ClusterAccess cluster, Duration delay) {
+    CompletableFuture<Boolean> expiry = new CompletableFuture<>();
+    Runnable stopTimer = cluster.repeatTask(delay, () -> expiry.complete(true));
+    cluster.await(expiry);
+    stopTimer.run();
   }
 
   private Optional<Manifest> findLastManifest() {
