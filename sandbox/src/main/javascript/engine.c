@@ -24,10 +24,10 @@
 /* The functions of prelude.js, in the order of its result. */
 enum {
   BIND_EXPORTS,
-  RUN_MESSAGE,
   RUN_TIMER,
   RUN_UPGRADE,
-  FINISH_CALLBACK,
+  ENCODE_JSON,
+  THROW_IF_REJECTED,
   TRACK_REJECTION,
   DESCRIBE_ERROR,
   ENTRY_COUNT
@@ -51,6 +51,12 @@ static const char PRELUDE[] = {
 static JSContext *context;
 static JSValue entries[ENTRY_COUNT];
 
+/* What every message needs is here, because a call of a function of prelude.js costs about 1,000 fuel. */
+static JSValue bound_on_message;
+static JSValue state_object = JS_UNDEFINED;
+static bool has_tracked_rejection;
+static bool has_read_input;
+
 static _Noreturn void abort_with_error(JSValue error) {
   JSValue text = JS_Call(context, entries[DESCRIBE_ERROR], JS_UNDEFINED, 1, &error);
   size_t size;
@@ -66,6 +72,7 @@ static JSValue check_result(JSValue result) {
 
 static void track_rejection(JSContext *js, JSValueConst promise, JSValueConst reason,
                             JS_BOOL is_handled, void *opaque) {
+  has_tracked_rejection = true;
   JSValue arguments[] = {promise, reason, JS_NewBool(js, is_handled)};
   JS_FreeValue(js, check_result(JS_Call(js, entries[TRACK_REJECTION], JS_UNDEFINED, 3, arguments)));
 }
@@ -100,11 +107,8 @@ static char *copy_source(int source, size_t *size) {
   return data;
 }
 
-/* read(source, form) */
-HOST_FUNCTION(read_source) {
+static JSValue decode_source(JSContext *js, int source, int form) {
   static const char *const NAMES[] = {"payload", "state", "configuration", "key"};
-  int source = JS_VALUE_GET_INT(arguments[0]);
-  int form = JS_VALUE_GET_INT(arguments[1]);
   size_t size;
   char *data = copy_source(source, &size);
   JSValue value = form == FORM_TEXT    ? JS_NewStringLen(js, data, size)
@@ -113,6 +117,33 @@ HOST_FUNCTION(read_source) {
                                                         : decode_json(js, data, size, NAMES[source]);
   js_free(js, data);
   return value;
+}
+
+/* read(source, form) */
+HOST_FUNCTION(read_source) {
+  int source = JS_VALUE_GET_INT(arguments[0]);
+  JSValue value = decode_source(js, source, JS_VALUE_GET_INT(arguments[1]));
+  if (source != SOURCE_INPUT || has_read_input) return value;
+  /* A second reference saves the fuel of freeing the payload when the callback returns. */
+  has_read_input = true;
+  return JS_DupValue(js, value);
+}
+
+HOST_FUNCTION(get_state) {
+  if (JS_IsUndefined(state_object)) {
+    JSValue value = decode_source(js, SOURCE_STATE, FORM_JSON);
+    if (JS_IsException(value)) return value;
+    state_object = value;
+  }
+  return JS_DupValue(js, state_object);
+}
+
+HOST_FUNCTION(set_state) {
+  if (!JS_IsObject(arguments[0]) || JS_IsFunction(js, arguments[0])) {
+    return JS_ThrowTypeError(js, "state must be an object");
+  }
+  set_value(js, &state_object, JS_DupValue(js, arguments[0]));
+  return JS_UNDEFINED;
 }
 
 /* Takes a string, or an ArrayBuffer. */
@@ -124,14 +155,24 @@ static Bytes get_bytes(JSValueConst value) {
   return bytes;
 }
 
-HOST_FUNCTION(encode_plain_data) { return encode_plain_json(js, arguments[0]); }
+/* Returns an ArrayBuffer of JSON, or undefined if the value needs JSON.stringify. */
+HOST_FUNCTION(encode_plain_data) {
+  size_t size;
+  const char *text = encode_plain_json(js, arguments[0], &size);
+  return text == NULL ? JS_UNDEFINED : JS_NewArrayBufferCopy(js, (const uint8_t *)text, size);
+}
 
-HOST_FUNCTION(write_state) {
-  Bytes state = get_bytes(arguments[0]);
+static void save_state(void) {
+  Bytes state;
+  state.data = encode_plain_json(context, state_object, &state.size);
+  if (state.data == NULL) {
+    /* A toJSON may replace state_object. */
+    JSValue value = JS_DupValue(context, state_object);
+    state = get_bytes(check_result(JS_Call(context, entries[ENCODE_JSON], JS_UNDEFINED, 1, &value)));
+  }
   if (state.size == 2 && memcmp(state.data, "{}", 2) == 0) state.size = 0;
   pawl_state_resize(state.size);
   pawl_state_write(0, state.data, state.size);
-  return JS_UNDEFINED;
 }
 
 HOST_FUNCTION(emit_output) {
@@ -179,7 +220,8 @@ HOST_FUNCTION(draw_random) {
 static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("read", 2, read_source),
     JS_CFUNC_DEF("encodePlainData", 1, encode_plain_data),
-    JS_CFUNC_DEF("writeState", 1, write_state),
+    JS_CFUNC_DEF("getState", 0, get_state),
+    JS_CFUNC_DEF("setState", 1, set_state),
     JS_CFUNC_DEF("emit", 1, emit_output),
     JS_CFUNC_DEF("send", 3, send_message),
     JS_CFUNC_DEF("log", 1, write_log),
@@ -211,19 +253,26 @@ __attribute__((export_name("load_script"))) int32_t load_script(void) {
   JSModuleDef *definition = JS_VALUE_GET_PTR(module);
   await_result(JS_EvalFunction(context, module));
   JSValue exports = check_result(JS_GetModuleNamespace(context, definition));
-  JSValue flags = check_result(JS_Call(context, entries[BIND_EXPORTS], JS_UNDEFINED, 1, &exports));
+  JSValue binding = check_result(JS_Call(context, entries[BIND_EXPORTS], JS_UNDEFINED, 1, &exports));
+  bound_on_message = JS_GetPropertyStr(context, binding, "boundOnMessage");
+  JSValue flags = JS_GetPropertyStr(context, binding, "flags");
   forget_free_blocks();
   return JS_VALUE_GET_INT(flags);
 }
 
-static void run_callback(int entry, int32_t argument) {
-  JSValue value = JS_NewInt32(context, argument);
-  await_result(JS_Call(context, entries[entry], JS_UNDEFINED, 1, &value));
-  check_result(JS_Call(context, entries[FINISH_CALLBACK], JS_UNDEFINED, 0, NULL));
+static void finish_callback(JSValue result) {
+  await_result(result);
+  if (has_tracked_rejection) check_result(JS_Call(context, entries[THROW_IF_REJECTED], JS_UNDEFINED, 0, NULL));
+  if (!JS_IsUndefined(state_object)) save_state();
 }
 
-void on_message(void) { run_callback(RUN_MESSAGE, 0); }
+static void run_event(int entry, int32_t argument) {
+  JSValue value = JS_NewInt32(context, argument);
+  finish_callback(JS_Call(context, entries[entry], JS_UNDEFINED, 1, &value));
+}
 
-void on_timer(int32_t id) { run_callback(RUN_TIMER, id); }
+void on_message(void) { finish_callback(JS_Call(context, bound_on_message, JS_UNDEFINED, 0, NULL)); }
 
-void on_upgrade(int32_t previous_version) { run_callback(RUN_UPGRADE, previous_version); }
+void on_timer(int32_t id) { run_event(RUN_TIMER, id); }
+
+void on_upgrade(int32_t previous_version) { run_event(RUN_UPGRADE, previous_version); }

@@ -129,10 +129,12 @@ static char *encode_value(JSContext *js, char *cursor, JSValueConst value, int d
   }
 }
 
-/* Returns the JSON of `value` as an ArrayBuffer, or undefined if it is not plain data or is too large. */
-static JSValue encode_plain_json(JSContext *js, JSValueConst value) {
+/* Returns the JSON of `value`, which the next call overwrites, or null if it is not plain data or is too large. */
+static const char *encode_plain_json(JSContext *js, JSValueConst value, size_t *size) {
   char *end = encode_value(js, encoded_text, value, 0);
-  return end == NULL ? JS_UNDEFINED : JS_NewArrayBufferCopy(js, (uint8_t *)encoded_text, end - encoded_text);
+  if (end == NULL) return NULL;
+  *size = end - encoded_text;
+  return encoded_text;
 }
 
 #endif

@@ -1,20 +1,19 @@
 // The objects that scripts see, built on the functions of engine.c. pawl.d.ts documents them.
 (function (host) {
   "use strict";
-  const { read, encodePlainData, writeState, emit, send, log, setTimer, cancelTimer } = host;
+  const { read, encodePlainData, getState, setState, emit, send, log, setTimer, cancelTimer } = host;
   const { stringify } = JSON;
-  const [INPUT, STATE, CONFIG, KEY] = [0, 1, 2, 3];
+  const [INPUT, CONFIG, KEY] = [0, 2, 3];
   const [AS_JSON, AS_TEXT, AS_BYTES] = [0, 1, 2];
 
   let onMessage, onTimer, onUpgrade;
-  let state;
   let isEncoding = false;
   let unhandledReasonsByPromise;
 
   function createPayload(source) {
     return {
-      json: () => read(source, AS_JSON),
-      text: () => read(source, AS_TEXT),
+      json: read.bind(null, source, AS_JSON),
+      text: read.bind(null, source, AS_TEXT),
       bytes: () => new Uint8Array(read(source, AS_BYTES)),
     };
   }
@@ -83,12 +82,6 @@
     get key() {
       return read(KEY, AS_TEXT);
     },
-    get state() {
-      return (state ??= read(STATE, AS_JSON));
-    },
-    set state(value) {
-      state = typeof value === "object" && value !== null ? value : throwError("state must be an object");
-    },
     emit(value) {
       emit(encodePayload(value));
     },
@@ -104,6 +97,7 @@
       cancelTimer(checkTimerId(id));
     },
   };
+  Object.defineProperty(context, "state", { enumerable: true, get: getState, set: setState });
   // So that a misspelled assignment throws.
   Object.freeze(message);
   Object.freeze(context);
@@ -125,7 +119,10 @@
     for (const name of ["onTimer", "onUpgrade"]) {
       if (name in exports && typeof exports[name] !== "function") throwError(`export ${name} is not a function`);
     }
-    return (onTimer ? 1 : 0) | (onUpgrade ? 2 : 0);
+    return {
+      boundOnMessage: onMessage.bind(undefined, message, context),
+      flags: (onTimer ? 1 : 0) | (onUpgrade ? 2 : 0),
+    };
   }
 
   function trackRejection(promise, reason, isHandled) {
@@ -138,11 +135,6 @@
     if (unhandledReasonsByPromise?.size) throw unhandledReasonsByPromise.values().next().value;
   }
 
-  function finishCallback() {
-    throwIfRejected();
-    if (state !== undefined) writeState(encodeJson(state));
-  }
-
   function describeError(error) {
     const frames = typeof error?.stack === "string" ? error.stack.split("\n") : [];
     const scriptFrames = frames.filter((frame) => frame.includes("script.js")).slice(0, 16);
@@ -151,10 +143,10 @@
 
   return [
     bindExports,
-    () => onMessage(message, context),
     (id) => onTimer(id, context),
     (previousVersion) => onUpgrade(previousVersion, context),
-    finishCallback,
+    encodeJson,
+    throwIfRejected,
     trackRejection,
     describeError,
   ];

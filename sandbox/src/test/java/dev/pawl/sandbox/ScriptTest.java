@@ -133,6 +133,17 @@ class ScriptTest {
   }
 
   @Test
+  void stateThatIsNotJsonCanBeReplacedByOneThatIsNotPlainData() throws InvalidModuleException {
+    host.state = new byte[] {'{'};
+    assertThat(run(loadBody("try { context.state } catch {}"), Callback.MESSAGE)).isNull();
+    assertThat(host.state).containsExactly('{');
+
+    String body = "try { context.state } catch { context.state = [new Date(0)] }";
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(host.state).asString(UTF_8).isEqualTo("[\"1970-01-01T00:00:00.000Z\"]");
+  }
+
+  @Test
   void caughtRejectionDoesNotTrap() throws InvalidModuleException {
     assertThat(run(loadBody("await Promise.reject(1).catch(context.emit)"), Callback.MESSAGE))
         .isNull();
@@ -173,7 +184,7 @@ class ScriptTest {
       assertThat(
               HexFormat.of()
                   .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())))
-          .isEqualTo("3fe397fe580dd52b0aff61340034cb240fbe2a1187ae0464e02b069a22a6d7df");
+          .isEqualTo("2799c68a2c24f7b070c24c3fdbbc8ab5bd99e8a21b37ef4397be5e77e21b7f10");
     }
   }
 }
