@@ -206,9 +206,9 @@ final class Applier implements Replica {
   public void requestFlush() {
     // A state machine may ask in every turn while it waits, which must not cause the next turn.
     if (!flusher.isRequested()) {
-      flusher.requestFlush();
       group.activate();
     }
+    flusher.requestFlush();
   }
 
   @Override

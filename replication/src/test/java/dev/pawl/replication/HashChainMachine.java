@@ -48,6 +48,7 @@ final class HashChainMachine implements StateMachine {
   private boolean isWarmUpBlocked;
   private boolean isLeading;
   private boolean isFlushing;
+  private boolean hasRequestedFlush;
   private boolean isClosed;
 
   /** {@code termEpoch} supplies the history epoch of the replica's current term. */
@@ -80,6 +81,11 @@ final class HashChainMachine implements StateMachine {
 
   boolean isLeading() {
     return isLeading;
+  }
+
+  void requestFlush() {
+    hasRequestedFlush = true;
+    replica.requestFlush();
   }
 
   boolean isFlushing() {
@@ -222,6 +228,10 @@ final class HashChainMachine implements StateMachine {
 
   @Override
   public void collectChanges(WriteBatch batch, long minReferencedIndex) {
+    require(
+        !hasRequestedFlush || minReferencedIndex == NO_REFERENCES,
+        "a requested flush may refer to the log");
+    hasRequestedFlush = false;
     boolean refersToLog = usesReferences.getAsBoolean() && lastCommandIndex >= minReferencedIndex;
     referencedIndex = refersToLog ? lastCommandIndex : NO_REFERENCES;
     collectChanges(batch);

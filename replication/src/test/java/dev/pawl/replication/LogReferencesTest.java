@@ -45,6 +45,21 @@ class LogReferencesTest {
   }
 
   @Test
+  void requestForbidsReferencesInAFlushThatWasDueAnyway() {
+    follower.disk.setHung(true);
+    for (int round = 0; round < 3; round++) {
+      cluster.commitCommands(1);
+      cluster.runFor(2 * cluster.config.flushIntervalMillis());
+    }
+    assertThat(follower.getMachine(GROUP).isFlushing()).isTrue();
+
+    follower.getMachine(GROUP).requestFlush();
+    follower.disk.setHung(false);
+
+    cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
   void replicaWhoseLogLacksAReferencedEntryIsRebuilt() {
     ReplicaStatus status = follower.getStatus(GROUP);
     follower.kill();
