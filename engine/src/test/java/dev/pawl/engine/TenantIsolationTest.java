@@ -80,6 +80,28 @@ class TenantIsolationTest {
     assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"size 65536, 1", "emit x, 250"})
+  void onlyTheTenantThatFillsMemoryWaitsForTheFlush(String command, int repeatCount) {
+    fixture.isFlushEnabled = false;
+    long request = 0;
+    for (int count = 0;
+        count < 1_000 && (count == 0 || fixture.getOutcome(request).equals("APPLIED"));
+        count++) {
+      request = fixture.submit(1, "k" + count, (command + ";").repeat(repeatCount));
+      fixture.advanceMillis(20);
+      assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+      fixture.await(request);
+    }
+    fixture.advanceMillis(400);
+
+    assertThat(fixture.getOutcome(request)).isEqualTo("PENDING");
+    assertThat(fixture.send(2, "k", "emit y")).isEqualTo("APPLIED");
+    fixture.flush();
+    fixture.advanceMillis(400);
+    assertThat(fixture.getOutcome(fixture.await(request))).isEqualTo("APPLIED");
+  }
+
   @Test
   void lowVolumeRefusesOnlyLargeTenants() {
     fixture.send(1, "k", "size 20000; timer 1 10");

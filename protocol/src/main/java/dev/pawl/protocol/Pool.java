@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A resource of a node that tenants share. A tenant may hold no more than it leaves free: half of
  * the capacity when it is alone, a third when another has as much, and so on. Its first acquisition
- * only has to fit. All cluster-wide tokens count as one tenant. Thread-safe.
+ * must leave an eighth of its size free, so that large ones never take the room of small ones. All
+ * cluster-wide tokens count as one tenant. Thread-safe.
  */
 public final class Pool {
+  private static final int FIRST_MARGIN_DIVISOR = 8;
+
   private final String name;
   private final long capacity;
   private final Map<Integer, Long> amountsByTenantId = new HashMap<>();
@@ -37,7 +40,8 @@ public final class Pool {
   /** Charges {@code amount}, if it is within the tenant's share. */
   public synchronized boolean tryAcquire(int tenantId, long amount) {
     long heldAmount = getHeldAmount(tenantId);
-    if (amount > freeAmount || (heldAmount > 0 && heldAmount + amount > freeAmount - amount)) {
+    long requiredFreeAmount = heldAmount > 0 ? heldAmount + amount : amount / FIRST_MARGIN_DIVISOR;
+    if (freeAmount - amount < requiredFreeAmount) {
       return false;
     }
     charge(tenantId, amount);

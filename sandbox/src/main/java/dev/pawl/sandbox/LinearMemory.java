@@ -61,7 +61,8 @@ final class LinearMemory {
   void setPageCount(int pageCount) {
     int newSizeBytes = pageCount * PAGE_BYTES;
     if (newSizeBytes + OVERHANG_BYTES > bytes.length) {
-      int capacityBytes = pageCount <= 1 ? PAGE_BYTES : Integer.highestOneBit(newSizeBytes - 1) * 2;
+      // With its overhang, a power of two would take twice its size in the collector's regions.
+      int capacityBytes = Math.max(pageCount, bytes.length / PAGE_BYTES * 5 / 4) * PAGE_BYTES;
       bytes = Arrays.copyOf(bytes, capacityBytes + OVERHANG_BYTES);
       isMapped = Arrays.copyOf(isMapped, (capacityBytes >> BLOCK_SHIFT) + 1);
       mappedBlocks = Arrays.copyOf(mappedBlocks, capacityBytes >> BLOCK_SHIFT);

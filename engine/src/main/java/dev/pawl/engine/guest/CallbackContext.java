@@ -214,8 +214,9 @@ public final class CallbackContext implements GuestHost {
   /** Returns what it costs to log and apply the last callback's checkpoint. */
   public long getCheckpointFuel() {
     return CHECKPOINT_FUEL
+        + invocation.getKey().getLength()
         + getInputSize()
-        + effectBytes
+        + Math.max(effectBytes, state.getSize() - oldState.getLength())
         + typedEffectCount * (TYPED_EFFECT_FUEL + invocation.getKey().getLength())
         + (invocation.getCallback() == Callback.TIMER ? TIMER_FUEL : 0);
   }

@@ -136,6 +136,9 @@ public final class Leader {
     forwarder.endTurn();
     wasStalled = waiting.hasBlockedQueues() && !context.canRunCallbacks();
     proposePending();
+    if (wasStalled || context.replica().isCongested()) {
+      context.loop().scheduler().onOverload();
+    }
   }
 
   public boolean hasBlockedWork() {

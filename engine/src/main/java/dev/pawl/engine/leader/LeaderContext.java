@@ -18,14 +18,20 @@ record LeaderContext(
 
   /** Returns whether the partition can take on callbacks now. */
   boolean canRunCallbacks() {
-    return isCatalogCurrent()
-        && replica.hasCapacity()
-        && log.hasTrustedTime()
-        && !loop.budget().isExhausted()
-        && !state.awaitsFlush();
+    return canLog() && !loop.budget().isExhausted() && !state.awaitsFlush();
   }
 
+  /** The messages of light writers use a reserve, while other tenants wait for a flush. */
   boolean canRunCallbacks(ActiveStream stream) {
-    return !stream.isHeld() && canRunCallbacks();
+    return !stream.isHeld()
+        && (canRunCallbacks()
+            || (canLog()
+                && loop.budget().hasReserve()
+                && (loop.queueBudget().hasReserve() || !state.awaitsFlush())
+                && loop.scheduler().isLightWriter(stream.tenant())));
+  }
+
+  private boolean canLog() {
+    return isCatalogCurrent() && replica.hasCapacity() && log.hasTrustedTime();
   }
 }

@@ -45,6 +45,7 @@ public final class Scheduler {
   private static final long RESERVED_TENANT_BYTES = 32 << 10;
 
   private final Clock clock;
+  private final CheckpointThrottle throttle;
   private final Deque<Tenant> readyTenants = new ArrayDeque<>();
   private final int maxSuspendedCount;
   private final long maxQueuedBytes;
@@ -62,6 +63,12 @@ public final class Scheduler {
     this.maxSuspendedCount = maxSuspendedCount;
     this.clock = clock;
     readClock();
+    throttle = new CheckpointThrottle(memoryBudgetBytes, nowNanos);
+  }
+
+  /** A partition of this loop is behind with its commits or flushes. */
+  public void onOverload() {
+    throttle.onOverload();
   }
 
   public void readClock() {
@@ -121,8 +128,14 @@ public final class Scheduler {
   public void chargeCallback(Tenant tenant, long guestFuel, long checkpointFuel) {
     chargeFuel(tenant, guestFuel + checkpointFuel, Math.min(checkpointFuel, SMALL_CHECKPOINT_FUEL));
     if (checkpointFuel > SMALL_CHECKPOINT_FUEL && isShared()) {
-      tenant.chargeReplication(checkpointFuel - SMALL_CHECKPOINT_FUEL, nowNanos);
+      long fuel = checkpointFuel - SMALL_CHECKPOINT_FUEL;
+      tenant.chargeReplication(fuel, throttle.computeCost(fuel, nowNanos), nowNanos);
     }
+  }
+
+  /** Returns whether a flush that is behind is the doing of other tenants. */
+  public boolean isLightWriter(Tenant tenant) {
+    return isShared() && tenant.isLightWriter(nowNanos);
   }
 
   private boolean isShared() {

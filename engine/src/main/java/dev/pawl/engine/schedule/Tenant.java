@@ -17,6 +17,9 @@ public final class Tenant {
   /** About 16 MB, and more with a raised fuel quota; see {@link Scheduler#chargeCallback}. */
   private static final long REPLICATION_FUEL_PER_SECOND = 16_000_000;
 
+  /** The fuel of large checkpoints up to which a tenant is a light writer. */
+  private static final long LIGHT_FUEL_PER_SECOND = 16_000;
+
   private static final long SECOND_NANOS = 1_000_000_000;
 
   /**
@@ -33,6 +36,7 @@ public final class Tenant {
   private final RateLimit fuelRate;
   private final RateLimit messageRate;
   private final RateLimit replicationRate;
+  private final RateLimit lightRate;
   private final RateLimit logRate;
   private Quotas quotas = Quotas.DEFAULT;
   private long maxUnsettledFuel;
@@ -58,6 +62,8 @@ public final class Tenant {
     messageRate = new RateLimit(SECOND_NANOS, nowNanos);
     replicationRate = new RateLimit(SECOND_NANOS / 50, nowNanos);
 
+    lightRate = new RateLimit(4 * SECOND_NANOS, nowNanos);
+    lightRate.setRate(LIGHT_FUEL_PER_SECOND);
     logRate = new RateLimit(SECOND_NANOS, nowNanos);
     logRate.setRate(LOG_LINES_PER_SECOND);
   }
@@ -107,8 +113,15 @@ public final class Tenant {
     }
   }
 
-  void chargeReplication(long fuel, long nowNanos) {
-    replicationRate.charge(fuel, nowNanos);
+  /** Returns whether the tenant adds too little to a flush to be made to wait for one. */
+  boolean isLightWriter(long nowNanos) {
+    return lightRate.getReadyNanos() <= nowNanos;
+  }
+
+  /** {@code cost} is what {@code fuel} counts toward the rate of large checkpoints. */
+  void chargeReplication(long fuel, long cost, long nowNanos) {
+    lightRate.tryCharge(fuel, nowNanos);
+    replicationRate.charge(cost, nowNanos);
     settleUsage(nowNanos);
   }
 

@@ -46,7 +46,16 @@ public final class MemoryBudget {
 
   /** Returns whether flushes and eviction have fallen so far behind that intake must wait. */
   public boolean isExhausted() {
-    return usedBytes - limitBytes > Math.max(MIN_OVERSHOOT_BYTES, limitBytes / 4);
+    return getExcessBytes() > 0;
+  }
+
+  /** Returns whether tenants that write little may go on, even if the budget is exhausted. */
+  public boolean hasReserve() {
+    return getExcessBytes() < Math.max(MIN_OVERSHOOT_BYTES, limitBytes / 32);
+  }
+
+  private long getExcessBytes() {
+    return usedBytes - limitBytes - Math.max(MIN_OVERSHOOT_BYTES, limitBytes / 4);
   }
 
   /** Returns whether there is room to load instances that no request needs yet. */

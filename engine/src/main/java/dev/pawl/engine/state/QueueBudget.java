@@ -38,6 +38,11 @@ public final class QueueBudget {
     return usedBytes + flushingBytes > 2 * limitBytes && heldBytes * partitionCount > limitBytes;
   }
 
+  /** Returns whether tenants that write little may go on, even if the budget is exhausted. */
+  public boolean hasReserve() {
+    return usedBytes + flushingBytes - 2 * limitBytes < Math.max(MIN_LIMIT_BYTES, limitBytes / 8);
+  }
+
   /** Returns whether a partition whose queues hold {@code unflushedBytes} must flush. */
   boolean isExceededBy(long unflushedBytes) {
     return unflushedBytes > MAX_PARTITION_BYTES

@@ -201,6 +201,11 @@ public record Resources(
       }
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
+        if (isSmallHeap()) {
+          // The C library would keep about 100 MiB that the JIT compiler and the sockets have
+          // freed.
+          options.add("-XX:TrimNativeHeapInterval=1000");
+        }
       }
     }
     return options;

@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts a steady flow of small messages per key, and measures their latency in an open loop. */
 final class HonestTenant {
+  record Latency(double p50Millis, double p99Millis) {
+    @Override
+    public String toString() {
+      return "p50 %.1f ms and p99 %.1f ms".formatted(p50Millis, p99Millis);
+    }
+  }
+
   static final String NAME = "honest";
   static final int MESSAGES_PER_SECOND = 500;
 
@@ -45,8 +52,8 @@ final class HonestTenant {
     client.getAdmin().deployModule(NAME, "events", "counter", WatCompiler.compile(COUNTER), false);
   }
 
-  /** Sends for {@code duration}, waits for every outcome, and returns the p99 in milliseconds. */
-  double measureP99Millis(Duration duration) {
+  /** Sends for {@code duration}, waits for every outcome, and returns the latency. */
+  Latency measureLatency(Duration duration) {
     long[] latenciesNanos =
         new long[Math.toIntExact(duration.toMillis() * MESSAGES_PER_SECOND / 1_000)];
     try (Producer producer = client.createProducer()) {
@@ -69,7 +76,9 @@ final class HonestTenant {
       }
     }
     Arrays.sort(latenciesNanos);
-    return latenciesNanos[(int) (latenciesNanos.length * 0.99)] / 1e6;
+    return new Latency(
+        latenciesNanos[latenciesNanos.length / 2] / 1e6,
+        latenciesNanos[(int) (latenciesNanos.length * 0.99)] / 1e6);
   }
 
   long getSentCount() {

@@ -67,10 +67,10 @@ public final class SoakCommand implements Callable<Integer> {
     try (LocalCluster cluster = startCluster(directory)) {
       SoakRun.Result result = new SoakRun(cluster).run(seed, tenantCount, duration);
       out.printf(
-          "seed %d: the honest tenant's p99 was %.1f ms, and %.1f ms alone; at most %d MiB resident; refusals %s%n",
+          "seed %d: the honest tenant had %s, and alone %s; at most %d MiB resident; refusals %s%n",
           seed,
-          result.p99Millis(),
-          result.quietP99Millis(),
+          result.latency(),
+          result.quietLatency(),
           result.peakResidentMib(),
           result.refusalCounts());
       result.violations().forEach(violation -> out.println("violation: " + violation));
@@ -78,7 +78,7 @@ public final class SoakCommand implements Callable<Integer> {
         out.println("the nodes' logs are in " + cluster.copyLogs());
       }
       return result.violations().isEmpty()
-              && result.p99Millis() <= MAX_P99_RATIO * result.quietP99Millis()
+              && result.latency().p99Millis() <= MAX_P99_RATIO * result.quietLatency().p99Millis()
           ? ExitCode.OK
           : ExitCode.SOFTWARE;
     }

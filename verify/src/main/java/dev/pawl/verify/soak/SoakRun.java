@@ -31,8 +31,8 @@ final class SoakRun {
 
   /** {@code violations} omits the latency, which depends on the machine. */
   record Result(
-      double quietP99Millis,
-      double p99Millis,
+      HonestTenant.Latency quietLatency,
+      HonestTenant.Latency latency,
       long peakResidentMib,
       Map<ErrorCode, Long> refusalCounts,
       List<String> violations) {}
@@ -52,8 +52,8 @@ final class SoakRun {
 
   Result run(long seed, int tenantCount, Duration duration)
       throws IOException, InterruptedException, ExecutionException, InvalidModuleException {
-    double quietP99Millis;
-    double p99Millis;
+    HonestTenant.Latency quietLatency;
+    HonestTenant.Latency latency;
     try (PawlClient operator =
             PawlClient.connect(cluster.getClientOptions().withTimeout(Duration.ofMinutes(2)));
         PawlClient honestClient =
@@ -72,8 +72,8 @@ final class SoakRun {
                 code -> refusalCounts.merge(code, 1L, Long::sum)));
       }
       Duration quietTime = Collections.min(List.of(duration.dividedBy(4), MAX_QUIET_TIME));
-      honest.measureP99Millis(quietTime); // A warm-up.
-      quietP99Millis = honest.measureP99Millis(quietTime);
+      honest.measureLatency(quietTime); // A warm-up.
+      quietLatency = honest.measureLatency(quietTime);
 
       List<Future<?>> tasks = new ArrayList<>();
       tasks.add(threads.submit(this::sampleMemory));
@@ -86,10 +86,10 @@ final class SoakRun {
                 }));
       }
       try {
-        p99Millis = honest.measureP99Millis(duration);
+        latency = honest.measureLatency(duration);
         // On a slow machine, a short run may end before any tenant has reached a limit.
         for (int count = 0; refusalCounts.isEmpty() && count < MAX_EXTRA_SECONDS; count++) {
-          honest.measureP99Millis(Duration.ofSeconds(1));
+          honest.measureLatency(Duration.ofSeconds(1));
         }
       } finally {
         isDone = true;
@@ -101,8 +101,8 @@ final class SoakRun {
       checkRecovery(operator.getAdmin(), honest, tenantCount);
     }
     return new Result(
-        quietP99Millis,
-        p99Millis,
+        quietLatency,
+        latency,
         peakResidentBytes >> 20,
         new TreeMap<>(refusalCounts),
         List.copyOf(violations));
