@@ -64,3 +64,15 @@ unless one of those is freed by the same deletion; no run met that.
 It emptied a replica for one bad block, even the only replica, or one of the last two. Such damage is now only recorded, and the replica polls the other voters until all
 are normal. At first two damaged replicas waited for each other for good. They are now rebuilt in the order of their ids, after a handover to an undamaged one, since a snapshot from
 a damaged leader would empty that too. Better, and not built: fetch only the damaged rows, and rewrite a damaged index from its copy in memory.
+
+## A full volume refused every tenant
+
+In the soak, hostile tenants filled the volume, and the honest one was refused with them. The largest tenants are now refused while the second to last reserve fills.
+
+| Who is largest? | Verdict |
+|---|---|
+| By the sum over a node's partitions | Rejected: the loops would have to share it, and followers to send it |
+| By its fraction of one partition | Rejected: a small tenant is the largest of a partition that the large one's few keys miss |
+| By a size that falls with the free space | Chosen. It is one number per volume, and a partition takes the value of its quorum, so one small disk refuses nobody |
+
+A single tenant thus loses 1/16 of the volume, at most 2 GiB. Keys are not counted, so a tenant with long keys is refused somewhat later than its size deserves.

@@ -17,7 +17,8 @@ import java.util.Set;
  * sums in the next round, during one term of the catalog's leader. None of this is stored.
  */
 final class QuotaLender {
-  private static final long INTERVAL_MILLIS = 500;
+  private static final long MIN_INTERVAL_MILLIS = 500;
+  private static final long MAX_INTERVAL_MILLIS = 2_000;
   private static final long URGENT_INTERVAL_MILLIS = 50;
   private static final long HEDGE_INTERVAL_MILLIS = 250;
 
@@ -38,7 +39,10 @@ final class QuotaLender {
   }
 
   void scheduleRound() {
-    timers.schedule(isUrgent ? URGENT_INTERVAL_MILLIS : INTERVAL_MILLIS, this::startRound);
+    // A round is a call to each partition, so a large cluster has fewer rounds.
+    int partitionCount = writer.getCatalog().getAssignments().size();
+    long intervalMillis = Math.clamp(partitionCount, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    timers.schedule(isUrgent ? URGENT_INTERVAL_MILLIS : intervalMillis, this::startRound);
   }
 
   private void startRound() {
