@@ -33,10 +33,18 @@ final class StagedBytes {
     this.base = base;
     difference = new byte[capacity + Long.BYTES]; // A last word of zeros ends every run.
     writtenWords = new long[Math.ceilDiv(capacity, GROUP_BYTES)];
+    firstGroup = writtenWords.length;
   }
 
   /** Discards all changes. */
   void reset() {
+    if (isWritten()) {
+      clearWords();
+    }
+    size = base.getLength();
+  }
+
+  private void clearWords() {
     for (int group = firstGroup; group < endGroup; group++) {
       for (long words = writtenWords[group]; words != 0; words &= words - 1) {
         Bytes.putLong(difference, getFirstOffset(group, words), 0);
@@ -45,7 +53,6 @@ final class StagedBytes {
     }
     firstGroup = writtenWords.length;
     endGroup = 0;
-    size = base.getLength();
   }
 
   int getSize() {
@@ -133,6 +140,12 @@ final class StagedBytes {
    */
   boolean writeDelta(WireWriter writer, DeltaRuns runs) {
     Delta.writeSizes(writer, base.getLength(), size);
+    boolean hasRuns = isWritten() && writeRuns(writer, runs);
+    writer.writeByte(0);
+    return hasRuns;
+  }
+
+  private boolean writeRuns(WireWriter writer, DeltaRuns runs) {
     int lastRunEnd = 0;
     for (int group = firstGroup; group < endGroup; group++) {
       for (long words = writtenWords[group]; words != 0; words &= words - 1) {
@@ -142,7 +155,6 @@ final class StagedBytes {
         }
       }
     }
-    writer.writeByte(0);
     return lastRunEnd > 0;
   }
 
