@@ -26,3 +26,17 @@ a write takes 8 to 12 ms instead of 1 to 2, and the disk gives 0.5 to 0.8 GB/s. 
 
 With 3 GiB, flushes are twice as frequent, and a follower that lags by 2 s needs a snapshot. A local cluster now keeps 6 GiB, of which the log has 7/8. On a faster host, 6 and 4.1 GiB did not differ.
 This suits such VMs, and changes nothing for a cluster of separate machines.
+
+## Letting runs expire
+
+Merges still read as much as flushes wrote, and took 9% of a cluster's CPU. There were three causes, and the first two fixes hid the third.
+
+| Cause | Change | Reads at 4 million `zipf` messages/s |
+|---|---|---|
+| | Before | 200 to 290 MB/s |
+| Rows of 290 bytes just missed the threshold for key blocks, so a merge read the values of all newer runs | Key blocks may take an eighth of a run | 200 to 210 MB/s |
+| The ninth run started a wide merge, and the pause ended after 15 s | The two oldest runs are merged if they are nearly all garbage, and three large flushes extend the pause | 190 to 210 MB/s |
+| Merges that dropped garbage wrote under 1 MiB, and so never started a pause | Three large flushes start one too | 4 to 50 MB/s |
+
+Comparing keys still takes up to half a core at 5 million messages/s, so the gain is in disk traffic, not CPU.
+The price is space: a group that rewrites most of its rows at least every 5 s keeps up to nine copies of them, until 30 s after it stops. A volume that is low on space merges at once, as before.
