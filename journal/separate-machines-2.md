@@ -9,3 +9,28 @@ The round trip is 3 ms, through a user-space tunnel that takes about 0.6 of a se
 pawl cluster init --output fleet --set log-mib=2560 --set history-mib=2560 --node HOST:7400@ZONE ...
 pawl bench --data-dir fleet --warm-up 20s --duration 160s --client-count 2 --client-index N --coordinator HOST:7300
 ```
+
+Every run below is `fleet` at 400,000 messages/s on 2 million instances, verified all states and outputs, and had no refusal. [Rolling restarts](rolling-restart.md) have their own entry.
+
+## Ten minutes with one machine off
+
+One run, with `--warm-up 30s --duration 10m`. One server was cut off and lost power at second 93, and stayed off.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Acknowledgement p50, p99; output p99, in ms | 30, 134; 190 | 25, 57; 131 |
+| Windows outside the fault that meet the limits | 0 of 59 | **47 of 59** |
+| p99 of the fault's window and the next four, ms | 779, 86, 407, 438, 208 | 651, 52, 52, 49, 50 |
+| Longest stall at the fault, and in the repair, ms | 1,573; 804 | 1,330; 136 |
+
+**The limits are missed.** Four windows had a p99 of 50 to 53 ms. The other eight had 57 to 237 ms, and in each of those a server lost at least 32% of its time to other guests. Tenants' p99s cover the whole run, so 2,885 of 3,000 missed too.
+Such steal time lasted 10 to 30 s and moved between machines, which is too short for `LateNodes`.
+
+## A start under load
+
+Each run begins with a preload at the highest rate, about 10 s after the nodes have started. In 12 starts no leader was lost to a timeout, where 0.1.0 lost 34. But each start had 36 to 147 handovers that a leader began itself,
+because its loop stalled repeatedly or its disk was slow. Creating 1.2 GB of instances per node in 10 s causes long collections, so **"no unplanned leader change" is met only for elections.**
+
+## Removing many tenants
+
+A watchdog on the loops found turns of up to 206 ms while the benchmark removed its 3,000 tenants. Most samples were in `SourceMarks.dropStream`, which rebuilt a partition's table for each stream. It now removes the marks in place. The effect on other tenants was not measured.
