@@ -68,10 +68,14 @@ final class Applier implements Replica {
     isWarm =
         isWarm
             || (group.recovery.isNormal()
-                && log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT
+                && hasAppliedRecentEntries()
                 && unresolvedCount == 0
                 && stateMachine.isWarm());
     return isWarm;
+  }
+
+  boolean hasAppliedRecentEntries() {
+    return log.getCommitIndex() - appliedIndex <= MAX_UNAPPLIED_COUNT;
   }
 
   boolean isIdle() {

@@ -112,6 +112,13 @@ final class Group {
     return follower != null && applier != null && !applier.pollWarm();
   }
 
+  /**
+   * Returns whether a warm follower could serve sooner than this replica, which has been elected.
+   */
+  boolean isSlowToLead() {
+    return applier != null && !(applier.pollWarm() && applier.hasAppliedRecentEntries());
+  }
+
   /** Returns the target, unless it is older than the one behind the current membership. */
   @Nullable Membership findTargetMembership() {
     return targetMembership != null && targetMembership.version() >= log.getMembership().version()

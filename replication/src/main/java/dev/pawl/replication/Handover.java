@@ -5,9 +5,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers leadership: on request, before a planned stop, and when this node's loop, disk or clock
- * is unfit. Intake pauses until everything is committed and the target holds it, so nothing at the
- * commit gate fails.
+ * Transfers leadership: on request, before a planned stop, and when this node's state machine,
+ * loop, disk or clock is unfit. Intake pauses until everything is committed and the target holds
+ * it, so nothing at the commit gate fails.
  */
 final class Handover {
   /** A disk is slow if its syncs take this many times as long as another's. */
@@ -137,6 +137,9 @@ final class Handover {
     }
     if (target == null && host.scheduler.getStallMonitor().isRepeated(host.getNowNanos())) {
       startToPreferred(this::stallsLess, "this loop stalls repeatedly");
+    }
+    if (target == null && leader.isEstablished() && group.isSlowToLead()) {
+      startToPreferred(_ -> true, "this replica is cold or has many entries to apply");
     }
     if (target == null) {
       return;

@@ -40,6 +40,27 @@ class PlannedHandoverTest {
   }
 
   @Test
+  void electedReplicaThatIsColdHandsOverToAWarmOne() {
+    restartCold(preferred);
+
+    leader.kill();
+
+    assertThat(cluster.waitUntil("node 3 leads", () -> cluster.getNode(3).isLeading(GROUP)))
+        .isLessThan(250);
+  }
+
+  @Test
+  void unappliedEntriesOfTheElectedReplicaDoNotLengthenAFailover() {
+    preferred.getMachine(GROUP).setApplyBlocked(true);
+    cluster.commitCommands(50);
+    cluster.runFor(300);
+
+    leader.kill();
+
+    assertThat(cluster.commitCommands(1)).isLessThan(250);
+  }
+
+  @Test
   void stoppingLeaderPassesOverAColdReplicaAndVotesUntilThatIsWarm() {
     restartCold(preferred);
 
