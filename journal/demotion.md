@@ -59,7 +59,7 @@ On six 4-core VMs with TLS, `pawl bench` ran `fleet` while each node in turn got
 | 200,000/s, a node every 24 s | 182 and 184 ms | 130 to 648 ms, and 14.6 s once | 0.7 to 1.0 s | 10 to 38 s |
 
 Steal time was up to 13% in the first run, and up to 38% in the second. In the first, the time was spent in the queue of the slowest node, whose p99 reached 1.4 s. In the second, we sampled each node every second. The restarted node we looked at had no idle
-CPU for over 18 s, and at two of three stops the longest queue was on the node that had restarted last. So the likely cause is that a new JVM replays, catches up and then leads with uncompiled code. We did not try handing over only to nodes that have run for a while.
+CPU for over 18 s, and at two of three stops the longest queue was on the node that had restarted last. So the likely cause is that a new JVM replays, catches up and then leads with uncompiled code. [Later runs](rolling-restart.md) traced that.
 
 The 14.6 s were the script's doing: it stopped node 4 while node 3 was still demoted, and groups with two voters let it exit at once. An orchestrator may do the same, so a stopping voter now waits up to 15 s for a running replica's promotion.
 

@@ -20,5 +20,5 @@ A batch that waits in its own tenant's queue counts as late too, so a throttled 
 
 ## Results
 
-Planner and controller tests show the intended layouts: with six nodes and one silent, the receiver leads nothing. **This version is unmeasured on separate
-machines,** and shedding from late nodes has no measurement at all. Pinning threads to CPUs, which took the prototype from 41 to 37 ms, is not built.
+Planner and controller tests show the intended layouts: with six nodes and one silent, the receiver leads nothing. On [separate machines](separate-machines-2.md#ten-minutes-with-one-machine-off), with
+[pinned threads](thread-pinning.md), most windows with one machine off had a p99 of 40 to 50 ms. Shedding from late nodes has not been measured by itself.

@@ -34,12 +34,14 @@ In the last two runs, the windows with no restart already had stalls of 125 to 2
 1. **Only a warm replica is handed a leadership,** and a node is ready only once all are. Promotion does not wait for that, since it would lengthen the time in which one failure stops a group.
 2. **Planned handovers are paced,** and go to no busy loop.
 3. **Old entries are throttled** like snapshots, unless commits need them.
-4. **A demoted replica catches up from memory, and without inputs.** Its peak WAL rate fell from 221 to 136 MB a sample, and its leaders' WAL readers from 0.3 cores for 10 s to none.
+4. **A demoted replica catches up from memory, and without inputs.** A leader's WAL readers had taken 0.2 to 0.4 cores for 10 s.
 5. **Followers cache those entries too.** One that became the leader during the outage had read the WAL with up to 0.7 cores.
 6. **The C2 compiler, concurrent marking and the WAL's readers get a nice value of 10** where loops are pinned. The loops had waited for a CPU for as long as they ran. The first two such runs set it from outside, for the store's writers too; those are left out, since they start its readers.
 7. **A loop refuses handovers while any of its replicas is cold,** and for a time after each election. The 1,545 ms came from a node that led three warm partitions while it replayed the others, with 48% steal time.
 8. **The reads of stored queues are batched.** About 20 s after each start, the intake queue reached 260 to 520 ms. Our first guesses were snapshots and cold deltas. A count of the reads by caller showed 550 for each
    partition, one for each stream's outputs, at the first trim.
+
+A later change has only a scripted test: a cold or lagging replica that wins an election hands over to a warm one. Delaying its campaign would not do, since it may have the newest log.
 
 ## What remains
 

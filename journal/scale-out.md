@@ -159,7 +159,7 @@ Cost per message is flat, but the tail grows with the cluster. The likely reason
 stayed near 50 ms or below while some keys stalled for 12 to 15 s. The leader balancer counts bytes, so it does not relieve a slow processor. The limit for each tenant
 failed several trials whose overall p99 was below 50 ms.
 
-The faults in [the manual](../docs/performance.md#faults) ran at 7cfc75b, except the power loss of thirty machines (55c8b14), and one machine off and growing (188d2d7).
+The faults in [the summary](#faults) ran at 7cfc75b, except the power loss of thirty machines (55c8b14), and one machine off and growing (188d2d7).
 The 10 minutes at 4,000,000/s ran at 97af24e, and the other long runs at 188d2d7.
 
 ## 12. Six machines for ten minutes (open)
@@ -244,3 +244,50 @@ An estimate, in the expected order. Only the planner's times are measured, on a 
 | 7 | 4,096 partitions and 1,000 nodes are the limits | 4 leaders per node, as on sixty machines now | Split partitions |
 
 Data traffic itself stays flat, since a node has about 8 peers at any size.
+
+## Summary of release 0.1.0
+
+![Highest rate and server CPU per message, by machine count](scaling.svg)
+
+Trials of 20 s, with 333,000 instances per machine: `--keys K --trial-rates R1,R2,... --duration 20s --warm-up 5s`.
+
+| Machines | 3 | 6 | 15 | 30 | 60 |
+|---|---|---|---|---|---|
+| Highest messages/s within all [limits](../docs/benchmarks.md#limits) | 250,000 | 300,000 | None from 250,000 | 500,000 | None from 1,000,000 |
+| Highest with an overall p99 of 50 ms | 250,000 | 400,000 | 1,000,000 | 1,000,000 | 1,000,000 |
+| Highest with an overall p99 of 250 ms | 400,000 | 700,000 | 1,750,000 | 3,000,000 | 6,000,000 |
+| That rate per core | 33,300 | 29,200 | 29,200 | 25,000 | 25,000 |
+| Server CPU per message at that rate, µs | 14.5 | 14.1 | 13.4 | 13.4 | 13.2 |
+| The same for the whole machine, from `/proc/stat` | 22 | 24 | 25 | 26 | 26 |
+
+The rate per core on sixty machines is 86% of that on six at a p99 of 250 ms, but **only 25% at 50 ms** (the goal is 70%). Neither rate was held for
+10 minutes. These runs were longer:
+
+| Machines | Arguments | Acknowledgement p50 / p99 | 10 s windows within the limits | Server CPU per message |
+|---|---|---|---|---|
+| 60 | `--keys 20000000 --rate 4000000 --duration 10m --warm-up 40s` | 26 / 70 ms | **0 of 60**; median p99 57 ms | 16.6 µs; whole machine 36 |
+| 60 | `--rate 400000 --duration 220s`, with four of the faults below | 17 / 37 ms | 21 of 22 | 119 µs; whole machine 326 |
+| 60 | `--rate 400000 --duration 5m --warm-up 60s`; one VM failed | 18 / 68 ms | **5 of 30** | 120 µs; whole machine 318 |
+| 6 | `--rate 400000 --duration 10m --warm-up 45s`, from two clients; one server powered off at second 120 | 30 / 134 ms | **0 of 60** | 20.8 µs |
+
+**Six machines carry 400,000 messages/s with one off, but not within the limits.** Those VMs lost up to 23% of their time to other guests. The replicas of the lost
+machine were rebuilt within 58 s.
+
+### Faults
+
+At 400,000 messages/s with 2 million instances, unless stated. Nothing was refused, lost or applied twice. On sixty machines the faulty node leads
+about 33,000 instances, and `--faulty-node` measures the keys that have no replica on it.
+
+| Machines | Fault | Result | Goal | Keys on other nodes: p99, longest stall |
+|---|---|---|---|---|
+| 60 | None | p99 30 to 41 ms | | 30 to 41 ms, 70 to 120 ms |
+| 60 | One disk limited to 20 operations/s for 30 s | p99 44 ms at worst | At most double | 43 ms, 106 ms |
+| 60 | A node paused for 20 s | Longest stall 1.1 s | 2 s | 31 ms, 75 ms |
+| 60 | The same with cold followers (`instance-memory-mib=48`) | 1.2 s | 2 s | 40 ms, 131 ms |
+| 60 | The catalog's leader paused for 15 s | 1.4 s | 2 s | |
+| 60 | SIGKILL | 0.23 s | 0.5 s | 34 ms, 92 ms |
+| 60 | `--workload burst` | Backlog drained in 3.1 s; p99 202 ms meanwhile | 45 s | |
+| 30 | Power loss of all, at 1,200,000 messages/s with 4 million instances | Longest stall 22 s | 30 s | |
+| 6 | Power loss of all | Healthy 12 s after the start; longest stall 29 s, backlog included | 30 s | |
+| 6 | Power loss of one, which stays off | 1.4 to 1.6 s in three runs; **up to 16 s** in a fourth, on a busy host | 2 s | |
+| 6, 12, 6 | `node add` and `node remove` of six nodes, at 200,000 messages/s | **Longest stall 413 and 418 ms** in two runs | 250 ms | |

@@ -26,6 +26,19 @@ One run, with `--warm-up 30s --duration 10m`. One server was cut off and lost po
 **The limits are missed.** Four windows had a p99 of 50 to 53 ms. The other eight had 57 to 237 ms, and in each of those a server lost at least 32% of its time to other guests. Tenants' p99s cover the whole run, so 2,885 of 3,000 missed too.
 Such steal time lasted 10 to 30 s and moved between machines, which is too short for `LateNodes`.
 
+## A paused owner
+
+On each of two clusters, one node got SIGSTOP at second 12 of 60, and SIGCONT 20 s later. The longest stalls were 1,299 and 1,279 ms. In the window in which it woke with its old terms, they were 140 and 131 ms.
+
+## From 6 to 12 nodes and back
+
+| Run | Growing | Shrinking | Longest stall, ms | p99 of the windows, ms | Highest steal time |
+|---|---|---|---|---|---|
+| 1: by a mistake in our script, the removal began when half of the replicas had moved | 26 s | 29 s | 204 during the moves, 256 after them | 45 to 100 | 51% |
+| 2 | 65 s | 45 s | 309 growing, 238 shrinking | 46 to 97 | 49% |
+
+Release 0.1.0 had 413 and 418 ms at half this rate. The 309 ms were not traced.
+
 ## A start under load
 
 Each run begins with a preload at the highest rate, about 10 s after the nodes have started. In 12 starts no leader was lost to a timeout, where 0.1.0 lost 34. But each start had 36 to 147 handovers that a leader began itself,
