@@ -51,7 +51,20 @@ The example module parses JSON in the interpreter, for 4,200 fuel a message, and
 | Raise the tenant's quotas | Wrong guess: 1,000,000 messages a second looked like the limit, but it applies to each loop. Quotas 100 times as high gave 7.1 s against 6.7 to 7.1 s |
 | Send during the validation | Rejected: a bad line would leave a file half applied |
 | Keep the validated rows, in memory or in a temporary file | Not built: the second parse is now off the critical path |
-| Validate parts of a file in parallel | Not built: it could save 3 s of 10, but only a parser that starts at the beginning knows whether a line break ends a row |
+| Validate parts of a file in parallel | At first rejected, since only a parser that starts at the beginning knows whether a line break ends a row. But a part that ends inside a row is invalid, so a verdict of "valid" holds, and anything else is left to one thread. Built as `ParallelValidation` |
 | Test only the last row for a total's label | Rejected: looking ahead delays each row of a pipe until the next |
 
 The readers before and after the changes returned the same rows and errors for 88 variants of a CSV and a JSON Lines file, as people and spreadsheets save them.
+
+## A command's start
+
+`pawl tenant list` takes half a second. Opening 60 jars takes a tenth of that, picocli's model a third, and the first use of the client most of the rest. Four alternating runs on a loaded machine, in seconds:
+
+| JVM options | Runs |
+|---|---|
+| None | 0.56, 0.50, 0.53, 0.53 |
+| A static class-data archive | 0.48, 0.42, 0.42, 0.37 |
+| An ahead-of-time cache | 0.39, 0.38, 0.41, 0.43 |
+
+Both gain less than expected, because picocli is compiled for Java 5, and the JVM leaves such classes out, with those that depend on them. Neither was adopted: a cache fits only one build of the JDK, so a release would
+have to create and invalidate one in each user's home directory, to save 0.13 s.

@@ -36,11 +36,27 @@ stream and partition that it reaches, and only pairs that are really in use at o
 
 ## Results
 
-[The manual](../docs/http.md#throughput) has the runs. With sequences, the servers' CPU time per message was 1.40, 1.16 and 1.29 times that of the Java client without them.
-The changes were not measured one by one, and no run lasted 10 minutes or killed a gateway.
+In three alternating runs of 20 s with 300,000 keys at 400,000 messages/s, with sequences, the servers' CPU time per message was 1.40, 1.16 and 1.29 times that of the Java client without them.
+The changes were not measured one by one. [The manual](../docs/http.md#throughput) has longer runs.
 
 In a profile on a loaded machine, the HTTP threads' time for batches went to parsing (37%), the producer (28%) and the catalog's sorted maps (13%). A cache for the last
-was not built, since the goal was met. A single message costs over 400 µs on the servers. It was not analysed further; a request crosses the HTTP port, its virtual thread, the producer, the client's socket and the event loop.
+was not built, since the goal was met.
+
+## Single messages
+
+One message per request cost about 400 µs on the servers. In a profile, the event loops had 13% of that. The virtual threads and their timers had 45%, the network threads 29% and the producer 5%, much of it in waking each other.
+
+| Change | Why |
+|---|---|
+| A request does not wait for the write of a small response; the next one does | It saves one wake-up of the virtual thread, and the next read is requested with the write |
+| One timer per connection serves all reads until it expires | Each timed wait of a virtual thread woke the JDK's timer thread |
+| The producer's linger reaches its full length at 10,000 messages/s instead of 50,000 | A node with 7,000 requests/s transmitted every 0.5 ms, although the partitions take frames only at their tick |
+
+In alternating runs on an idle 32-core VM, the three together lowered the cost from 385, 369 and 361 µs to 310, 307 and 311 µs (055ea376 and ade651c9). They were not measured one by one.
+Those runs had 60,000 keys, so the busiest keys' connections could not keep up, and both builds got 17,000 of the 20,000 offered requests/s.
+
+Three carrier threads instead of ten cut the virtual threads' share from 40% to 29%, in one run on a loaded machine. That was not adopted, since it would cap the parsing of large batches.
+Serving small sends on the network threads would remove two more wake-ups, but needs a second, non-blocking path through authentication and name lookup.
 
 ## Default quotas
 

@@ -15,7 +15,8 @@ was in time. Longer fixed timeouts would have slowed every failover on a local n
 The shortest round trip never rises, so a client that moves to a worse network must connect again. `SlowLinkTest` sends and reads 1 MiB through a proxy.
 
 Fifteen commands were also run once, several at a time, against three nodes with TLS and 63 partitions, through a proxy with 2 Mbit/s and a round trip of 1 s. All succeeded, in 6 to 13 s with the 1 MiB
-message, except that `dead-letter list` took 76 s, since it asked the partitions in turn. It now reads ahead, as does a page of instances. A proxy loses no packets and has no TCP slow start, so a real link is not tested.
+message, except that `dead-letter list` took 76 s, since it asked the partitions in turn. It now reads ahead, as does a page of instances.
+`./mvnw -pl cli -am test -Dtest=SlowLinkTest -DslowCommands=true` runs 39 commands at once over one such link, to one node without TLS. Each took 3 to 12 s. It leaves out the `node`, `backup`, `module promote`, `module abort` and `token revoke` commands. A proxy loses no packets and has no TCP slow start, so a real link is not tested.
 
 ## Open files
 
@@ -25,6 +26,8 @@ Each listener therefore also stops accepting at three eighths of the limit. With
 ## Host names
 
 The JDK refuses to match a certificate against a name with an underscore, because it is not valid for SNI. `NodeTrustManager` validates the chain with the JDK, and then compares such a name exactly.
+
+A node that was killed and restarted under a new IP address of the same name was healthy again within 10 s, its start included, in one run on a loaded machine.
 
 ## Half-closed uploads
 

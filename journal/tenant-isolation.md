@@ -75,3 +75,10 @@ A trapped `on_upgrade` must stall no other key, and its dead letter holds no inp
 Each change is logged by every node, compiled by every node if it is a module, and invalidates every loop's cache of streams. A tenant's own
 tokens get 2 per second after a burst of 200. Operators are exempt, so deploying 3,000 tenants still takes a few seconds. Revocation is exempt too:
 otherwise a stolen token could keep itself alive by flooding.
+
+## What a throttled tenant costs
+
+A tenant at its rate quota became ready for one message at a time, so each took a turn of the loop, a log entry and frames of its own. It now resumes at multiples of 10 ms.
+
+With 40,000 messages/s offered to a 20,000-fuel guest, three nodes used 4.2 cores with no quota, and 3.3 with one that let 13,000/s through. After the change they used 4.0 and 2.3.
+These are single runs on a loaded machine. An applied message of a throttled tenant still costs 1.8 times as much, since the refused ones are received, queued and answered too.

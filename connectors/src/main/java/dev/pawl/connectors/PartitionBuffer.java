@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionBuffer {
   /** A stream that is answered sooner is only busy, and a second read would slow it down. */
-  private static final long SLOW_STREAM_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SLOW_STREAM_NANOS = Duration.ofMillis(200).toNanos();
 
   private final SourceContext context;
   private final PartitionProgress progress;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * read never has to go back. The source's thread calls it.
  */
 final class RereadConsumer implements AutoCloseable {
+  /** With a timeout of 0, a poll would read only one socket buffer of a fetch. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
+
   private final Consumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, ReadPosition> positions = new HashMap<>();
 
@@ -22,13 +25,13 @@ final class RereadConsumer implements AutoCloseable {
     consumer = kafka.createConsumer(IsolationLevel.READ_COMMITTED, Map.of());
   }
 
-  /** Returns the fetched records that the {@code buffers} ask for, without waiting for any. */
+  /** Returns the fetched records that the {@code buffers} ask for. */
   ConsumerRecords<byte[], byte[]> poll(Map<TopicPartition, PartitionBuffer> buffers) {
     consumer.pause(consumer.assignment());
     buffers.forEach(this::resumeIfLagging);
     return consumer.paused().size() == positions.size()
         ? ConsumerRecords.empty()
-        : consumer.poll(Duration.ZERO);
+        : consumer.poll(POLL_TIMEOUT);
   }
 
   /** See {@link ReadPosition#advance}. */

@@ -1,5 +1,12 @@
 package dev.pawl.connectors;
 
+import dev.pawl.protocol.Output;
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.OutputConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.TreeMap;
 import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +61,7 @@ class ConnectorBenchmark {
   private static final int RATE = Integer.getInteger("rate", 0);
   private static final int KEY_COUNT = Integer.getInteger("keys", WORKLOAD.getDefaultKeyCount());
   private static final int KILL_COUNT = Integer.getInteger("kills", 0);
+  private static final int WINDOW_MILLIS = 10_000;
   private static final int RECORDS_PER_KILL = 1_000_000;
   private static final int PARTITION_COUNT = Integer.getInteger("kafkaPartitions", 24);
   private static final String CONNECTOR_JVM_OPTIONS =
@@ -131,6 +139,8 @@ class ConnectorBenchmark {
       writeInputs(IntStream.of(keys), 0);
       sampleProgress("source", source, this::fetchSourceOffsets, writtenCount);
       if (RATE > 0) {
+        AtomicBoolean isDone = new AtomicBoolean();
+        var latencies = CompletableFuture.supplyAsync(() -> measureLatencies(isDone::get), Thread::startVirtualThread);
         Duration cpuBefore = getCpuTime(source.process().toHandle());
         Duration nodesBefore = getNodesCpuTime();
         long startNanos = System.nanoTime();
@@ -147,6 +157,8 @@ class ConnectorBenchmark {
                     seconds,
                     lagSeconds,
                     describeCpu(source, cpuBefore, nodesBefore, RECORD_COUNT)));
+        isDone.set(true);
+ results.add(latencies.join());
         return;
       }
     }
@@ -336,9 +348,7 @@ class ConnectorBenchmark {
         .sum();
   }
 
-  /** An output's timestamp is the time of its callback. */
   private void readOutputs() {
-    Latencies latencies = new Latencies();
     long endOffsetSum = sumPartitions("outputs", kafka::fetchEndOffset);
     try (Consumer<byte[], byte[]> consumer = kafka.createConsumer("outputs", PARTITION_COUNT)) {
       while (sumPartitions("outputs", consumer::position) < endOffsetSum) {
@@ -348,18 +358,29 @@ class ConnectorBenchmark {
               workload.getModuleNames().indexOf(module),
               new String(record.key(), UTF_8),
               record.value());
-          long dueMillis = GuestMath.getSendTime(record.value());
+        }
+      }
+    }
+  }
+
+  /** Follows the outputs, and commits none. Returns their latencies from the intended writes. */
+  private String measureLatencies(BooleanSupplier isDone) {
+    Latencies all = new Latencies();
+    Map<Long, Latencies> windows = new TreeMap<>();
+    try (PawlClient client = cluster.connect();
+        OutputConsumer consumer = client.createConsumer(ConsumerOptions.of(PartitionRequest.ALL_STREAMS))) {
+      while (!isDone.getAsBoolean()) {
+        for (Output output : consumer.poll(SAMPLE_INTERVAL)) {
+          long dueMillis = GuestMath.getSendTime(output.payload());
           if (dueMillis > 0) {
-            latencies.recordNanos(
-                Duration.ofMillis(Math.max(0, record.timestamp() - dueMillis)).toNanos());
+            long latencyNanos = Duration.ofMillis(System.currentTimeMillis() - dueMillis).toNanos();
+            all.recordNanos(latencyNanos);
+            windows.computeIfAbsent(dueMillis / WINDOW_MILLIS, _ -> new Latencies()).recordNanos(latencyNanos);
           }
         }
       }
     }
-    if (RATE > 0) {
-      results.add(
-          "from the intended write to the callback: p50 %.0f ms, p99 %.0f ms"
-              .formatted(latencies.getPercentileMillis(50), latencies.getPercentileMillis(99)));
-    }
+    return "from write to output: p50 %.0f ms, p99 %.0f ms, and by window %s"
+        .formatted(all.getPercentileMillis(50), all.getPercentileMillis(99), windows.values().stream().map(window -> Math.round(window.getPercentileMillis(99))).toList());
   }
 }
