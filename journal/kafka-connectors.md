@@ -53,7 +53,7 @@ other tenant after 256 MiB. Its test had 50 records and could not see that; the 
 | Drop the overflow, and later seek the consumer back | Every tenant waits while it reads forward again |
 | Drop the overflow, and read it with a second consumer | Chosen. One retained record probes whether the tenant is accepted again |
 
-A stream that is slow but never refused lags in the same way once it has a quarter of the buffer in flight. Four such streams on one Kafka
+A stream that is slow but never refused lags in the same way once it has a quarter of the buffer in flight, unanswered for 200 ms. Four such streams on one Kafka
 partition can still slow it to their rate.
 
 ## Assumptions, checked against Kafka's documentation
@@ -131,3 +131,25 @@ A mark accepts only its own epoch. So if an earlier producer creates one after t
 truncation, topic ids and history epochs therefore see the same marks as before. A key has one Kafka partition, stream and Pawl partition, so marks are at most as many as keys.
 
 Left: after an outage beyond the delivery timeout, each pair with pending records opens again by itself, with one request to every partition.
+
+## A large tenant is not a slow one
+
+With `fleet`'s uneven tenants and 24 partitions, the source drained 147,000 records/s on a loaded machine, and used one core. The first guess was the collector, which had 30% of an earlier profile. But a sixth of the source threads' time
+was in the second read, although no tenant was refused. A partition's buffer was 2.7 MB, so the largest tenant filled its quarter with one poll, and was made to lag.
+
+| Change | Cause that it removes |
+|---|---|
+| A stream counts as slow only if its oldest record is also unanswered for some time | The needless second read |
+| `fetch.max.wait.ms` is 50 instead of 500 | A consumer has one fetch per broker, so one for idle partitions held up those that had been paused |
+| The parallel collector instead of G1 | G1 refined a card for nearly every record, since each is stored into one of 72,000 old queues |
+| The second consumer polls for 10 ms instead of 0 | It read one socket buffer of 64 KiB for each 10 ms poll of the first. A tenant that had lagged once could never catch up with more than about 130,000 records/s |
+
+The first three were timed together, in alternating runs on an idle 32-core VM with `-Drecords=3000000 -Dkeys=200000`, all verified:
+
+| Commit | Sustained records/s | With the process's start |
+|---|---|---|
+| 055ea376 | 304,000, 359,000, 373,000 | 212,000, 285,000, 284,000 |
+| ade651c9 | 1,198,000, 900,000, 955,000 | 532,000, 538,000, 538,000 |
+
+That commit waited 1 s before it called a stream slow, which would let a tenant that is throttled to 1,200 records/s per partition set the pace of all. With 200 ms the collapse returned on a loaded machine,
+and that led to the fourth change. With the wait set to 0 to force the second read, it raised the rate from 138,000 to 499,000, in one run each.

@@ -1,12 +1,5 @@
 package dev.pawl.connectors;
 
-import dev.pawl.protocol.Output;
-import dev.pawl.client.ConsumerOptions;
-import dev.pawl.client.OutputConsumer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.TreeMap;
 import static dev.pawl.connectors.TestKafka.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +15,10 @@ import dev.pawl.bench.workload.Workload;
 import dev.pawl.bench.workload.WorkloadKind;
 import dev.pawl.bench.workload.ZipfWorkload;
 import dev.pawl.client.Admin;
+import dev.pawl.client.ConsumerOptions;
+import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.server.local.LocalCluster;
@@ -35,8 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -140,7 +140,9 @@ class ConnectorBenchmark {
       sampleProgress("source", source, this::fetchSourceOffsets, writtenCount);
       if (RATE > 0) {
         AtomicBoolean isDone = new AtomicBoolean();
-        var latencies = CompletableFuture.supplyAsync(() -> measureLatencies(isDone::get), Thread::startVirtualThread);
+        var latencies =
+            CompletableFuture.supplyAsync(
+                () -> measureLatencies(isDone::get), Thread::startVirtualThread);
         Duration cpuBefore = getCpuTime(source.process().toHandle());
         Duration nodesBefore = getNodesCpuTime();
         long startNanos = System.nanoTime();
@@ -158,7 +160,7 @@ class ConnectorBenchmark {
                     lagSeconds,
                     describeCpu(source, cpuBefore, nodesBefore, RECORD_COUNT)));
         isDone.set(true);
- results.add(latencies.join());
+        results.add(latencies.join());
         return;
       }
     }
@@ -368,19 +370,27 @@ class ConnectorBenchmark {
     Latencies all = new Latencies();
     Map<Long, Latencies> windows = new TreeMap<>();
     try (PawlClient client = cluster.connect();
-        OutputConsumer consumer = client.createConsumer(ConsumerOptions.of(PartitionRequest.ALL_STREAMS))) {
+        OutputConsumer consumer =
+            client.createConsumer(ConsumerOptions.of(PartitionRequest.ALL_STREAMS))) {
       while (!isDone.getAsBoolean()) {
         for (Output output : consumer.poll(SAMPLE_INTERVAL)) {
           long dueMillis = GuestMath.getSendTime(output.payload());
           if (dueMillis > 0) {
             long latencyNanos = Duration.ofMillis(System.currentTimeMillis() - dueMillis).toNanos();
             all.recordNanos(latencyNanos);
-            windows.computeIfAbsent(dueMillis / WINDOW_MILLIS, _ -> new Latencies()).recordNanos(latencyNanos);
+            windows
+                .computeIfAbsent(dueMillis / WINDOW_MILLIS, _ -> new Latencies())
+                .recordNanos(latencyNanos);
           }
         }
       }
     }
     return "from write to output: p50 %.0f ms, p99 %.0f ms, and by window %s"
-        .formatted(all.getPercentileMillis(50), all.getPercentileMillis(99), windows.values().stream().map(window -> Math.round(window.getPercentileMillis(99))).toList());
+        .formatted(
+            all.getPercentileMillis(50),
+            all.getPercentileMillis(99),
+            windows.values().stream()
+                .map(window -> Math.round(window.getPercentileMillis(99)))
+                .toList());
   }
 }
