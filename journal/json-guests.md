@@ -92,5 +92,4 @@ The fused variants exceed 8,000 bytes, where HotSpot also stops inlining the loo
 
 - A word takes about 28 machine instructions, of which 15 are dispatch. Fewer live values might let fusion pay: code off the heap would free two registers, but would lose huge pages.
 - Inlining small functions would remove most calls, but changes fuel, so it needs a new execution level.
-- **A compiled tier is not built.** By calculation, the hottest 64 of the 3,000 tenants have 55% of the traffic. So even code that took no time would make the
-  guests only 2.2 times faster, and a whole message 1.8 times. Twice as fast overall needs hundreds of compiled modules on each node.
+- [A compiled tier](compiled-tier.md) for the busiest modules made a whole message only 1.2 times cheaper, and was removed.

@@ -31,4 +31,6 @@ protects nobody. It is not work-conserving: it applies while any other tenant ha
 `pawl bench --keys 400000 --rate 400000 --warm-up 20s --duration 24s --fault hostile-tenant`, three runs on a 32-core EPYC machine that ran nothing else. The others' p99 rose from 24.4, 24.3 and 24.3 ms
 to 36.7, 35.1 and 35.1 ms, or **1.5 times at most**, against a limit of 2. Nothing was refused. A hostile tenant now gets all idle time of a loop, where it had 1%, so the run took 24 µs of CPU per message.
 
+At f25f0c4f, the same command gave 36.5, 34.0 and 33.3 ms before the fault, and 49.2, 43.8 and 39.9 ms during it.
+
 `SchedulerTest` checks the shares on simulated time. No long guest was timed.
