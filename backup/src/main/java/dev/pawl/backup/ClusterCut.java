@@ -4,6 +4,7 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.BackupPage;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
 import dev.pawl.protocol.PartitionRequest.HoldCut;
+import dev.pawl.protocol.PartitionRequest.Pause;
 import dev.pawl.protocol.PartitionRequest.PauseForwarding;
 import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
@@ -37,8 +38,14 @@ final class ClusterCut implements AutoCloseable {
   static ClusterCut take(ClusterAccess cluster, long id) {
     List<CutHolder> holders;
     try {
-      cluster.callPartitions(new PauseForwarding(id));
-      holders = cluster.callPartitions(new TakeCut(id));
+      List<Pause> pauses = cluster.callPartitions(new PauseForwarding(id));
+      holders =
+          cluster.awaitAll(
+              cluster.listPartitions().stream()
+                  .map(
+                      partition ->
+                          cluster.call(partition, new TakeCut(id, pauses.get(partition - 1))))
+                  .toList());
     } finally {
       cluster.callPartitions(new ResumeForwarding(id));
     }

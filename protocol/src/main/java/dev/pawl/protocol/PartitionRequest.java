@@ -514,11 +514,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * seconds. The later steps fail with {@link ErrorCode#NOT_FOUND} if the backup must start again.
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record PauseForwarding(long backupId) implements PartitionRequest<Done> {}
+  record PauseForwarding(long backupId) implements PartitionRequest<Pause> {}
 
-  /** Keeps a snapshot of a new flush. Every partition must have paused. */
+  /** {@code startIndex} is the partition's last entry before the pause. */
+  record Pause(long startIndex) {}
+
+  /**
+   * Keeps a snapshot of a new flush. Every partition must have paused.
+   *
+   * @param pause the answered one; a late copy of its request may have begun another at a new
+   *     leader
+   */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record TakeCut(long backupId) implements PartitionRequest<CutHolder> {}
+  record TakeCut(long backupId, Pause pause) implements PartitionRequest<CutHolder> {}
 
   /** {@code unusedEpoch} is a history epoch above the cut's generations and output ids. */
   record CutHolder(int nodeId, long unusedEpoch) {}

@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.CutHolder;
+import dev.pawl.protocol.PartitionRequest.Pause;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class BackupRequests {
   private final List<Call> callsAwaitingCut = new ArrayList<>();
   private Phase phase = Phase.NONE;
   private long backupId;
+  private Pause pause = new Pause(0);
   private long pauseDeadlineNanos;
 
   BackupRequests(LeaderContext leader, Forwarder forwarder, BackupCut cut) {
@@ -52,12 +54,14 @@ final class BackupRequests {
       phase = Phase.PAUSED;
       pauseDeadlineNanos = leader.loop().scheduler().getNowNanos() + MAX_PAUSE_NANOS;
       forwarder.setPaused(true);
+      leader.log().propose();
+      pause = new Pause(leader.replica().getAppliedIndex());
     }
-    call.replyAfterConfirmation(new Done());
+    call.replyAfterConfirmation(pause);
   }
 
-  void takeCut(Call call, long requestedId) {
-    if (requestedId != backupId || phase == Phase.NONE) {
+  void takeCut(Call call, long requestedId, Pause expectedPause) {
+    if (requestedId != backupId || !pause.equals(expectedPause) || phase == Phase.NONE) {
       throw createInterruptedError();
     }
     callsAwaitingCut.add(call);

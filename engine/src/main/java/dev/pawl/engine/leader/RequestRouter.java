@@ -214,7 +214,7 @@ final class RequestRouter {
               authorize(call, request.streamId()),
               new InstanceEviction(leader, callbacks, call, request)::runStep);
       case PauseForwarding request -> backups.pauseForwarding(call, request.backupId());
-      case TakeCut request -> backups.takeCut(call, request.backupId());
+      case TakeCut request -> backups.takeCut(call, request.backupId(), request.pause());
       case ResumeForwarding request -> backups.resumeForwarding(call, request.backupId());
       case ReadCut _, HoldCut _ -> throw BackupRequests.createInterruptedError();
       case SkipCounters request -> restores.skipCounters(call, request.minEpoch());
