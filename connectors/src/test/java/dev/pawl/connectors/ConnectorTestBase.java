@@ -46,6 +46,7 @@ abstract class ConnectorTestBase {
 
   private final List<ChildJvm> connectors = new ArrayList<>();
   @TempDir Path testDirectory;
+  String bootstrapServers = kafka.getBootstrapServers();
   String kafkaProperties = "session.timeout.ms=6000\nheartbeat.interval.ms=300\n";
 
   @BeforeAll
@@ -144,7 +145,7 @@ abstract class ConnectorTestBase {
     Files.writeString(configFile, kafkaProperties);
     List<String> arguments =
         new ArrayList<>(List.of("run", kind, "--name", name, "--topic", topic));
-    arguments.add("--bootstrap-servers=" + kafka.getBootstrapServers());
+    arguments.add("--bootstrap-servers=" + bootstrapServers);
     arguments.add("--kafka-config=" + configFile);
     arguments.add("--data-dir=" + cluster.getDirectory());
     arguments.addAll(List.of(options));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
@@ -45,14 +46,20 @@ final class TestKafka implements AutoCloseable {
   private final Path directory;
   private final List<String> jvmOptions;
   private final List<Integer> bootstrapIds;
+  private final UnaryOperator<String> configEditor;
   private final int firstPort = Ports.findFreeRange(MAX_NODE_ID + 1);
   private final Map<Integer, ChildJvm> processesByNodeId = new HashMap<>();
   private final KafkaCluster clients;
   private final Admin admin;
 
   /** Kafka's internal topics have a replica on each of {@code bootstrapIds}. */
-  private TestKafka(Path directory, List<String> jvmOptions, List<Integer> bootstrapIds)
+  private TestKafka(
+      Path directory,
+      List<String> jvmOptions,
+      List<Integer> bootstrapIds,
+      UnaryOperator<String> configEditor)
       throws IOException {
+    this.configEditor = configEditor;
     this.directory = directory;
     this.jvmOptions = jvmOptions;
     this.bootstrapIds = bootstrapIds;
@@ -72,12 +79,18 @@ final class TestKafka implements AutoCloseable {
 
   /** Starts one process, as both broker and controller. */
   static TestKafka start(Path directory, List<String> jvmOptions) throws IOException {
-    return new TestKafka(directory, jvmOptions, List.of(CONTROLLER_ID));
+    return start(directory, jvmOptions, UnaryOperator.identity());
+  }
+
+  static TestKafka start(
+      Path directory, List<String> jvmOptions, UnaryOperator<String> configEditor)
+      throws IOException {
+    return new TestKafka(directory, jvmOptions, List.of(CONTROLLER_ID), configEditor);
   }
 
   /** Starts {@code brokerIds}, of which any one may fail, and a controller that is no broker. */
   static TestKafka startReplicated(Path directory, List<Integer> brokerIds) throws IOException {
-    return new TestKafka(directory, ChildJvm.SMALL_FOOTPRINT, brokerIds);
+    return new TestKafka(directory, ChildJvm.SMALL_FOOTPRINT, brokerIds, UnaryOperator.identity());
   }
 
   KafkaCluster getClients() {
@@ -99,7 +112,9 @@ final class TestKafka implements AutoCloseable {
     }
     String name = "broker-" + nodeId;
     Path configFile =
-        Files.writeString(directory.resolve(name + ".properties"), createConfig(nodeId, name));
+        Files.writeString(
+            directory.resolve(name + ".properties"),
+            configEditor.apply(createConfig(nodeId, name)));
     String[] format = {
       "format", "--ignore-formatted", "--cluster-id=" + CLUSTER_ID, "--config=" + configFile
     };

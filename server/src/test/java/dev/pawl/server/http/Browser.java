@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,19 +24,10 @@ final class Browser implements AutoCloseable {
 
   private final ChromeDriver driver;
 
-  /** Skips the test if the programs are missing, unless the environment variable CI is set. */
   Browser() {
-    Optional<File> chromium = findProgram("chromium");
-    Optional<File> chromedriver = findProgram("chromedriver");
-    if (chromium.isEmpty() || chromedriver.isEmpty()) {
-      String reason = "the console's test needs chromium and chromedriver on the PATH";
-      assertThat(System.getenv("CI")).withFailMessage(reason).isNull();
-      System.err.println("Skipped: " + reason);
-      assumeTrue(false, reason);
-    }
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(chromium.orElseThrow())
+            .setBinary(requireProgram("chromium"))
             .addArguments(
                 "--headless",
                 "--window-size=1400,1000",
@@ -45,13 +37,14 @@ final class Browser implements AutoCloseable {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync");
+    options.setAcceptInsecureCerts(true);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
     driver =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(chromedriver.orElseThrow())
+                .usingDriverExecutable(requireProgram("chromedriver"))
                 .build(),
             options);
     driver.manage().timeouts().implicitlyWait(TIMEOUT);
@@ -59,6 +52,12 @@ final class Browser implements AutoCloseable {
 
   void openPage(String url) {
     driver.get(url);
+  }
+
+  void setScreenWidth(int widthPixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", widthPixels, "height", 1600, "deviceScaleFactor", 1, "mobile", false));
   }
 
   /** Waits until a visible element matches. */
@@ -104,10 +103,19 @@ final class Browser implements AutoCloseable {
     driver.quit();
   }
 
-  private static Optional<File> findProgram(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
+  /** Skips the test if the program is missing, unless the environment variable CI is set. */
+  static File requireProgram(String name) {
+    Optional<File> program =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .map(directory -> new File(directory, name))
+            .filter(File::canExecute)
+            .findFirst();
+    if (program.isEmpty()) {
+      String reason = name + " is not on the PATH";
+      assertThat(System.getenv("CI")).withFailMessage(reason).isNull();
+      System.err.println("SKIPPED: " + reason);
+      assumeTrue(false, reason);
+    }
+    return program.orElseThrow();
   }
 }

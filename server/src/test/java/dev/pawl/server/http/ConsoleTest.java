@@ -19,7 +19,7 @@ import org.openqa.selenium.Keys;
 class ConsoleTest extends HttpTestBase {
   private static final String MARKUP = "<img src=x onerror=alert(1)></td><b>&amp;/é?#";
 
-  private static final String LOG_AND_TRAP_WAT =
+  static final String LOG_AND_TRAP_WAT =
       """
       (module
         (import "pawl" "input_size" (func $input_size (result i32)))
