@@ -30,6 +30,7 @@ file under the same source name would then have been reported as duplicates, so 
 | The simulator | The first restored instance of a module made the others in its request look unloaded, which ended the node |
 | Reading | The fast path for a source's consecutive messages skipped the filters, and would have applied messages twice |
 | Reading | A new cluster counted output ids from 1 again, so a consumer that ignores known ids would have dropped new alerts. A restore now skips to the present history epoch |
+| The simulator, seed 102431 | A late copy of a pause request paused a new leader, which had forwarded messages meanwhile, and the backup lacked them. That was the price of an unlogged pause. A cut now names the pause that was answered |
 | A test | Two new partitions returned the same filter, which `send` took for a mismatch |
 
 Planted bugs, in seeds 1 to 40 of `pawl verify simulate --backup`: without the pause 7 fail, with applied forwards restored 18, and without outboxes 30.
