@@ -54,7 +54,7 @@ public interface GroupLog {
 
   /**
    * Sets the size of the values that unreleased entries hold instead of the state store. The log's
-   * budget grows by twice as much. Not durable.
+   * budget grows by three times as much. Not durable.
    */
   void setReferencedBytes(long bytes);
 

@@ -20,7 +20,7 @@ final class LogWindow {
   private static final double IDLE_DEPTH = 0.25;
 
   /** Lets most values that the state store refers to be overwritten before they leave the log. */
-  private static final int BYTES_PER_REFERENCED_BYTE = 2;
+  private static final int BYTES_PER_REFERENCED_BYTE = 3;
 
   private final WalIndex index;
   private final Segments segments;
