@@ -76,3 +76,4 @@ In the soak, hostile tenants filled the volume, and the honest one was refused w
 | By a size that falls with the free space | Chosen. It is one number per volume, and a partition takes the value of its quorum, so one small disk refuses nobody |
 
 A single tenant thus loses 1/16 of the volume, at most 2 GiB. Keys are not counted, so a tenant with long keys is refused somewhat later than its size deserves.
+On three ext4 volumes of 1,536 MiB, `bin/test-full-volumes` now refused the large tenant before any volume was full, and a new tenant could still send.

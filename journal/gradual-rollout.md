@@ -41,3 +41,6 @@ The simulator passed seeds 1 to 500, with 446,587 messages and 32,705 faults. Fi
 | A promotion does not hold the stream | 1 |
 | An absent instance counts as being on the newest version | 0. It changes no result, since the next step resets the empty instance to its key's version |
 | A stop that fails is not tried again | 0. These seeds do not cover that case |
+
+One of two runs on 500,000 instances had a stall of 319 ms outside the outages. The run does not record when. The six steps before any kill took 25 to 74 ms, and the one deploy after the kills 222 ms,
+so the suspect is a restarted node that is ready but still compiling. The client's own collector, with 12 million messages in memory, is another.

@@ -72,6 +72,9 @@ All of these are single runs of about a minute, on a machine whose load average 
 
 Together they gave 972 MiB resident, one full collection in 30 s, and a p99 of 0.6 s. They were not measured one by one.
 
+That was not enough. On an idle VM with a real disk, the honest tenant's median was still 40 times its own; [the manual](../docs/guarantees.md#pawl-verify-soak) has the figures. The cause is not traced.
+The suspects are the young collections, which still took about a fifth of the time; the frames that wait in order of arrival at a congested partition; and the handovers that the resulting stalls cause.
+
 One rate for the sum was rejected, because the scheduler's first waiting tenant would take each refill. So was a fixed lower rate on small nodes, which would slow a heavy tenant that harms nobody.
 The throttle acts only above 1/32 of the loop's memory per second, so that a failover does not slow an ordinary load.
 
