@@ -76,7 +76,7 @@ That was not enough. On an idle VM with a real disk, the honest tenant's median 
 The suspects are the young collections, which still took about a fifth of the time; the frames that wait in order of arrival at a congested partition; and the handovers that the resulting stalls cause.
 
 One rate for the sum was rejected, because the scheduler's first waiting tenant would take each refill. So was a fixed lower rate on small nodes, which would slow a heavy tenant that harms nobody.
-The throttle acts only above 1/32 of the loop's memory per second, so that a failover does not slow an ordinary load.
+The throttle acts only above both 4 MiB and 1/32 of the loop's memory per second, so that a failover does not slow an ordinary load.
 
 ## Borrowing
 

@@ -24,7 +24,7 @@ final class CheckpointThrottle {
   private boolean isOverloaded;
 
   CheckpointThrottle(long memoryBudgetBytes, long nowNanos) {
-    minFuelPerSecond = Math.max(256 << 10, memoryBudgetBytes / 32);
+    minFuelPerSecond = Math.max(4 << 20, memoryBudgetBytes / 32);
     intervalStartNanos = nowNanos;
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** The throttle ignores an overload below 1 MiB per second. */
+/** The throttle ignores an overload below 4 MiB per second. */
 class CheckpointThrottleTest {
   private final CheckpointThrottle throttle = new CheckpointThrottle(32 << 20, 0);
   private long nowNanos;
@@ -19,7 +19,7 @@ class CheckpointThrottleTest {
 
   @Test
   void ignoresAnOverloadThatLargeCheckpointsDoNotCause() {
-    assertThat(measureCostFactor(10, 900_000, true)).isOne();
+    assertThat(measureCostFactor(10, 3_600_000, true)).isOne();
   }
 
   private long measureCostFactor(int seconds, long fuelPerSecond, boolean isOverloaded) {
