@@ -4,8 +4,6 @@ import static dev.pawl.storage.TestNode.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MergePauseTest {
@@ -28,32 +26,13 @@ class MergePauseTest {
     assertThat(getWrittenBytes() - pausedBytes).as("a merge").isGreaterThan(1_000_000);
   }
 
-  @Test
-  void runsThatLaterFlushesOverwriteAreHardlyCopied() {
-    Random random = new Random(1);
-    long flushedBytes = 0;
-    long beforeBytes = 0;
-    for (int round = 0; round < 40; round++) {
-      if (round == 10) {
-        flushedBytes = 0;
-        beforeBytes = getWrittenBytes();
-      }
-      flushedBytes += writeRows(IntStream.range(0, 4_000).filter(_ -> random.nextBoolean()));
-    }
-    assertThat(getWrittenBytes() - beforeBytes).isLessThan(flushedBytes * 105 / 100);
-  }
-
   private void writeRows(int rowCount) {
-    writeRows(IntStream.range(0, rowCount));
-  }
-
-  private long writeRows(IntStream indexes) {
     WriteBatch batch = new WriteBatch();
-    indexes.forEach(index -> batch.put(encodeText("key" + index), new byte[ROW_BYTES]));
-    long sizeBytes = batch.getSizeBytes();
+    for (int index = 0; index < rowCount; index++) {
+      batch.put(encodeText("key" + index), new byte[ROW_BYTES]);
+    }
     node.writeDurably(1, batch);
     node.runFor(Duration.ofSeconds(2));
-    return sizeBytes;
   }
 
   private long getWrittenBytes() {

@@ -27,11 +27,6 @@ final class GroupRuns {
 
   static final long LARGE_MERGE_BYTES = 1 << 20;
 
-  /**
-   * After this many {@linkplain #isLargeWrite large writes}, a pause follows any merge or pause.
-   */
-  private static final int MIN_WRITE_COUNT_FOR_PAUSE = 3;
-
   /** Damage in {@code run} or an older one, which only the scrubber or a merge has met. */
   record LatentDamage(Run run, DamagedDataException cause) {}
 
@@ -57,7 +52,6 @@ final class GroupRuns {
   private boolean isMerging;
   private boolean needsMergeCheck;
   private boolean isMergePaused;
-  private int largeWriteCount;
   private @Nullable Runnable onPurgeEnded;
 
   /** See {@link Manifest.Group#purgeMillis}. */
@@ -152,16 +146,8 @@ final class GroupRuns {
       purgeMillis = Math.min(purgeMillis, batchPurgeMillis);
       laterPurgeMillis = Math.min(laterPurgeMillis, batchPurgeMillis);
       replaceRuns(0, 0, written);
-      largeWriteCount += isLargeWrite(batch.getSizeBytes()) ? 1 : 0;
     }
     requestMerge();
-  }
-
-  /** Returns whether writes of this size soon replace the group's runs, if they overwrite rows. */
-  private boolean isLargeWrite(long sizeBytes) {
-    long totalBytes = runs.stream().mapToLong(Run::getSizeBytes).sum();
-    return sizeBytes
-        >= Math.max(LARGE_MERGE_BYTES, totalBytes / (2L * MergePolicy.TARGET_RUN_COUNT));
   }
 
   /** Replaces all runs with {@code staged}, and takes over its references. */
@@ -367,26 +353,15 @@ final class GroupRuns {
         isPurge
             || output.size() < inputs.size()
             || output.getFirst().getSizeBytes() < inputs.getFirst().getSizeBytes();
-    boolean isLarge = output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES;
-    if (!isMergePaused && (isLarge || largeWriteCount >= MIN_WRITE_COUNT_FOR_PAUSE)) {
-      pauseMerging();
+    if (!isMergePaused && output.stream().mapToLong(Run::getSizeBytes).sum() >= LARGE_MERGE_BYTES) {
+      isMergePaused = true;
+      threads.schedule(StoreThreads.Pool.MERGE, MERGE_PAUSE, this::resumeMerging);
     }
     replaceRuns(start, start + inputs.size(), output);
   }
 
-  private void pauseMerging() {
-    isMergePaused = true;
-    largeWriteCount = 0;
-    threads.schedule(StoreThreads.Pool.MERGE, MERGE_PAUSE, this::onPauseEnded);
-  }
-
-  private synchronized void onPauseEnded() {
-    if (largeWriteCount >= MIN_WRITE_COUNT_FOR_PAUSE) {
-      pauseMerging();
-    } else {
-      isMergePaused = false;
-      largeWriteCount = 0;
-      requestMerge();
-    }
+  private synchronized void resumeMerging() {
+    isMergePaused = false;
+    requestMerge();
   }
 }

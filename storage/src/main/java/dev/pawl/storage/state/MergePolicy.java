@@ -46,9 +46,7 @@ final class MergePolicy {
   static Optional<Merge> chooseMerge(List<Run> runs) {
     MergePolicy policy = new MergePolicy(runs);
     if (runs.size() > TARGET_RUN_COUNT) {
-      return policy
-          .findDropOfOldestRuns()
-          .or(() -> policy.chooseWindow(2, Long.MAX_VALUE, policy::getSkew));
+      return policy.chooseWindow(2, Long.MAX_VALUE, policy::getSkew);
     }
     boolean hasExcessGarbage =
         sum(policy.garbageBytes, 0, runs.size()) >= MIN_GARBAGE_BYTES
@@ -99,16 +97,6 @@ final class MergePolicy {
       }
     }
     return Optional.ofNullable(best);
-  }
-
-  /**
-   * Returns the merge of the two oldest runs, if newer ones have overwritten nearly all of both.
-   */
-  private Optional<Merge> findDropOfOldestRuns() {
-    int end = runs.size();
-    return getNetCostOfDrop(end - 2, end) < -MIN_GARBAGE_BYTES
-        ? Optional.of(new Merge(runs, end - 2, end, sum(liveBytes, end - 2, end)))
-        : Optional.empty();
   }
 
   private double getNetCostOfDrop(int start, int end) {
