@@ -32,7 +32,8 @@ It serves the hop limit and a missing stream too. The cost is that these outcome
 | 2 | 49 | 86 | 28.1 |
 | 3 | 48 | 80 | 25.4 |
 
-The target was a p99 of 250 ms with `fleet` as the first stage. These guests only count, and their states have 64 bytes, so that run is still to be made.
+The target was a p99 of 250 ms with `fleet` as the first stage. These guests only count, and their states have 64 bytes, so `--workload pipeline` has replaced that command. At commit b817df18, one run of 40 s with
+`--all-partitions` had a second-stage p99 of 88 ms and an acknowledgement p99 of 34 ms, at 31.4 µs and 1,340 disk bytes per input. Every vehicle and depot matched the model. That is about 2.5 times the CPU of `fleet` alone; it was not profiled.
 
 ## Planted bugs
 

@@ -18,3 +18,16 @@ Each retained configuration has its own copy of the compiled code, up to eight f
 
 In the simulator, a guest reports its configuration in place of its binary's number, so `VersionChecker` checks atomicity unchanged. Its runs stop at eight versions once one is configured, because `ReplayCoverage`
 allows no skipped callback. `VersionRulesTest` and `ModuleConfigTest` cover expiry.
+
+## Measurements
+
+`GuestBenchmark MODULE 1 500000 RATE` at commit b817df18, on one 32-core VM. Each phase takes 10 s, and the new configuration is 500 KB of GeoJSON. Every instance's count was right, and five replays across the change matched in each run.
+The Rust guest was built with Debian's Rust 1.63, which calls the target `wasm32-wasi`.
+
+| Guest | Messages/s | Longest stall before, ms | During the change, ms | Server µs per message, before and during |
+|---|---|---|---|---|
+| Rust | 100,000 | 52 | 82 | 41, 45 |
+| Rust | 100,000 | 95 | 94 | 41, 50 |
+| Go | 30,000 | 58 | 72 | 576, 582 |
+
+The preload, which starts at the full rate on nodes that have just started, had stalls of 484 to 556 ms.

@@ -19,6 +19,15 @@ The options were compared on paper.
 
 A stream that rebuilds nothing pays one check of an empty map for each entry and turn.
 
+## Measurements
+
+`bench/measure-repair.sh` at commit b817df18, twice on one 32-core VM, beside `fleet` at 400,000 messages/s. The inputs were seconds old. A rebuild reads its partitions' whole history back to the oldest start, so older instances take longer, which was not measured.
+
+| Run | 100,000 rebuilt, s | 1 million imported, s | Worst window's p99 in `fleet`, ms | Its longest stall, ms |
+|---|---|---|---|---|
+| 1 | 9.7 | 4.1 | 38 | 74 |
+| 2 | 10.1 | 4.6 | 38 | 74 |
+
 ## What went wrong
 
 The first version ran a recorded timer whenever the copy had that id, so that none could fire again. A review showed that the fix of a timeout of 6 s, meant as 6 h, then reproduced the damage. The rebuild now also follows the
