@@ -14,7 +14,7 @@ Every run below is `fleet` at 400,000 messages/s on 2 million instances, verifie
 
 ## Ten minutes with one machine off
 
-One run, with `--warm-up 30s --duration 10m`. One server was cut off and lost power at second 93, and stayed off.
+One run, with `--warm-up 30s --duration 10m`. One server was cut off and lost power at second 93, and stayed off. The build had changes 1 to 6 of the [rolling restarts](rolling-restart.md).
 
 | | 0.1.0 | Now |
 |---|---|---|
@@ -43,6 +43,14 @@ Release 0.1.0 had 413 and 418 ms at half this rate. The 309 ms were not traced.
 
 Each run begins with a preload at the highest rate, about 10 s after the nodes have started. In 12 starts no leader was lost to a timeout, where 0.1.0 lost 34. But each start had 36 to 147 handovers that a leader began itself,
 because its loop stalled repeatedly or its disk was slow. Creating 1.2 GB of instances per node in 10 s causes long collections, so **"no unplanned leader change" is met only for elections.**
+
+## Sixty machines
+
+One run at ee5afc00, with four clients and `--warm-up 50s --duration 60s`. A message cost **57 µs**, against 119 in 0.1.0 and a goal of 40. The windows' p99 were 53, 70, 75, 86, 54 and 50 ms, and the longest stall was 618 ms.
+In each window, some server lost 39 to 61% of its time to other guests.
+
+The nodes used 0.28 to 0.57 cores. We suspect two causes, and tested neither. The C2 compiler still took up to 0.1 cores on the three nodes that we looked at, until about 70 s after the preload. And 22 nodes used 0.4 cores
+or more, which is too much for `CpuPlan` to put their threads on one CPU. That step saves CPU time itself, so its threshold may be too low.
 
 ## Removing many tenants
 
