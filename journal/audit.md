@@ -387,6 +387,57 @@ and a log read across a relocation (`ab3908b`).
 `/readyz` fails on a full volume, so a load balancer may drop every node just when an operator wants to remove data. It stays so: a 200 from a cluster that refused every message was the reported fault,
 and a rolling restart must not proceed past such a node. The command line needs no load balancer, and the Helm chart's service also lists unready pods.
 
+## Rebuild, rollout, erasure and backup
+
+The audit now also rolls out, rebuilds, erases, and restores a backup and resends to it. The four checks of those promises have no planted bug yet.
+Run 12 had the setup and the faults of run 10, for 325 s.
+
+| | Run 12, `f25f0c4` |
+|---|---|
+| Java sources' messages: confirmed; rejected; unknown | 3,163,991; 258,256; 73,132 |
+| HTTP batches, plain | 3,798 |
+| Forwarded messages; changes of configuration | 440,136; 46 |
+| Outputs | 7,555,381 |
+| Instances rebuilt; refused with `HISTORY_EXPIRED` | 38,885; 17,371 |
+| Rollouts; erasures | 20; 138 |
+| Backups: complete; `UNAVAILABLE`; restored | 4; 2; 2 |
+| Administrative scenarios | 735 |
+| **Violations** | **0** |
+
+No node logged an error. HTTP completed less than half as many batches as in run 10, which was not traced; the added operations are the likely cause.
+
+| Seeds from 100,001; violations | `f25f0c4` |
+|---|---|
+| Default | Under 12,000, stopped early; 5 |
+| `--pipeline` | 4,000; 0 |
+| `--data-loss` | 1,500; 0 |
+| `--backup` | 4,000; 1 |
+| `--rollout` | 2,000; 0 |
+
+The seeds of `f25f0c4` found two bugs. No checker was changed for either.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `--backup` 102431 | A late duplicate of `PauseForwarding` reached a new leader, and the backup lost a forwarded message | `eda7275` |
+| 100890, 101776, 105068, 107239, 111900: `PROGRESS` | Brief stalls held the factor of `CheckpointThrottle` at 60 to 256 | `749004d` raises its minimum rate to 4 MiB/s; 1 MiB/s left two failing. Above that rate it still needs about 24 s to recover |
+
+These findings came from reading, except the first:
+
+| Finding | Fix |
+|---|---|
+| A pause within a turn counted twice in recorded time, so timers fired early (seed 404297695) | `6051f1d` |
+| The new features together needed more than the 32 record types of the format | `5c47916` |
+| A rebuild fired timers without regard to their new deadlines | `b313241` |
+| A promotion during a rebuild reported success; promote and abort did not name their rollout | `7c3f51e` |
+| Forwarding skipped messages for an erasure that was not committed | `32498e3` |
+| Batched admission bypassed a restore's source filters, and deleting a source left them | By `e8f4f4c` |
+| A restore reused output ids, and one error wrongly claimed no effect | `a7cd2ac` |
+| A backup retried without backoff | `9756588` |
+| A requested flush could keep references to the log, which would have ended the node during a backup. The fix for a full volume above had introduced it | `96dd227` |
+
+Reading found nothing in the batched data path (`544b5e3`, `51fc055`, `7e4cbc0`), replication pacing (`a31be8b`, `97c0b44`, `9d579c8`) or sources per partition (`a7d6897`).
+The compiled tier, which is off by default, was not read.
+
 ## Open review items
 
 These were found by reading, and have no failing test. None gives a wrong result.
@@ -396,3 +447,5 @@ These were found by reading, and have no failing test. None gives a wrong result
 - Forwarded frames that wait for a congested partition are charged to no pool; only their senders' budgets bound them.
 - One slow frame extends the timeouts of all calls of its client, which HTTP shares among tenants.
 - A flush that waits for space holds up the other flushes of its loop. If its partition has none of the removed data, a removal's flush may wait behind it.
+- `QuotaLender` polls every partition twice a second, even when idle.
+- One congested partition counts as an overload of its whole loop. If the others write above the throttle's minimum meanwhile, their large checkpoints are slowed too.
