@@ -27,7 +27,7 @@ a write takes 8 to 12 ms instead of 1 to 2, and the disk gives 0.5 to 0.8 GB/s. 
 With 3 GiB, flushes are twice as frequent, and a follower that lags by 2 s needs a snapshot. A local cluster now keeps 6 GiB, of which the log has 7/8. On a faster host, 6 and 4.1 GiB did not differ.
 This suits such VMs, and changes nothing for a cluster of separate machines.
 
-## Letting runs expire
+## Letting runs expire: reverted
 
 Merges still read as much as flushes wrote, and took 9% of a cluster's CPU. There were three causes, and the first two fixes hid the third.
 
@@ -39,4 +39,15 @@ Merges still read as much as flushes wrote, and took 9% of a cluster's CPU. Ther
 | Merges that dropped garbage wrote under 1 MiB, and so never started a pause | Three large flushes start one too | 4 to 50 MB/s |
 
 Comparing keys still takes up to half a core at 5 million messages/s, so the gain is in disk traffic, not CPU.
-The price is space: a group that rewrites most of its rows at least every 5 s keeps up to nine copies of them, until 30 s after it stops. A volume that is low on space merges at once, as before.
+The price is space: a group that rewrites most of its rows at least every 5 s keeps up to nine copies of them. **We overlooked that this doubles the blocks in use,** which the section above warns of.
+Alternating runs of `zipf`, offered 4.5 million messages/s:
+
+| VM | Build | Million messages/s | Server µs | Sync p99, ms |
+|---|---|---|---|---|
+| Slow disk | `9367ff95`, which merges | 2.87, 3.74, 4.50 | 4.74, 4.27, 4.05 | 74, 21, 15 |
+| | `b817df18`, whose runs expire | **2.47, 2.20, 3.22** | 4.67, 4.13, 3.41 | 115, 90, 131 in the runs that followed each |
+| Fast disk | `7fbf6114`, whose runs expire | 4.50 each | 3.50, 2.85, 2.99 | 14 in the first |
+| | `44beb824`, which merges | 4.50 each | 3.41, 3.09, 2.99 | 18, 12, 12 |
+
+It gains nothing on the fast disk, so `44beb824` reverts the second and third change (`8271f531`, `ffd37bb6`). That they caused the loss on the slow disk is likely but not proved:
+those builds differ in much else, and the reverted one has not met such a VM.
