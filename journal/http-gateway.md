@@ -37,7 +37,15 @@ stream and partition that it reaches, and only pairs that are really in use at o
 ## Results
 
 In three alternating runs of 20 s with 300,000 keys at 400,000 messages/s, with sequences, the servers' CPU time per message was 1.40, 1.16 and 1.29 times that of the Java client without them.
-The changes were not measured one by one. [The manual](../docs/http.md#throughput) has longer runs.
+The changes were not measured one by one. [The manual](../docs/http.md#throughput) has a longer run, with kills.
+
+| Path | `pawl bench` options, besides `--workload fleet --duration 20s` | Messages/s | p99, ms | µs per message |
+|---|---|---|---|---|
+| The Java client, for comparison | `--keys 300000 --rate 400000 --warm-up 10s` | 400,000 | 35, 34, 28 | 28, 28, 19 |
+| `POST /v1/messages` | `http --keys 300000 --rate 400000 --sequences --batch-size 200 --connections 120` | 400,000 | 73, 45, 43 | 40, 32, 25 |
+| Single messages with 3,000 tokens | `http --keys 100000 --rate 20000 --sequences --tenant-tokens --batch-size 1 --connections 900` | 20,000 | 337, 24, 21 | 485, 448, 415 |
+
+One run lasted 10 minutes, at 60,000 messages/s on an overloaded machine, with two HTTP workers and 7,412 simulated kills. All states and 362,512 outputs were right, and no window met the latency limits.
 
 In a profile on a loaded machine, the HTTP threads' time for batches went to parsing (37%), the producer (28%) and the catalog's sorted maps (13%). A cache for the last
 was not built, since the goal was met.
