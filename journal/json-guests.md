@@ -88,6 +88,9 @@ These lost or gained nothing. Each ran in one JVM with the chosen code, in alter
 
 The fused variants exceed 8,000 bytes, where HotSpot also stops inlining the loop's getters. C2 computes every case's next `pc` before the switch, and the disassembly shows up to eleven register moves per dispatch.
 
+At d93feff2, `--keys 600000 --rate 500000 --warm-up 8s --duration 8s` had a goodput of 262,000, 256,000 and 244,000/s. One earlier run had 323,000/s at 77 µs, on another machine. They did not alternate,
+so a regression is not ruled out; the interpreter's calls were restructured for the compiled tier between them.
+
 ## What is left
 
 - A word takes about 28 machine instructions, of which 15 are dispatch. Fewer live values might let fusion pay: code off the heap would free two registers, but would lose huge pages.
