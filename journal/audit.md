@@ -390,29 +390,32 @@ and a rolling restart must not proceed past such a node. The command line needs 
 ## Rebuild, rollout, erasure and backup
 
 The audit now also rolls out, rebuilds, erases, and restores a backup and resends to it. The four checks of those promises have no planted bug yet.
-Run 12 had the setup and the faults of run 10, for 325 s.
+Runs 12 and 13 had the setup and the faults of run 10, for 325 s.
 
-| | Run 12, `f25f0c4` |
-|---|---|
-| Java sources' messages: confirmed; rejected; unknown | 3,163,991; 258,256; 73,132 |
-| HTTP batches, plain | 3,798 |
-| Forwarded messages; changes of configuration | 440,136; 46 |
-| Outputs | 7,555,381 |
-| Instances rebuilt; refused with `HISTORY_EXPIRED` | 38,885; 17,371 |
-| Rollouts; erasures | 20; 138 |
-| Backups: complete; `UNAVAILABLE`; restored | 4; 2; 2 |
-| Administrative scenarios | 735 |
-| **Violations** | **0** |
+| | Run 12, `f25f0c4` | Run 13, `d454134` |
+|---|---|---|
+| Java sources' messages: confirmed; rejected; unknown | 3,163,991; 258,256; 73,132 | 3,067,989; 241,029; 124,434 |
+| HTTP batches, plain | 3,798 | 5,477 |
+| Forwarded messages; changes of configuration | 440,136; 46 | 525,101; 48 |
+| Outputs | 7,555,381 | 8,011,597 |
+| Instances rebuilt; refused with `HISTORY_EXPIRED` | 38,885; 17,371 | 49,692; 10,663 |
+| Rollouts; erasures | 20; 138 | 20; 131 |
+| Backups: complete; `UNAVAILABLE`; restored | 4; 2; 2 | 5; 2; 3 |
+| Administrative scenarios | 735 | 677 |
+| **Violations** | **0** | **0** |
 
-No node logged an error. HTTP completed less than half as many batches as in run 10, which was not traced; the added operations are the likely cause.
+No node logged an error. HTTP completed 38% and 55% as many batches as in run 10, which was not traced; the added operations are the likely cause.
 
-| Seeds from 100,001; violations | `f25f0c4` |
-|---|---|
-| Default | Under 12,000, stopped early; 5 |
-| `--pipeline` | 4,000; 0 |
-| `--data-loss` | 1,500; 0 |
-| `--backup` | 4,000; 1 |
-| `--rollout` | 2,000; 0 |
+| Seeds from 100,001; violations | `f25f0c4` | `d454134` |
+|---|---|---|
+| Default | Under 12,000, stopped early; 5 | 12,000; 0 |
+| `--pipeline` | 4,000; 0 | 3,600; 0 |
+| `--data-loss` | 1,500; 0 | 1,200; **1** |
+| `--backup` | 4,000; 1 | 3,000; 0 |
+| `--rollout` | 2,000; 0 | 1,200; 0 |
+
+**Open:** `--data-loss --seed 101018` violates `PROGRESS` on `d454134`. All three voters of the catalog have lost their disks, in the run's third loss beyond the fault bound, and the printed
+`proceed-without 2 3 4 --accept-data-loss` does not end the wait.
 
 The seeds of `f25f0c4` found two bugs. No checker was changed for either.
 
