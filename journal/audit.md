@@ -414,8 +414,9 @@ No node logged an error. HTTP completed 38% and 55% as many batches as in run 10
 | `--backup` | 4,000; 1 | 3,000; 0 |
 | `--rollout` | 2,000; 0 | 1,200; 0 |
 
-**Open:** `--data-loss --seed 101018` violates `PROGRESS` on `d454134`. All three voters of the catalog have lost their disks, in the run's third loss beyond the fault bound, and the printed
-`proceed-without 2 3 4 --accept-data-loss` does not end the wait.
+**Open:** `--data-loss --seed 101018` violates `PROGRESS` on `d454134`. The catalog's voters shrink from five to three while the other two nodes are cut off, and then all three lose their disks.
+The survivors' logs hold the old voters, but the new ones are known as settled. So `Recovery.isConfirmed` refuses the old voters as superseded, even after `proceed-without --accept-data-loss`, and the catalog never
+gets a leader. No result is wrong. It is not fixed, because the same check keeps old disks from reviving a cluster; a fix must waive it only if the loss of every settled voter has been accepted.
 
 The seeds of `f25f0c4` found two bugs. No checker was changed for either.
 
@@ -439,7 +440,10 @@ These findings came from reading, except the first:
 | A requested flush could keep references to the log, which would have ended the node during a backup. The fix for a full volume above had introduced it | `96dd227` |
 
 Reading found nothing in the batched data path (`544b5e3`, `51fc055`, `7e4cbc0`), replication pacing (`a31be8b`, `97c0b44`, `9d579c8`) or sources per partition (`a7d6897`).
-The compiled tier, which is off by default, was not read.
+Nor did it in the cold winner's handover (`ee5afc0`), the interpreter's changed default path, or memory images with a base.
+`SchedulerTest` now includes the instant of 180 ms (`d1a6cdc`), which is right and as strict: tenants resume in steps of 10 ms, and the expected count and its tolerance are unchanged.
+
+The compiled tier, which is off by default, and the new superinstructions were not read. Reading covered the changes that put a promise at risk, and not every commit to the command line, connectors, packaging or manual.
 
 ## Open review items
 
