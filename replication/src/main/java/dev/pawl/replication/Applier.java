@@ -168,6 +168,11 @@ final class Applier implements Replica {
   }
 
   @Override
+  public boolean isStalled() {
+    return leader != null && leader.isStalled();
+  }
+
+  @Override
   public boolean isHandingOver() {
     return leader != null && leader.getHandover().isInProgress();
   }

@@ -29,6 +29,7 @@ final class Leader {
   private @Nullable Deferral deferral;
 
   private final UncommittedEntries uncommitted;
+  private long lastCommitNanos;
   private long confirmationRound;
   private boolean isConfirmationDue;
   private boolean hasQuorumWithSpace = true;
@@ -94,6 +95,17 @@ final class Leader {
     return !handover.isInProgress() && uncommitted.isCongested(host.getNowNanos());
   }
 
+  /** See {@link Replica#isStalled}. */
+  boolean isStalled() {
+    return getCommitWaitNanos() >= host.electionTimeoutNanos / 2 || !hasQuorumWithout(_ -> false);
+  }
+
+  /** Returns for how long entries have waited with no commit, or 0 if none waits. */
+  private long getCommitWaitNanos() {
+    long nowNanos = host.getNowNanos();
+    return Math.min(uncommitted.getOldestAgeNanos(nowNanos), nowNanos - lastCommitNanos);
+  }
+
   EntryFetcher getFetcher() {
     return fetcher;
   }
@@ -138,6 +150,7 @@ final class Leader {
       return;
     }
     long committedBytes = uncommitted.removeThrough(index);
+    lastCommitNanos = host.getNowNanos();
     log.advanceCommitIndex(index);
     if (deferral != null) {
       deferral.onCommitAdvanced(committedBytes);

@@ -42,6 +42,14 @@ public interface Replica {
   }
 
   /**
+   * Returns whether this replica leads but does not commit: no quorum is normal and responsive, or
+   * entries have waited for half an election timeout with no commit.
+   */
+  default boolean isStalled() {
+    return false;
+  }
+
+  /**
    * Returns whether leadership is being transferred. An entry that is proposed meanwhile may miss
    * the target, which then loses its election.
    */

@@ -36,6 +36,11 @@ final class UncommittedEntries {
     return previousBytes - sizeBytes;
   }
 
+  /** Returns 0 if there is no entry. */
+  long getOldestAgeNanos(long nowNanos) {
+    return entries.isEmpty() ? 0 : nowNanos - entries.element().appendNanos();
+  }
+
   boolean hasRoom() {
     return sizeBytes < windowBytes;
   }
