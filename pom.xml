@@ -13,6 +13,7 @@
     </license>
   </licenses>
   <modules>
+    <module>testing</module>
     <module>protocol</module>
     <module>sandbox</module>
     <module>storage</module>
@@ -105,6 +106,11 @@
       <dependency>
         <groupId>dev.pawl</groupId>
         <artifactId>pawl-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pawl</groupId>
+        <artifactId>pawl-testing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

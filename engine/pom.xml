@@ -21,5 +21,10 @@
       <groupId>dev.pawl</groupId>
       <artifactId>pawl-sandbox</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
+      <artifactId>pawl-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -22,5 +22,10 @@
       <artifactId>protobuf-java</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
+      <artifactId>pawl-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

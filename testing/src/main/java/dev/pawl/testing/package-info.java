@@ -1,0 +1,5 @@
+/** JUnit extensions for the tests of every module. */
+@NullMarked
+package dev.pawl.testing;
+
+import org.jspecify.annotations.NullMarked;
