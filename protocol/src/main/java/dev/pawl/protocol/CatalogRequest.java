@@ -186,10 +186,22 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
    *     configuration
    * @param isForced whether instances that have a later layout return too, with their state
    *     unchanged
+   * @param currentVersion the version that the module must have, or 0 for any
    */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record RollBackModule(String tenant, String stream, String module, int version, boolean isForced)
-      implements CatalogRequest<Deployment>, ModuleChange {}
+  record RollBackModule(
+      String tenant,
+      String stream,
+      String module,
+      int version,
+      boolean isForced,
+      int currentVersion)
+      implements CatalogRequest<Deployment>, ModuleChange {
+    public RollBackModule(
+        String tenant, String stream, String module, int version, boolean isForced) {
+      this(tenant, stream, module, version, isForced, 0);
+    }
+  }
 
   /**
    * Raises the share of a running {@link Rollout}; 100 completes it. A repeat changes nothing.
@@ -246,9 +258,22 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record CreateSubscription(int streamId, String name, boolean replacesDefault)
       implements CatalogRequest<Subscription> {}
 
-  /** Deletes the subscription that had this name when the change began. */
+  /**
+   * Deletes the subscription that had this name when the change began.
+   *
+   * @param checkedStreams the only streams that the deletion may leave with no subscription, or
+   *     null for any
+   */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record DeleteSubscription(int streamId, String name) implements CatalogRequest<Done> {}
+  record DeleteSubscription(int streamId, String name, @Nullable CheckedStreams checkedStreams)
+      implements CatalogRequest<Done> {
+    public DeleteSubscription(int streamId, String name) {
+      this(streamId, name, null);
+    }
+  }
+
+  /** The streams in which a client found no output that a deletion would discard. */
+  record CheckedStreams(List<Integer> streamIds) {}
 
   @Operation(roles = READ, effect = NONE)
   record ListSubscriptions(int streamId) implements CatalogRequest<Subscriptions> {}

@@ -18,7 +18,9 @@ public enum ClusterFeature {
   /** Nodes send their disks' marks to witnesses. */
   DISK_MARKS(2),
   /** The catalog and the partitions take restored streams. */
-  RESTORE(2);
+  RESTORE(2),
+  /** The group that applies a request checks the ids, layout or version that the request names. */
+  TARGET_CHECKS(3);
 
   /** That of a cluster that release 0.1.0 has created. */
   public static final int FIRST_VERSION = 1;

@@ -23,6 +23,9 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /** The cursor that stands for a subscription's committed one, or else the oldest output. */
   long STORED_CURSOR = -1;
 
+  /** The module id, subscription id or layout that sets no condition. */
+  int UNCHECKED = 0;
+
   /**
    * Opens a named source, unless it has a higher epoch already. The mark's epoch tells which.
    * Repeating an open changes nothing.
@@ -137,26 +140,49 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    *
    * @param ifGeneration unless null, the request fails with {@link ErrorCode#GENERATION_MISMATCH}
    *     if the instance was created, reset or converted after that generation
+   * @param moduleId the id that {@code module} must have, or {@link #UNCHECKED}
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record ChangeInstance(
-      int streamId, String module, String key, Change change, @Nullable Long ifGeneration)
-      implements PartitionRequest<Done> {}
+      int streamId,
+      String module,
+      String key,
+      Change change,
+      @Nullable Long ifGeneration,
+      int moduleId)
+      implements PartitionRequest<Done> {
+    public ChangeInstance(
+        int streamId, String module, String key, Change change, @Nullable Long ifGeneration) {
+      this(streamId, module, key, change, ifGeneration, UNCHECKED);
+    }
+  }
 
   /**
    * Replaces the states of up to {@link #MAX_COUNT} instances, atomically, and creates those that
    * do not exist. Each starts a new lifetime on the module's current version, and keeps its timers.
    *
    * @param ifGeneration as in {@link ChangeInstance}, for each of them
+   * @param moduleId as in {@link ChangeInstance}
+   * @param layout the layout that the states have, or {@link #UNCHECKED}
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record PutInstances(
-      int streamId, String module, List<InstanceState> instances, @Nullable Long ifGeneration)
+      int streamId,
+      String module,
+      List<InstanceState> instances,
+      @Nullable Long ifGeneration,
+      int moduleId,
+      int layout)
       implements PartitionRequest<Done> {
     public static final int MAX_COUNT = 256;
 
     /** Of all keys and states together. */
     public static final int MAX_BYTES = 1 << 20;
+
+    public PutInstances(
+        int streamId, String module, List<InstanceState> instances, @Nullable Long ifGeneration) {
+      this(streamId, module, instances, ifGeneration, UNCHECKED, UNCHECKED);
+    }
   }
 
   record InstanceState(String key, byte[] state) {
@@ -225,8 +251,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /** Evicts a page of a module's instances. {@code pageToken} is empty for the first page. */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
-  record EvictInstances(int streamId, String module, byte[] pageToken)
-      implements PartitionRequest<EvictionPage> {}
+  record EvictInstances(int streamId, String module, byte[] pageToken, int moduleId)
+      implements PartitionRequest<EvictionPage> {
+    public EvictInstances(int streamId, String module, byte[] pageToken) {
+      this(streamId, module, pageToken, UNCHECKED);
+    }
+  }
 
   /** {@code nextPageToken} is empty after the last page. */
   record EvictionPage(int evictedCount, byte[] nextPageToken) {}
@@ -284,6 +314,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param checkedPosition from the page that gave the cursor, or 0. Streams are trimmed one by
    *     one, so a reader of all streams may start before outputs that are gone. Those that were
    *     dropped up to this position of the partition do not make the cursor expire.
+   * @param subscriptionId the id that {@code subscription} must have, or {@link #UNCHECKED}
    */
   @Operation(roles = READ, effect = NONE)
   record ReadOutputs(
@@ -291,8 +322,18 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       @Nullable String subscription,
       long cursor,
       int waitMillis,
-      long checkedPosition)
+      long checkedPosition,
+      int subscriptionId)
       implements PartitionRequest<OutputPage> {
+    public ReadOutputs(
+        int streamId,
+        @Nullable String subscription,
+        long cursor,
+        int waitMillis,
+        long checkedPosition) {
+      this(streamId, subscription, cursor, waitMillis, checkedPosition, UNCHECKED);
+    }
+
     public ReadOutputs(int streamId, @Nullable String subscription, long cursor, int waitMillis) {
       this(streamId, subscription, cursor, waitMillis, 0);
     }
@@ -344,8 +385,12 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /** Declares that a subscription has processed all outputs up to {@code cursor}. */
   @Operation(roles = CONSUME, effect = IDEMPOTENT)
-  record CommitCursor(int streamId, String subscription, long cursor)
-      implements PartitionRequest<Done> {}
+  record CommitCursor(int streamId, String subscription, long cursor, int subscriptionId)
+      implements PartitionRequest<Done> {
+    public CommitCursor(int streamId, String subscription, long cursor) {
+      this(streamId, subscription, cursor, UNCHECKED);
+    }
+  }
 
   /** Lists the dead letters that follow the sequence {@code cursor}; the last page is empty. */
   @Operation(roles = READ, effect = NONE)

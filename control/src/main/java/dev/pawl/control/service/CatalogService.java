@@ -188,7 +188,7 @@ public final class CatalogService {
       case ListStreams list -> modules.listStreams(list.tenant());
       case CreateSubscription(int streamId, String name, boolean replacesDefault) ->
           new SubscriptionCommands(transaction, principal, streamId).create(name, replacesDefault);
-      case DeleteSubscription(int streamId, String name) ->
+      case DeleteSubscription(int streamId, String name, _) ->
           new SubscriptionCommands(transaction, principal, streamId).delete(name);
       case ListSubscriptions(int streamId) ->
           new SubscriptionCommands(transaction, principal, streamId).list();

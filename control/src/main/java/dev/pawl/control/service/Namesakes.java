@@ -42,7 +42,7 @@ final class Namesakes {
         requireOriginalStream(stream.definition(), change, changeId);
       }
     }
-    if (request instanceof DeleteSubscription(int streamId, String name)) {
+    if (request instanceof DeleteSubscription(int streamId, String name, _)) {
       for (Subscription subscription : getSubscriptions(catalog, streamId)) {
         if (subscription.name().equals(name) && subscription.id() > changeId.lastObjectId()) {
           throw createRefusal(ErrorCode.NOT_FOUND, "subscription " + name);

@@ -28,7 +28,7 @@ class ClusterVersionTest {
     assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).isEmpty();
 
     cluster.callCatalog(new RemoveNodes(List.of(4)));
-    cluster.waitUntil(status -> status.clusterVersion() == 2);
+    cluster.waitUntil(status -> status.clusterVersion() == 3);
     cluster.events.runFor(3_000);
     assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).hasSize(3);
   }
@@ -41,7 +41,7 @@ class ClusterVersionTest {
 
     TestCluster.assertFails(
         ErrorCode.INVALID_ARGUMENT,
-        "the cluster has version 2, but node 4 supports at most 1",
+        "the cluster has version 3, but node 4 supports at most 1",
         () -> cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4)))));
   }
 }

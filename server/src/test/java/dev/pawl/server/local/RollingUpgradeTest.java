@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Takes three real node processes from cluster version 1 to 2, under load. */
+/** Takes three real node processes from cluster version 1 to 3, under load. */
 @Timeout(300)
 class RollingUpgradeTest {
   private static final String SETTING = "max-cluster-version";
@@ -34,21 +34,21 @@ class RollingUpgradeTest {
         assertThat(cluster.getStatus())
             .extracting(ClusterStatus::clusterVersion, ClusterStatus::demotedReplicaCount)
             .containsExactly(1, 0);
-        setMaxClusterVersion(cluster, nodeId, 2);
+        setMaxClusterVersion(cluster, nodeId, 3);
         cluster.start(nodeId);
         cluster.waitUntilReady();
       }
-      waitForStatus(cluster, status -> status.clusterVersion() == 2);
+      waitForStatus(cluster, status -> status.clusterVersion() == 3);
 
       cluster.stop(3);
       waitForStatus(cluster, status -> status.demotedReplicaCount() == 7);
-      setMaxClusterVersion(cluster, 3, 1);
+      setMaxClusterVersion(cluster, 3, 2);
       cluster.start(3);
 
       assertThatThrownBy(cluster::waitUntilReady).isInstanceOf(IOException.class);
       assertThat(cluster.getLogFile(3))
           .content()
-          .contains("the cluster has version 2, but node 3 supports at most 1");
+          .contains("the cluster has version 3, but node 3 supports at most 2");
       load.waitForProgress();
       load.stopAndVerify();
     }
