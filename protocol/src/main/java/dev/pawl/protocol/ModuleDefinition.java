@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *     drop the instances of an id that the catalog no longer has
  * @param versions ascending by number, and ending with the current one
  * @param lastRollout the latest rollout since the module's state was reset, or null
+ * @param firstId the id that the module had before its first reset, or 0 if it has had none, or had
+ *     one before cluster version 3
  */
 public record ModuleDefinition(
-    int id, String name, List<Version> versions, @Nullable Rollout lastRollout) {
+    int id, String name, List<Version> versions, @Nullable Rollout lastRollout, int firstId) {
   /**
    * One deploy, change of configuration or rollback.
    *
@@ -26,7 +28,7 @@ public record ModuleDefinition(
    * @param isForced whether the rollback also takes the states of later layouts, unchanged
    * @param configSha256 of the configuration, or {@link CodeId#NO_CONFIG}
    * @param expiredCount 0, unless its code or configuration is no longer retained. The version then
-   *     cannot run, and stands for this many consecutive versions of its binary.
+   *     cannot run, and stands for this many consecutive versions of its layout.
    */
   public record Version(
       int number,
@@ -112,17 +114,23 @@ public record ModuleDefinition(
     }
   }
 
+  /** Creates a module that has had no other id. */
+  public ModuleDefinition(
+      int id, String name, List<Version> versions, @Nullable Rollout lastRollout) {
+    this(id, name, versions, lastRollout, 0);
+  }
+
   /** Creates a module that has had no rollout. */
   public ModuleDefinition(int id, String name, List<Version> versions) {
     this(id, name, versions, null);
   }
 
   public ModuleDefinition withVersions(List<Version> newVersions) {
-    return new ModuleDefinition(id, name, newVersions, lastRollout);
+    return new ModuleDefinition(id, name, newVersions, lastRollout, firstId);
   }
 
   public ModuleDefinition withRollout(Rollout rollout) {
-    return new ModuleDefinition(id, name, versions, rollout);
+    return new ModuleDefinition(id, name, versions, rollout, firstId);
   }
 
   /** Returns the newest version, which during a rollout only some keys run. */
@@ -160,9 +168,13 @@ public record ModuleDefinition(
   }
 
   public Optional<Version> findVersion(int number) {
-    return versions.stream()
-        .filter(version -> version.number() <= number && number <= version.getLastNumber())
-        .findFirst();
+    for (int index = versions.size() - 1; index >= 0 && number > 0; index--) {
+      Version version = versions.get(index);
+      if (version.number() <= number) {
+        return number <= version.getLastNumber() ? Optional.of(version) : Optional.empty();
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns a retained version, or throws {@link ErrorCode#NOT_FOUND}. */

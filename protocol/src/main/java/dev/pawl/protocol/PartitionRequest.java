@@ -11,6 +11,7 @@ import static dev.pawl.protocol.Principal.Role.SEND;
 import dev.pawl.protocol.Request.Done;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +160,15 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   /**
    * Replaces the states of up to {@link #MAX_COUNT} instances, atomically, and creates those that
-   * do not exist. Each starts a new lifetime on the module's current version, and keeps its timers.
+   * do not exist. Each starts a new lifetime on the version that its key runs, and keeps its
+   * timers.
    *
    * @param ifGeneration as in {@link ChangeInstance}, for each of them
    * @param moduleId as in {@link ChangeInstance}
-   * @param layout the layout that the states have, or {@link #UNCHECKED}
+   * @param layout that of the states that name no version, or {@link #UNCHECKED} for the current
+   *     one. With a condition, each state has the layout of its instance instead.
+   * @param ifState unless null, it replaces {@code ifGeneration}. Pass 0 for that, which no
+   *     instance has, so that a node of cluster version 2 refuses the request.
    */
   @Operation(roles = ADMIN, effect = CHANGE)
   record PutInstances(
@@ -172,7 +177,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       List<InstanceState> instances,
       @Nullable Long ifGeneration,
       int moduleId,
-      int layout)
+      int layout,
+      @Nullable StateCondition ifState)
       implements PartitionRequest<Done> {
     public static final int MAX_COUNT = 256;
 
@@ -181,11 +187,44 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
     public PutInstances(
         int streamId, String module, List<InstanceState> instances, @Nullable Long ifGeneration) {
-      this(streamId, module, instances, ifGeneration, UNCHECKED, UNCHECKED);
+      this(streamId, module, instances, ifGeneration, UNCHECKED, UNCHECKED, null);
     }
   }
 
-  record InstanceState(String key, byte[] state) {
+  /** What a client read: a generation, and the state's hash in lower-case hexadecimal. */
+  record StateCondition(long generation, String sha256) {}
+
+  /** {@code moduleVersion} is a version whose layout the state has, or {@link #UNCHECKED}. */
+  record InstanceState(String key, byte[] state, int moduleVersion) {
+    public InstanceState(String key, byte[] state) {
+      this(key, state, UNCHECKED);
+    }
+
+    /**
+     * Throws {@link ErrorCode#GENERATION_MISMATCH} unless the key runs the state's layout. The
+     * message omits the key, because a partition stores it where no erasure would find it.
+     *
+     * @param defaultLayout the state's, unless {@code moduleVersion} is a version of {@code module}
+     */
+    public void checkLayout(ModuleDefinition module, int defaultLayout) {
+      Optional<ModuleDefinition.Version> named = module.findVersion(moduleVersion);
+      int layout = named.map(ModuleDefinition.Version::layout).orElse(defaultLayout);
+      ModuleDefinition.Version target = module.getVersion(module.getTargetVersion(key));
+      if (layout != target.layout()) {
+        throw new PawlException(
+            ErrorCode.GENERATION_MISMATCH,
+            "a state has layout %d, but its key runs version %d of module %s, which has layout %d; %s"
+                .formatted(
+                    layout,
+                    target.number(),
+                    module.name(),
+                    target.layout(),
+                    named.isPresent()
+                        ? "convert the state, and change its module_version"
+                        : "if the state has that layout, import it with that module_version"));
+      }
+    }
+
     /** Returns the size of the key and the state, or throws if either is past its limit. */
     public int checkSize() {
       int keyBytes = Utf8.encode(key, "the key").length;
@@ -205,17 +244,23 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * effect. Each later one advances the rebuild for a short time, so its page may be empty.
    *
    * @param key null for every instance of the partition
+   * @param moduleId as in {@link ChangeInstance}
    */
   @Operation(roles = ADMIN, effect = IDEMPOTENT)
   record RebuildInstances(
-      int streamId, String module, @Nullable String key, boolean isDryRun, byte[] pageToken)
+      int streamId,
+      String module,
+      @Nullable String key,
+      boolean isDryRun,
+      byte[] pageToken,
+      int moduleId)
       implements PartitionRequest<RebuildPage> {
     public RebuildInstances(int streamId, String module, @Nullable String key, boolean isDryRun) {
-      this(streamId, module, key, isDryRun, Bytes.EMPTY);
+      this(streamId, module, key, isDryRun, Bytes.EMPTY, UNCHECKED);
     }
 
     public RebuildInstances withPageToken(byte[] newPageToken) {
-      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken);
+      return new RebuildInstances(streamId, module, key, isDryRun, newPageToken, moduleId);
     }
   }
 
@@ -268,10 +313,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
     EVICT
   }
 
-  /** Executes an instance's retained history again, and compares it with what was recorded. */
+  /**
+   * Executes an instance's retained history again, and compares it with what was recorded.
+   *
+   * @param replayId random. Each request with that id advances the replay for a short time, until
+   *     its result is no longer {@link Replay#isUnfinished}. With 0, one request runs all of it.
+   */
   @Operation(roles = READ, effect = NONE)
-  record ReplayInstance(int streamId, String module, String key)
-      implements PartitionRequest<Replay> {}
+  record ReplayInstance(int streamId, String module, String key, long replayId)
+      implements PartitionRequest<Replay> {
+    public ReplayInstance(int streamId, String module, String key) {
+      this(streamId, module, key, 0);
+    }
+  }
 
   /**
    * The result of a replay.
@@ -281,6 +335,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param isMatch whether every step, and the final state, equals the recorded one
    * @param skippedCount the retained callbacks before the first step. They were not replayed,
    *     because no reachable replica has the inputs of the last of them
+   * @param isUnfinished whether the request must be repeated. No other field has a meaning then.
    */
   record Replay(
       boolean isFromCreation,
@@ -289,7 +344,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       byte[] replayedState,
       byte[] storedState,
       boolean isMatch,
-      long skippedCount) {}
+      long skippedCount,
+      boolean isUnfinished) {}
 
   /** {@code callback} is {@code message}, {@code timer} or {@code upgrade}. */
   record ReplayStep(

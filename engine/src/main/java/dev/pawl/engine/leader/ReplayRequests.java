@@ -163,7 +163,8 @@ final class ReplayRequests {
               instance.getState(),
               storedState,
               isMatch,
-              history.getSkippedCount()));
+              history.getSkippedCount(),
+              /* isUnfinished= */ false));
       return Task.Progress.DONE;
     }
 
