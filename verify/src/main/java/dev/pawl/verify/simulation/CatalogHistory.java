@@ -90,16 +90,26 @@ final class CatalogHistory {
   }
 
   void checkAnswers() {
-    CompletedCall untrue = LinearizabilityChecker.findUntrueAnswer(calls);
-    if (untrue != null) {
-      throw Invariant.ANSWERS_ARE_TRUE.createViolation(
-          "no order of the calls explains %s%n%s",
-          describeCall(untrue),
-          calls.stream()
-              .filter(call -> call.startNanos() <= untrue.endNanos())
-              .map(CatalogHistory::describeCall)
-              .collect(Collectors.joining("\n")));
+    try {
+      CompletedCall untrue = LinearizabilityChecker.findUntrueAnswer(calls);
+      if (untrue != null) {
+        throw createViolation("no order of the calls explains", untrue);
+      }
+    } catch (LinearizabilityChecker.SearchLimitException limit) {
+      throw createViolation(
+          limit.getMessage() + ", with no order that explains", limit.getUnexplainedCall());
     }
+  }
+
+  private Violation createViolation(String reason, CompletedCall unexplainedCall) {
+    return Invariant.ANSWERS_ARE_TRUE.createViolation(
+        "%s %s%n%s",
+        reason,
+        describeCall(unexplainedCall),
+        calls.stream()
+            .filter(call -> call.startNanos() <= unexplainedCall.endNanos())
+            .map(CatalogHistory::describeCall)
+            .collect(Collectors.joining("\n")));
   }
 
   private static <R extends Record> Command createCommand(
