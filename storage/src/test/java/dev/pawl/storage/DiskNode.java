@@ -39,6 +39,7 @@ final class DiskNode extends TestNode {
   volatile boolean isAllocationRefused;
   final AtomicInteger refusedAllocationCount = new AtomicInteger();
   volatile Syncer syncer = FileHandle::sync;
+  volatile Syncer preparerSyncer = FileHandle::sync;
 
   private final Path directory;
   private final StorageConfig config;
@@ -164,7 +165,7 @@ final class DiskNode extends TestNode {
       FileHandle handle = super.open(file, access);
       // The preparer syncs at any time, and would take a fault that is meant for a commit.
       boolean isPreparer = Thread.currentThread().getName().contains("-preparer-");
-      return isPreparer ? handle : new FaultyFile(handle, () -> syncer);
+      return new FaultyFile(handle, () -> isPreparer ? preparerSyncer : syncer);
     }
   }
 

@@ -1,0 +1,86 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A removal ends the refusals of a full volume. The simulated volume has a reserve of 64 MiB. */
+class FullVolumeRecoveryTest {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+  private static final int MIB = 1 << 20;
+  private static final int STATES_PER_MIB = 16;
+  private static final String LARGE_STATE_WAT =
+      """
+      (module
+        (import "pawl" "state_resize" (func $state_resize (param i32)))
+        (import "pawl" "state_write" (func $state_write (param i32 i32 i32)))
+        (memory (export "memory") 1)
+        (func (export "on_message")
+          (memory.fill (i32.const 0) (i32.const 7) (i32.const 65536))
+          (call $state_resize (i32.const 65536))
+          (call $state_write (i32.const 0) (i32.const 0) (i32.const 65536))))
+      """;
+
+  @Test
+  @ExpectedFailure(value = "storage/09", message = "is full")
+  void fullFollowerRecoversAfterMostOfItsDataIsRemoved() {
+    TestCluster cluster = TestCluster.createHealthy(3, 1);
+    writeStates(cluster, "removed", 72);
+    writeStates(cluster, "kept", 8);
+    int followerId = cluster.waitUntil(_ -> true).leaderIdsByGroup().get(1) % 3 + 1;
+    cluster.getDisk(followerId).setFreeBytes(6 * MIB);
+    cluster.events.runFor(5_000);
+
+    cluster.callCatalog(new RemoveTenant("removed"));
+    cluster.events.runFor(90_000);
+
+    assertThat(cluster.waitUntil(_ -> true).problems())
+        .noneMatch(problem -> problem.contains("is full"));
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/12", message = "small tenant")
+  void burstOfOneTenantLeavesRoomForASmallTenantAndForItsRemoval() {
+    TestCluster cluster = new TestCluster(0);
+    for (int nodeId : NODE_IDS) {
+      cluster.getDisk(nodeId).setConfig(StorageConfig.DEFAULT.withLogBytes(48 * MIB));
+      cluster.start(nodeId);
+    }
+    cluster.callNode(1, TestCluster.createInit(63, 1, 2, 3));
+    cluster.waitUntilHealthy();
+    TestStream small = new TestStream(cluster, "small", "s", LARGE_STATE_WAT);
+    TestStream large = new TestStream(cluster, "large", "s", LARGE_STATE_WAT);
+    NODE_IDS.forEach(nodeId -> cluster.getDisk(nodeId).setFreeBytes(140 * MIB));
+    cluster.events.runFor(1_000);
+
+    large.sendMessages(0, createKeys(0, 400 * STATES_PER_MIB), "");
+    cluster.events.runFor(75_000);
+
+    assertThatCode(() -> assertThat(small.sendMessages(0, List.of("key"), "")).isEqualTo(1))
+        .as("a send of the small tenant, with %d free bytes", cluster.getDisk(1).getFreeBytes())
+        .doesNotThrowAnyException();
+    cluster.callCatalog(new RemoveTenant("large"));
+    assertThat(small.sendMessages(1, List.of("key"), "")).isEqualTo(1);
+  }
+
+  private static void writeStates(TestCluster cluster, String tenant, int sizeMib) {
+    TestStream stream = new TestStream(cluster, tenant, "s", LARGE_STATE_WAT);
+    for (int index = 0; index < sizeMib * STATES_PER_MIB; index += STATES_PER_MIB) {
+      assertThat(stream.sendMessages(index, createKeys(index, STATES_PER_MIB), ""))
+          .isEqualTo(STATES_PER_MIB);
+    }
+    cluster.events.runFor(60_000);
+  }
+
+  private static List<String> createKeys(int firstIndex, int keyCount) {
+    return IntStream.range(firstIndex, firstIndex + keyCount)
+        .mapToObj(index -> "key-" + index)
+        .toList();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.ClusterStatus;
+import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.Principal;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Restarts in which no running node can tell a current disk from an older copy of it. */
+class RestartLimitsTest {
+  private static final String TENANT = "acknowledged";
+  private static final long RECOVERY_MILLIS = 60_000;
+
+  private final TestCluster cluster = TestCluster.createHealthy(3, 1);
+
+  @BeforeEach
+  void waitForDiskMarks() {
+    cluster.events.runFor(5_000);
+  }
+
+  @Test
+  @ExpectedFailure(value = "W2", message = "tenants after the restart")
+  void twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange() {
+    Map<Integer, SimulatedDisk.Copy> oldDisks =
+        Map.of(1, cluster.getDisk(1).copy(), 2, cluster.getDisk(2).copy());
+    cluster.callCatalog(new CreateTenant(TENANT));
+    cluster.events.runFor(10_000);
+
+    cluster.wipe(3);
+    cluster.start(3);
+    List.of(1, 2).forEach(nodeId -> restartWithDisk(nodeId, oldDisks.get(nodeId)));
+
+    checkCatalogWaitsOrHasTenant();
+  }
+
+  @Test
+  @ExpectedFailure(value = "W3", message = "tenants after the restart")
+  void plainOverrideDoesNotContinueFromARecentCopyOfADisk() {
+    int leaderId = cluster.getCatalogLeaderId();
+    int restoredId = leaderId % 3 + 1;
+    int isolatedId = restoredId % 3 + 1;
+    SimulatedDisk.Copy recentDisk = cluster.getDisk(restoredId).copy();
+    cluster.isolate(List.of(isolatedId));
+    cluster.callNode(leaderId, new CreateTenant(TENANT));
+
+    cluster.kill(leaderId);
+    restartWithDisk(restoredId, recentDisk);
+    cluster.heal();
+    cluster.events.runFor(10_000);
+    // A refusal of the override would also keep the promise.
+    var _ =
+        cluster.submit(
+            isolatedId, Principal.OPERATOR, new ProceedWithout(List.of(leaderId), false));
+
+    checkCatalogWaitsOrHasTenant();
+  }
+
+  @Test
+  @ExpectedFailure(value = "D4", message = "catalog leader")
+  void twoIntactNodesRestartBesideANodeThatIsDown() {
+    List.of(1, 2, 3).forEach(cluster::kill);
+
+    List.of(1, 2).forEach(cluster::start);
+
+    assertThat(getStatusAfterRecovery().getCatalogLeaderId()).as("catalog leader").isIn(1, 2);
+  }
+
+  private void restartWithDisk(int nodeId, SimulatedDisk.Copy disk) {
+    cluster.kill(nodeId);
+    cluster.getDisk(nodeId).restore(disk);
+    cluster.start(nodeId);
+  }
+
+  private ClusterStatus getStatusAfterRecovery() {
+    cluster.events.runFor(RECOVERY_MILLIS);
+    return cluster.waitUntil(_ -> true);
+  }
+
+  private void checkCatalogWaitsOrHasTenant() {
+    if (getStatusAfterRecovery().getCatalogLeaderId() != 0) {
+      assertThat(cluster.callCatalog(new ListTenants()).tenants())
+          .as("tenants after the restart")
+          .anyMatch(tenant -> tenant.name().equals(TENANT));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.pawl.server.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.CatalogRequest.CreateTenant;
+import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.SendResults;
+import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A stream of a {@link TestCluster} with one module, and a named source that sends to it. */
+final class TestStream {
+  private static final String MODULE = "m";
+  private static final long SOURCE_ID = Sources.getNamedId("source");
+  private static final long SEND_TIMEOUT_MILLIS = 10_000;
+
+  private final TestCluster cluster;
+  private final int streamId;
+  private final Partitioner partitioner;
+
+  /** Creates {@code tenant} if it does not exist, and deploys {@code wat} to its stream. */
+  TestStream(TestCluster cluster, String tenant, String name, String wat) {
+    this.cluster = cluster;
+    cluster.callCatalog(new CreateTenant(tenant));
+    cluster.callCatalog(new DeployModule(tenant, name, MODULE, TestCluster.compile(wat), false));
+    streamId = cluster.callCatalog(new DescribeStream(tenant, name)).id();
+    cluster.events.runFor(1_000);
+    partitioner = cluster.callNode(1, new GetRouting()).partitioner();
+  }
+
+  int getPartition(String key) {
+    return partitioner.getPartition(streamId, key.getBytes(UTF_8));
+  }
+
+  /**
+   * Opens the source, and sends one frame to each partition of {@code keys} at the same time, with
+   * consecutive sequences from {@code firstSequence}. Returns the count of acknowledged messages.
+   */
+  int sendMessages(long firstSequence, List<String> keys, String payload) {
+    List<Integer> leaderIds = getLeaderIdsByGroup();
+    long epoch = Sources.createNamedEpoch(cluster.events.getEpochMillis(), 0);
+    Map<Integer, List<String>> keysByPartition =
+        keys.stream().collect(Collectors.groupingBy(this::getPartition));
+    for (int partition : keysByPartition.keySet()) {
+      cluster.callPartition(
+          leaderIds.get(partition), partition, new OpenSource(streamId, SOURCE_ID, epoch, null));
+    }
+    SendSession session = new SendSession();
+    keysByPartition.forEach(
+        (partition, partitionKeys) -> {
+          WireWriter frame =
+              Frames.writeHeader(new WireWriter(), Frames.SEND, partition, partition);
+          long sequence = firstSequence;
+          for (String key : partitionKeys) {
+            MessageCursor.writeHeader(frame, streamId, SOURCE_ID, epoch, sequence - 1, sequence, 0)
+                .writeString(key)
+                .writeString(payload);
+            sequence++;
+          }
+          cluster
+              .findProcess(leaderIds.get(partition))
+              .node
+              .onClientFrame(session, frame.toByteArray());
+        });
+    long deadlineMillis = cluster.events.getEpochMillis() + SEND_TIMEOUT_MILLIS;
+    while (session.answerCount < keys.size() && cluster.events.getEpochMillis() < deadlineMillis) {
+      cluster.events.runFor(1);
+    }
+    return session.acknowledgedCount;
+  }
+
+  byte[] getState(String key) {
+    int partition = getPartition(key);
+    return cluster
+        .callPartition(
+            getLeaderIdsByGroup().get(partition), partition, new GetInstance(streamId, MODULE, key))
+        .state();
+  }
+
+  private List<Integer> getLeaderIdsByGroup() {
+    return cluster.waitUntil(_ -> true).leaderIdsByGroup();
+  }
+
+  private static final class SendSession implements ClientSession {
+    private int answerCount;
+    private int acknowledgedCount;
+
+    @Override
+    public Principal getPrincipal() {
+      return Principal.OPERATOR;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      if (Frames.getType(frame) == Frames.FAILURE) {
+        throw Frames.decodeFailure(frame).toException();
+      }
+      SendResults.read(
+          frame,
+          (_, count, _, rejection) -> {
+            answerCount += count;
+            acknowledgedCount += rejection == null ? count : 0;
+          });
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.pawl.storage;
+
+import static dev.pawl.storage.TestNode.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.pawl.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * One file is missing, unreadable or damaged. The node runs on, and loses only that file's data.
+ */
+class LostFileTest {
+  private static final int ENTRY_COUNT = 2000;
+  private static final int PAYLOAD_BYTES = 1000;
+  private static final StorageConfig CONFIG =
+      new StorageConfig(Duration.ofDays(1), 4 << 20, 1 << 20);
+  private static final Map<String, String> ROWS = Map.of("key", "value");
+
+  private final SimulatedNode node = new SimulatedNode(1);
+
+  @BeforeEach
+  void writeTwoGroups() {
+    node.getDisk().setConfig(CONFIG);
+    node.appendEntries(2, 1, 1, PAYLOAD_BYTES);
+    node.writeDurably(1, createBatch("key", "value"));
+    node.writeDurably(2, createBatch("key", "value"));
+    node.getLog(2).release(1);
+    appendAndReleaseEntries();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".wal", ".spare"})
+  @ExpectedFailure(value = "storage/06", message = "is missing")
+  void runsOnWithoutAFileThatHoldsNoData(String suffix) throws IOException {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), 0));
+    node.restart();
+    node.getLog(1).release(ENTRY_COUNT);
+    node.runFor(Duration.ofSeconds(1));
+    // The last segment is the prepared one.
+    deleteFile(node.listFiles("data/wal", suffix).getLast());
+
+    assertThatCode(this::appendAndReleaseEntries).doesNotThrowAnyException();
+
+    node.restart();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(2 * ENTRY_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage/07", message = "reported damage")
+  void reportsAMissingHistorySegmentAndKeepsOlderOnes() throws IOException {
+    node.kill();
+    List<Path> segments = node.listFiles("data/wal", ".wal");
+    deleteFile(segments.get(5));
+
+    assertThat(node.visitHistory(1, ENTRY_COUNT, 0).damage).as("reported damage").isNotNull();
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    assertThat(node.listFiles("data/wal", ".wal")).containsAll(segments.subList(0, 5));
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage/08", message = "Input/output error")
+  void startsWithAnUnreadableRunAndEmptiesOnlyItsGroup() {
+    node.kill();
+    node.getDisk()
+        .failNextReads(node.listFiles("data/state", ".run").getFirst(), Integer.MAX_VALUE);
+
+    assertThatCode(node::getStorage).doesNotThrowAnyException();
+
+    assertThat(node.getStorage().getRecoveredGroupIds()).containsExactly(2);
+    assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/15", message = "recovered groups")
+  void keepsItsGroupsAfterOneFlippedBitInTheManifest() {
+    node.kill();
+    node.getDisk().flipBit(node.listFiles("data/state", "MANIFEST").getFirst(), 30);
+
+    assertThat(node.getStorage().getRecoveredGroupIds())
+        .as("recovered groups")
+        .containsExactlyInAnyOrder(1, 2);
+
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(node.readRows(1)).isEqualTo(ROWS);
+    assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  private void appendAndReleaseEntries() {
+    node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    node.syncLogs();
+    node.getLog(1).release(node.getLog(1).getLastIndex());
+    node.runFor(Duration.ofSeconds(1));
+  }
+
+  private void deleteFile(Path file) throws IOException {
+    node.getDisk().createPlatform().files().delete(file);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.pawl.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Erasure relies on each WAL segment expiring within the history's age and the purge delay. */
+class SegmentExpiryTest {
+  private static final String PAYLOAD = "a payload that must expire";
+  private static final StorageConfig CONFIG =
+      new StorageConfig(Duration.ofSeconds(10), 4 << 20, 1 << 20, Duration.ofMinutes(1));
+
+  private final SimulatedNode node = new SimulatedNode(1);
+
+  @BeforeEach
+  void writeSegmentsAndStop() {
+    node.getDisk().setConfig(CONFIG);
+    node.appendEntries(1, 1, 200, 1000);
+    node.syncLogs();
+    node.kill();
+  }
+
+  @Test
+  void entryExpiresAfterARestart() {
+    checkNewEntryExpires();
+  }
+
+  @Test
+  @ExpectedFailure(value = "leads/11", message = "files with the expired payload")
+  void entryExpiresAfterSegmentsWithAFutureModificationTime() throws IOException {
+    for (Path segment : node.listFiles("data/wal", ".wal")) {
+      node.getDisk()
+          .createPlatform()
+          .files()
+          .setModifiedMillis(segment, node.getEpochMillis() + Duration.ofDays(1).toMillis());
+    }
+
+    checkNewEntryExpires();
+  }
+
+  private void checkNewEntryExpires() {
+    GroupLog log = node.getLog(1);
+    log.append(
+        new LogEntry(log.getLastIndex() + 1, 1, LogEntry.COMMAND, TestNode.encodeText(PAYLOAD)));
+    node.syncLogs();
+    assertThat(node.getDisk().searchFiles(PAYLOAD)).isNotEmpty();
+    log.release(log.getLastIndex());
+
+    node.runFor(CONFIG.historyAge().plus(CONFIG.purgeDelay()));
+
+    assertThat(node.getDisk().searchFiles(PAYLOAD)).as("files with the expired payload").isEmpty();
+  }
+}
