@@ -20,10 +20,14 @@ final class FakeCatalog implements Definitions {
   /** The stream {@code next} of tenant 1, which exists once a test resets its module. */
   static final int NEXT_STREAM_ID = 3;
 
+  /** The stream {@code last} of tenant 1, likewise. */
+  static final int LAST_STREAM_ID = 4;
+
   private final Map<Integer, StreamDefinition> streamsById = new HashMap<>();
   private List<Subscription> clusterSubscriptions = List.of();
   private long revision;
   private int lastModuleId;
+  private long restoreEpoch;
   final Set<Integer> removedTenantIds = new HashSet<>();
   Quotas quotas = Quotas.DEFAULT;
 
@@ -84,6 +88,23 @@ final class FakeCatalog implements Definitions {
     define(streamId, isHeld, findStream(streamId).modules());
   }
 
+  void finishRestore(int streamId, long epochMillis) {
+    StreamDefinition old = findStream(streamId);
+    streamsById.put(
+        streamId,
+        new StreamDefinition(
+            streamId,
+            old.tenantId(),
+            old.tenant(),
+            old.name(),
+            false,
+            old.modules(),
+            old.subscriptions(),
+            true));
+    restoreEpoch = epochMillis / 1_000;
+    revision++;
+  }
+
   void removeStream(int streamId) {
     streamsById.remove(streamId);
     revision++;
@@ -115,8 +136,8 @@ final class FakeCatalog implements Definitions {
 
   private void define(
       int id, boolean isHeld, List<ModuleDefinition> modules, List<Subscription> subscriptions) {
-    int tenantId = id == NEXT_STREAM_ID ? 1 : id;
-    String name = id == NEXT_STREAM_ID ? "next" : "s";
+    int tenantId = id == NEXT_STREAM_ID || id == LAST_STREAM_ID ? 1 : id;
+    String name = id == NEXT_STREAM_ID ? "next" : id == LAST_STREAM_ID ? "last" : "s";
     streamsById.put(
         id,
         new StreamDefinition(id, tenantId, "t" + tenantId, name, isHeld, modules, subscriptions));
@@ -152,7 +173,7 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public int getLastStreamId() {
-    return NEXT_STREAM_ID;
+    return streamsById.containsKey(LAST_STREAM_ID) ? LAST_STREAM_ID : NEXT_STREAM_ID;
   }
 
   @Override
@@ -177,6 +198,6 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public long getRestoreEpoch() {
-    return 0;
+    return restoreEpoch;
   }
 }

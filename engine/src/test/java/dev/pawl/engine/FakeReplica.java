@@ -47,6 +47,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   boolean hasCapacity = true;
   boolean isOutOfSpace;
+  boolean isStalled;
   long tenantLimitBytes = Long.MAX_VALUE;
   boolean isHandingOver;
   boolean isFlushRequested;
@@ -100,6 +101,11 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   @Override
   public boolean hasCapacity() {
     return hasCapacity;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return isStalled;
   }
 
   @Override

@@ -36,12 +36,6 @@ class ForwardingTest {
     return new String(fixture.call(new GetInstance(NEXT_STREAM_ID, "m", key)).state(), UTF_8);
   }
 
-  private void runFor(long millis) {
-    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 25) {
-      fixture.pauseMillis(25);
-    }
-  }
-
   private void setBacklogQuota(long sizeBytes) {
     Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, sizeBytes);
     fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
@@ -55,7 +49,7 @@ class ForwardingTest {
     fixture.engine.endTurn();
     assertThat(fixture.forwardFrames).isEmpty();
 
-    runFor(25);
+    fixture.runFor(25);
     assertThat(getNextState("d")).isEqualTo("12");
     assertThat(fixture.getUsage().backlogBytes()).isZero();
     assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
@@ -75,7 +69,7 @@ class ForwardingTest {
     }
     fixture.restart();
     fixture.isForwardFrameLost = _ -> false;
-    runFor(2_000);
+    fixture.runFor(2_000);
 
     assertThat(getNextState("d")).isEqualTo(expected.toString());
     fixture.flush();
@@ -88,13 +82,13 @@ class ForwardingTest {
     fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
     fixture.send(1, "k", "append a");
     fixture.submit(1, "k", "send s other append b; send next d append 1");
-    runFor(600);
+    fixture.runFor(600);
     DeadLetter letter = fixture.listDeadLetters().getFirst();
     assertThat(letter.reason()).isEqualTo("send: the tenant has no stream named 'next'");
 
     createNextStream();
     fixture.call(new ResubmitDeadLetter(1, letter.sequence(), false));
-    runFor(25);
+    fixture.runFor(25);
     assertThat(fixture.getState("other") + getNextState("d")).isEqualTo("b1");
     assertThat(fixture.call(new ReplayInstance(1, "m", "k")).isMatch()).isTrue();
   }
@@ -105,12 +99,12 @@ class ForwardingTest {
     fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
     long waiting = fixture.submit(1, "k", firstCommand + "; append a; send next d append 1");
     fixture.submit(1, "k", "append b");
-    runFor(200);
+    fixture.runFor(200);
     assertThat(fixture.getOutcome(waiting)).isEqualTo("PENDING");
     assertThat(fixture.send(2, "k", "append c")).isEqualTo("APPLIED");
 
     createNextStream();
-    runFor(100);
+    fixture.runFor(100);
     assertThat(fixture.getState("k") + getNextState("d")).isEqualTo("ab1");
     assertThat(fixture.listDeadLetters()).isEmpty();
   }
@@ -118,7 +112,7 @@ class ForwardingTest {
   @Test
   void anotherTenantsStreamDoesNotExist() {
     fixture.submit(2, "k", "send next d append 1");
-    runFor(600);
+    fixture.runFor(600);
     assertThat(fixture.call(new PartitionRequest.ListDeadLetters(2, 0)).deadLetters())
         .extracting(DeadLetter::reason)
         .containsExactly("send: the tenant has no stream named 'next'");
@@ -128,7 +122,7 @@ class ForwardingTest {
   void hopLimitEndsAChain() {
     fixture.send(1, "reached", "send s reached ".repeat(Limits.MAX_HOP_COUNT) + "append 1");
     fixture.send(1, "ended", "send s ended ".repeat(Limits.MAX_HOP_COUNT + 1) + "append 1");
-    runFor(1_000);
+    fixture.runFor(1_000);
 
     assertThat(fixture.getState("reached")).isEqualTo("1");
     assertThat(fixture.listDeadLetters())
@@ -143,20 +137,20 @@ class ForwardingTest {
     for (int index = 0; index < 3; index++) {
       assertThat(fixture.send(1, "k", "send next d append " + index)).isEqualTo("APPLIED");
     }
-    runFor(10_000);
+    fixture.runFor(10_000);
     assertThat(fixture.send(1, "k", "append a"))
         .startsWith("QUOTA_EXCEEDED")
         .contains("forwarded messages");
     assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
 
     createNextStream();
-    runFor(1_000);
+    fixture.runFor(1_000);
     assertThat(getNextState("d")).isEqualTo("012");
 
     fixture.changeCatalog(catalog -> catalog.removeModules(NEXT_STREAM_ID));
     fixture.send(1, "k", "send next d append 3");
     fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
-    runFor(2_000);
+    fixture.runFor(2_000);
     assertThat(fixture.getUsage().backlogBytes()).isZero();
   }
 
@@ -164,7 +158,7 @@ class ForwardingTest {
   void fullCycleEndsOnlyTheMessagesThatWouldAddToIt() {
     setBacklogQuota(500);
     fixture.send(1, "k", "send s d append x;".repeat(20) + "send s k send s d append y");
-    runFor(2_000);
+    fixture.runFor(2_000);
     assertThat(fixture.getState("d")).startsWith("x".repeat(20));
     assertThat(fixture.listDeadLetters())
         .singleElement()
@@ -187,7 +181,7 @@ class ForwardingTest {
   void marksLeaveWithTheSendingStreamWhoseLateMessagesAreRefused() {
     forwardDirectly(Sources.NO_SEQUENCE, 10, "append a");
     fixture.changeCatalog(catalog -> catalog.removeStream(1));
-    runFor(2_000);
+    fixture.runFor(2_000);
     forwardDirectly(Sources.NO_SEQUENCE, 10, "append a");
     fixture.flush();
 
@@ -203,13 +197,13 @@ class ForwardingTest {
     for (int partition = 2; partition < 100; partition++) {
       fixture.forwardFrames.add(encodeFrame(partition, Sources.NO_SEQUENCE, 10, "append a"));
     }
-    runFor(25);
+    fixture.runFor(25);
     assertThat(getNextState("d")).hasSize(70);
   }
 
   private void forwardDirectly(long previousSequence, long sequence, String script) {
     fixture.forwardFrames.add(encodeFrame(2, previousSequence, sequence, script));
-    runFor(25);
+    fixture.runFor(25);
   }
 
   private static byte[] encodeFrame(

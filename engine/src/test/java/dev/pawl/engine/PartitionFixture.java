@@ -148,6 +148,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     pauseMillis(remaining);
   }
 
+  /** Lets time pass with turns as frequent as the leader's polls. */
+  void runFor(long millis) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 25) {
+      pauseMillis(25);
+    }
+  }
+
   /** Lets time pass with no turn, as in a paused process. */
   void pauseMillis(long millis) {
     epochMillis += millis;

@@ -86,9 +86,7 @@ class RolloutTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deadLettersOfTheNewVersionNeverRefuseOtherKeys(boolean isAborted) {
-    fixture.catalog.setQuotas(
-        Quotas.DEFAULT.withLimits(List.of(new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, 4_000))));
-    assertThat(fixture.getState(INCLUDED)).isEqualTo("ab");
+    limitBacklogAndConvertIncludedKey();
     if (isAborted) {
       Version first = fixture.catalog.findStream(1).modules().getFirst().getVersion(1);
       fixture.catalog.addVersion(
@@ -103,6 +101,45 @@ class RolloutTest {
     assertThat(outcomes.getLast()).contains("QUOTA_EXCEEDED");
     assertThat(listUsage().getFirst().areDeadLettersExcessive()).isTrue();
     assertThat(fixture.send(1, EXCLUDED, "trap no")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void withdrawnVersionStaysLimitedDuringTheNextRollout() {
+    limitBacklogAndConvertIncludedKey();
+    Version first = fixture.catalog.findStream(1).modules().getFirst().getVersion(1);
+    fixture.catalog.addVersion(
+        1, number -> new Version(number, first.sha256(), 0, 0, 1, 0, 0, 1, false));
+    fixture.catalog.replaceModule(1, "append c");
+    fixture.changeCatalog(
+        catalog -> catalog.setRollout(1, new Rollout(4, 3, 1, Rollout.State.RUNNING, null)));
+
+    for (int index = 0; index < 50; index++) {
+      fixture.send(1, INCLUDED, "trap no");
+    }
+
+    assertThat(fixture.send(1, EXCLUDED, "append x")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion() {
+    fixture.catalog.resetModule(FakeCatalog.NEXT_STREAM_ID);
+    limitBacklogAndConvertIncludedKey();
+    String script = "send s %s trap no; send s %s append x".formatted(INCLUDED, EXCLUDED);
+
+    long appliedCount =
+        IntStream.range(0, 100)
+            .filter(_ -> fixture.send(FakeCatalog.NEXT_STREAM_ID, "k", script).equals("APPLIED"))
+            .count();
+    fixture.runFor(2_000);
+
+    assertThat(appliedCount).isBetween(20L, 99L);
+    assertThat(fixture.getState(EXCLUDED)).isEqualTo("a" + "x".repeat((int) appliedCount));
+  }
+
+  private void limitBacklogAndConvertIncludedKey() {
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.BACKLOG_BYTES, 4_000);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    assertThat(fixture.getState(INCLUDED)).isEqualTo("ab");
   }
 
   private List<ModuleUsage> listUsage() {

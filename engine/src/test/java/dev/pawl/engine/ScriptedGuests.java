@@ -21,6 +21,9 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   /** The upgrade script of a module that does not export {@code on_timer}. */
   static final String WITHOUT_ON_TIMER = "log without-on_timer";
 
+  /** Deletes its instance. A timer with a higher id forwards a message and sets the id below it. */
+  static final int EXPIRING_TIMER_ID = 10_000;
+
   private record Module(String upgradeScript) implements GuestModule {
     @Override
     public boolean hasCallback(Callback callback) {
@@ -102,7 +105,11 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
   }
 
   private static String getTimerScript(int id) {
+    if (id > EXPIRING_TIMER_ID) {
+      return "timer " + (id - 1) + " 10; send last total append x";
+    }
     return switch (id) {
+      case EXPIRING_TIMER_ID -> "size 0";
       case 100 -> "append T; emit T";
       case 101 -> "timer 101 0";
       default -> id < 0 ? "trap timer" : "emit timer" + id;

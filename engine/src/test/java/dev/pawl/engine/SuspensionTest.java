@@ -71,14 +71,17 @@ class SuspensionTest {
   }
 
   @Test
-  void messageThatTimesOutMeanwhileHasNoEffect() {
+  void runningMessageOutlivesTheTimeoutOfThoseBehindIt() {
     fixture.send(1, "k", "append a");
     long suspended = fixture.submit(1, "k", "append b" + BURN);
     fixture.runTurns(1);
+    long waiting = fixture.submit(1, "k", "append c");
+    fixture.runTurns(1);
     fixture.pauseMillis(6_000);
 
-    assertThat(fixture.getOutcome(suspended)).startsWith("UNAVAILABLE");
-    assertThat(fixture.getState("k")).isEqualTo("a");
+    assertThat(fixture.getOutcome(waiting)).startsWith("UNAVAILABLE");
+    assertThat(fixture.getOutcome(fixture.await(suspended))).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo("ab");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.Quotas;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,64 @@ class TimeTest {
       fixture.send(1, "reporting", "timer 1 7000");
     }
 
+    assertThat(fixture.readOutputs()).containsExactly("timer2");
+  }
+
+  @Test
+  void leaderThatCannotCommitIsInAnOutage() {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.replica.isStalled = true;
+    fixture.advanceMillis(8_000);
+    fixture.replica.isStalled = false;
+
+    assertRetriedReportPrecedesTimers(8_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BACKLOG_BYTES, 5800", "BACKLOG_BYTES, 6200", "MESSAGES_PER_SECOND, 6200"})
+  void outageOfAStreamStartsWithItsFirstRefusal(Quotas.Kind kind, long outageMillis) {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    fixture.changeCatalog(
+        catalog ->
+            catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(new Quotas.Limit(kind, 0)))));
+    assertThat(fixture.send(1, "reporting", REPORT)).startsWith("QUOTA_EXCEEDED");
+    fixture.advanceMillis(outageMillis);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT));
+
+    assertRetriedReportPrecedesTimers(5_000);
+  }
+
+  @Test
+  void restoreIsAnOutageOfItsStreams() {
+    fixture.send(1, "reporting", "timer 1 100");
+    fixture.send(1, "silent", "timer 2 100");
+    fixture.changeCatalog(catalog -> catalog.finishRestore(1, fixture.epochMillis));
+
+    assertRetriedReportPrecedesTimers(9_900);
+  }
+
+  @Test
+  void timerDoesNotOvertakeAMessageThatWaitsForItsTurn() {
+    fixture.send(1, "reporting", "timer 1 1000");
+    Quotas.Limit rate = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 30);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(rate))));
+    for (int index = 0; index < 140; index++) {
+      fixture.submit(1, "busy", "size 1");
+    }
+    long report = fixture.submit(1, "reporting", REPORT);
+
+    fixture.runFor(4_900);
+
+    assertThat(fixture.getOutcome(report)).isEqualTo("APPLIED");
+    assertThat(fixture.readOutputs()).isEmpty();
+  }
+
+  private void assertRetriedReportPrecedesTimers(long retryDelayMillis) {
+    fixture.advanceMillis(retryDelayMillis);
+    fixture.send(1, "reporting", REPORT);
+    fixture.advanceMillis(2_000);
     assertThat(fixture.readOutputs()).containsExactly("timer2");
   }
 

@@ -148,16 +148,26 @@ public final class Transaction {
     return List.copyOf(mutations);
   }
 
-  /** A node that meets an unknown stream or token waits for the catalog, so new ones need none. */
+  /**
+   * A node that meets an unknown stream or token waits for the catalog, so new ones need none. A
+   * callback's {@code send} cannot wait, so a stream does if its tenant has another.
+   */
   private boolean needsEnforcement(Mutation mutation) {
     return switch (mutation.row()) {
-      case StreamRow stream -> stream.definition().id() <= base.lastStreamId();
+      case StreamRow stream ->
+          stream.definition().id() <= base.lastStreamId()
+              || hadStreams(stream.definition().tenant());
       case TenantRow tenant -> !before.getStreams(tenant).isEmpty();
       case TokenRow _ -> mutation.isDeletion();
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
       case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> false;
     };
+  }
+
+  private boolean hadStreams(String tenantName) {
+    TenantRow tenant = before.findTenant(tenantName);
+    return tenant != null && !before.getStreams(tenant).isEmpty();
   }
 
   /** A tenant that does not exist has the default quotas. */

@@ -199,6 +199,11 @@ public final class CallbackContext implements GuestHost {
     return typedEffectCount;
   }
 
+  /** Returns whether the last callback has left its instance fewer timers than it had. */
+  public boolean hasFewerTimers() {
+    return timers.getSize() < oldTimers.getLength();
+  }
+
   public long getFuelLimit() {
     return fuelLimit;
   }

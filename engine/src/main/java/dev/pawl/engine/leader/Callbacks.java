@@ -85,6 +85,7 @@ final class Callbacks {
             module,
             next,
             new Invocation().setEvent(Callback.UPGRADE, previous, key),
+            ExecutionRouter.NO_HOPS,
             execution -> logUpgrade(stream, execution));
         if (!leader.loop().scheduler().canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
@@ -201,8 +202,18 @@ final class Callbacks {
       ActiveModule module,
       Invocation invocation,
       Consumer<Execution> onFinished) {
+    run(stream, module, invocation, ExecutionRouter.NO_HOPS, onFinished);
+  }
+
+  /** See {@link ExecutionRouter} for {@code hopCount}. */
+  void run(
+      ActiveStream stream,
+      ActiveModule module,
+      Invocation invocation,
+      int hopCount,
+      Consumer<Execution> onFinished) {
     int version = getVersion(module, invocation.getKey(), getPrepared(module, invocation.getKey()));
-    run(stream, module, version, invocation, onFinished);
+    run(stream, module, version, invocation, hopCount, onFinished);
   }
 
   private void run(
@@ -210,10 +221,10 @@ final class Callbacks {
       ActiveModule module,
       int version,
       Invocation invocation,
+      int hopCount,
       Consumer<Execution> onFinished) {
     leader.log().proposeIfFull();
-    Execution execution =
-        leader.loop().executions().getCurrent().reset(stream.id(), ExecutionRouter.NO_HOPS);
+    Execution execution = leader.loop().executions().getCurrent().reset(stream.id(), hopCount);
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
     execution.addStep(Arrays.asList(stream.modules()).indexOf(module), version, slot);

@@ -174,7 +174,8 @@ final class DeadLetterRequests {
     if (progress != Task.Progress.DONE) {
       return progress;
     }
-    Failure refusal = quotas.checkResubmission(stream.tenant(), new ActiveModule[] {module}, key);
+    Failure refusal =
+        quotas.checkResubmission(stream, module, key, body.callback() == Callback.TIMER);
     if (refusal != null) {
       throw refusal.toException();
     }

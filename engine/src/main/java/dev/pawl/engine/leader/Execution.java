@@ -71,6 +71,10 @@ final class Execution {
     return router.hasMissedStream();
   }
 
+  boolean hasSent() {
+    return router.hasSent();
+  }
+
   Invocation getInvocation() {
     return invocation;
   }

@@ -20,6 +20,7 @@ final class ExecutionRouter implements Router {
   private int streamId;
   private int hopCount;
   private boolean hasMissedStream;
+  private boolean hasSent;
 
   ExecutionRouter(StreamDirectory directory) {
     this.directory = directory;
@@ -28,7 +29,11 @@ final class ExecutionRouter implements Router {
   void setCause(int streamId, int hopCount) {
     this.streamId = streamId;
     this.hopCount = hopCount;
-    hasMissedStream = false;
+    hasMissedStream = hasSent = false;
+  }
+
+  boolean hasSent() {
+    return hasSent;
   }
 
   /** Returns whether a send has named a stream that this node's catalog lacks. */
@@ -53,6 +58,7 @@ final class ExecutionRouter implements Router {
             .getDefinitions()
             .getPartitioner()
             .getPartition(destination.id(), key.getArray(), key.getOffset(), key.getLength());
+    hasSent = true;
     return new Route(destination.id(), partition, hopCount + 1);
   }
 }

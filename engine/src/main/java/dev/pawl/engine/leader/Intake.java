@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake {
   /**
-   * A new stream reaches this node's catalog a moment after its deploy has succeeded. For this long
-   * after its arrival, a message that sends to an unknown stream waits instead of trapping.
+   * A new stream reaches the nodes' catalogs one after another. For this long after its arrival, a
+   * message that sends to an unknown stream waits instead of trapping.
    */
   private static final long CATALOG_DELAY_NANOS = 500_000_000;
 
@@ -46,6 +46,7 @@ final class Intake {
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
+  private final StreamOutages outages;
   private final SourceCheck sourceCheck;
   private final SequenceCheck sequenceCheck;
   private final OutboxWaits outboxWaits;
@@ -65,7 +66,13 @@ final class Intake {
   /** Whether the current message was applied, and changed nothing that its admission checked. */
   private boolean isAdmissionValid;
 
-  Intake(LeaderContext leader, Callbacks callbacks, StorageQuotas quotas, Forwarder forwarder) {
+  Intake(
+      LeaderContext leader,
+      Callbacks callbacks,
+      StorageQuotas quotas,
+      Forwarder forwarder,
+      StreamOutages outages) {
+    this.outages = outages;
     this.leader = leader;
     this.callbacks = callbacks;
     this.quotas = quotas;
@@ -236,6 +243,7 @@ final class Intake {
   private Task.Progress decideOutcome(
       ActiveStream stream, SendBatch batch, int ordinal, @Nullable WaitingMessage task) {
     if (!leader.canRunCallbacks(stream)) {
+      outages.updateOutage(stream);
       if (leader.replica().isOutOfSpace()) {
         reject(stream.tenant(), batch, ordinal, VOLUME_FULL);
         return Task.Progress.DONE;
@@ -291,10 +299,12 @@ final class Intake {
               ? checkForwardedQuotas(stream)
               : quotas.checkMessage(tenant, stream.modules(), key);
     }
-    if (rejection == null && stream.hasRollout()) {
+    // A refused forwarded message would block the messages of other keys behind it.
+    if (rejection == null && !batch.isForwarded()) {
       rejection = quotas.checkRollouts(stream, key);
     }
     if (rejection != null) {
+      outages.updateOutage(stream);
       reject(tenant, batch, ordinal, rejection);
       return Task.Progress.DONE;
     }
@@ -308,7 +318,7 @@ final class Intake {
   }
 
   private @Nullable Failure checkForwardedQuotas(ActiveStream stream) {
-    Failure refusal = quotas.checkForwarded(stream.tenant(), stream.modules(), key);
+    Failure refusal = quotas.checkForwarded(stream, key);
     boolean mustWait =
         message.getChecksum() != ForwardFrames.IN_CYCLE && quotas.isOutboxFull(stream);
     return refusal == null && mustWait ? ForwardBatch.OUTBOX_FULL : refusal;
@@ -360,6 +370,7 @@ final class Intake {
     }
     callbacks.suspend(
         stream, execution, () -> first.onExecutionFinished(stream, sequenceRow, execution));
+    leader.waiting().onMessageSuspended(stream.id());
     return task == null ? Task.Progress.DONE : Task.Progress.YIELDED;
   }
 

@@ -53,8 +53,9 @@ public final class Leader {
     Callbacks callbacks = new Callbacks(context, quotas, logs);
     Subscriptions subscriptions = new Subscriptions(context);
     forwarder = new Forwarder(context);
-    intake = new Intake(context, callbacks, quotas, forwarder);
-    timers = new TimerDispatch(context, timerHold, callbacks, quotas);
+    StreamOutages outages = new StreamOutages(context, quotas);
+    intake = new Intake(context, callbacks, quotas, forwarder, outages);
+    timers = new TimerDispatch(context, timerHold, callbacks, quotas, outages);
     outputs = new OutputReads(context, subscriptions);
     housekeeping = new Housekeeping(context, subscriptions, logs);
     erasureSweeper = new ErasureSweeper(context);

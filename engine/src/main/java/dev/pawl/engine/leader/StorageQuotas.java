@@ -19,12 +19,22 @@ import dev.pawl.protocol.StoredQuota;
 import dev.pawl.replication.Replica;
 import java.time.Duration;
 import java.util.Arrays;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a tenant's usage in one partition against that partition's share of its quotas. */
 final class StorageQuotas {
   private static final int SHARES_PER_OUTBOX = 2;
   private static final int OUTBOX_SHARES_PER_TENANT = 8;
+
+  // Dead letters stop clients first, then forwarded messages, and last the timers that those need.
+  private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
+  private static final int TIMER_DEAD_LETTER_SHARES = 2;
+
+  /**
+   * A refused input counts as waiting for this long, which covers its retry and a timer's holds.
+   */
+  private static final long INPUT_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** This many pairs of streams can forward to each other whatever the quota of sources. */
   private static final int MIN_STREAM_PAIR_COUNT = 64;
@@ -35,6 +45,9 @@ final class StorageQuotas {
   private final LeaderContext leader;
   private final Streams streams;
   private final QuotaLoans loans;
+
+  /** When {@link #checkAcknowledgedInput} last refused, for the tenants whose input is waiting. */
+  private final Int2ObjectHashMap<Long> refusalNanosByTenantId = new Int2ObjectHashMap<>();
 
   /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
   private long volumeLimitBytes = Long.MAX_VALUE;
@@ -51,6 +64,10 @@ final class StorageQuotas {
 
   void endTurn() {
     volumeLimitBytes = leader.replica().getTenantLimitBytes();
+    if (!refusalNanosByTenantId.isEmpty()) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      refusalNanosByTenantId.values().removeIf(nanos -> nowNanos - nanos > INPUT_WAIT_NANOS);
+    }
   }
 
   /** Returns the quota that a message must be refused for, or null. Its instances are in memory. */
@@ -58,8 +75,12 @@ final class StorageQuotas {
     if (isFarFromEveryLimit(tenant.getQuotas())) {
       return null;
     }
-    Failure refusal = checkDeadLetters(tenant);
-    return refusal != null ? refusal : checkResubmission(tenant, modules, key);
+    if (areDeadLettersFull(tenant, 0)) {
+      return describeFullDeadLetters(tenant);
+    }
+    return areOutboxesBacklogged(tenant)
+        ? describeFullOutboxes(tenant)
+        : checkStoredData(tenant, modules, key);
   }
 
   /** The partition's total is in the CPU cache, and is usually below half of one tenant's share. */
@@ -103,9 +124,44 @@ final class StorageQuotas {
    * Like {@link #checkMessage}, for a forwarded message, which the tenant's outboxes do not refuse:
    * they may be waiting for it.
    */
-  @Nullable Failure checkForwarded(Tenant tenant, ActiveModule[] modules, Slice key) {
-    Failure refusal = checkDeadLetters(tenant);
-    return refusal != null ? refusal : checkStoredData(tenant, modules, key);
+  @Nullable Failure checkForwarded(ActiveStream stream, Slice key) {
+    return doDeadLettersBlockForwarding(stream)
+        ? describeFullDeadLetters(stream.tenant())
+        : checkAcknowledgedInput(stream.tenant(), stream.modules(), key);
+  }
+
+  /** Only its own dead letters stop a stream: those of an earlier stage may be waiting for it. */
+  private boolean doDeadLettersBlockForwarding(ActiveStream stream) {
+    return areDeadLettersFull(stream.tenant(), FORWARDED_DEAD_LETTER_SHARES)
+        && getAmount(stream, Resource.DEAD_LETTER_BYTES) > 0;
+  }
+
+  /** No sender can give up such an input, so timers must make room for it if it is refused. */
+  private @Nullable Failure checkAcknowledgedInput(
+      Tenant tenant, ActiveModule[] modules, Slice key) {
+    Failure refusal = checkStoredData(tenant, modules, key);
+    if (refusal != null
+        && refusal.code() == ErrorCode.QUOTA_EXCEEDED
+        && hasReachedInstanceQuotas(tenant)) {
+      refusalNanosByTenantId.put(tenant.getId(), (Long) leader.loop().scheduler().getNowNanos());
+    }
+    return refusal;
+  }
+
+  private boolean hasReachedInstanceQuotas(Tenant tenant) {
+    return hasReached(tenant, StoredQuota.STATE_BYTES)
+        || hasReached(tenant, StoredQuota.TIMERS)
+        || hasReached(tenant, StoredQuota.INSTANCES);
+  }
+
+  private boolean isInputWaiting(Tenant tenant) {
+    return refusalNanosByTenantId.containsKey(tenant.getId());
+  }
+
+  /** A full outbox may itself be waiting for the quota that the stream's timers free. */
+  private boolean doesOutboxBlockTimers(ActiveStream stream) {
+    return isOutboxFull(stream)
+        && !(isInputWaiting(stream.tenant()) && hasReachedInstanceQuotas(stream.tenant()));
   }
 
   /**
@@ -114,8 +170,7 @@ final class StorageQuotas {
    * the tenant's outboxes are too large together, each is full unless it is empty.
    */
   boolean isOutboxFull(ActiveStream stream) {
-    StreamState held = streams.find(stream.id());
-    long outboxBytes = held == null ? 0 : held.getUsage().get(Resource.OUTBOX_BYTES);
+    long outboxBytes = getAmount(stream, Resource.OUTBOX_BYTES);
     if (outboxBytes == 0) {
       return false;
     }
@@ -135,26 +190,33 @@ final class StorageQuotas {
         : Tenant.describeQuota("source-count", limit);
   }
 
-  private @Nullable Failure checkDeadLetters(Tenant tenant) {
-    if (areDeadLettersFull(tenant)) {
-      return describeLimit(
-          tenant, StoredQuota.DEAD_LETTER_BYTES, " with dead letters; resubmit or discard them");
-    }
-    return null;
+  private Failure describeFullDeadLetters(Tenant tenant) {
+    return describeLimit(
+        tenant, StoredQuota.DEAD_LETTER_BYTES, " with dead letters; resubmit or discard them");
+  }
+
+  private Failure describeFullOutboxes(Tenant tenant) {
+    return describeRefusal(
+        tenant,
+        StoredQuota.BACKLOG_BYTES,
+        " with outputs and forwarded messages; consume and commit its outputs, and check that the"
+            + " streams which it forwards to have modules and room in their quotas");
   }
 
   /**
-   * Like {@link #checkMessage}, for a callback that removes a dead letter before it can add one.
+   * Like {@link #checkForwarded}, for a callback that removes a dead letter before it can add one.
+   * It does not wait for an outbox that may be waiting for that removal.
    */
-  @Nullable Failure checkResubmission(Tenant tenant, ActiveModule[] modules, Slice key) {
-    if (areOutboxesBacklogged(tenant)) {
-      return describeRefusal(
-          tenant,
-          StoredQuota.BACKLOG_BYTES,
-          " with outputs and forwarded messages; consume and commit its outputs, and check that the"
-              + " streams which it forwards to have modules and room in their quotas");
+  @Nullable Failure checkResubmission(
+      ActiveStream stream, ActiveModule module, Slice key, boolean isTimer) {
+    Tenant tenant = stream.tenant();
+    if ((isTimer ? doesOutboxBlockTimers(stream) : isOutboxFull(stream))
+        && !doDeadLettersBlockForwarding(stream)) {
+      return describeFullOutboxes(tenant);
     }
-    return checkStoredData(tenant, modules, key);
+    return isTimer
+        ? checkTimerQuotas(tenant, "")
+        : checkAcknowledgedInput(tenant, new ActiveModule[] {module}, key);
   }
 
   /** Returns whether the tenant has forwarded messages, and with them a full backlog. */
@@ -216,10 +278,14 @@ final class StorageQuotas {
             + " 'pawl tenant quota --source-count'");
   }
 
-  boolean areTimersPaused(Tenant tenant) {
-    return areDeadLettersFull(tenant)
-        || areOutboxesBacklogged(tenant)
-        || checkConversion(tenant) != null;
+  boolean areTimersPaused(ActiveStream stream) {
+    Tenant tenant = stream.tenant();
+    if (checkConversion(tenant) != null) {
+      return true;
+    }
+    return isInputWaiting(tenant)
+        ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES) || doesOutboxBlockTimers(stream)
+        : areDeadLettersFull(tenant, 0) || areOutboxesBacklogged(tenant);
   }
 
   /**
@@ -228,7 +294,10 @@ final class StorageQuotas {
    * states shrink and expire.
    */
   @Nullable Failure checkConversion(Tenant tenant) {
-    String advice = ", so the instance's on_upgrade cannot run";
+    return checkTimerQuotas(tenant, ", so the instance's on_upgrade cannot run");
+  }
+
+  private @Nullable Failure checkTimerQuotas(Tenant tenant, String advice) {
     if (hasReached(tenant, StoredQuota.BACKLOG_BYTES)) {
       return describeLimit(tenant, StoredQuota.BACKLOG_BYTES, advice);
     }
@@ -240,24 +309,38 @@ final class StorageQuotas {
   }
 
   /**
-   * Returns why a message may not run the new version of a rollout, or null. Its instances are
-   * prepared.
+   * Returns why a message may not run the new version of a rollout, or one that a rollback has
+   * withdrawn, or null. Its instances are prepared.
    */
   @Nullable Failure checkRollouts(ActiveStream stream, Slice key) {
+    if (streams.getTotal().get(Resource.DEAD_LETTER_BYTES) == 0) {
+      return null;
+    }
     for (ActiveModule module : stream.modules()) {
+      byte[] instance = requireNonNull(leader.state().getInstances().find(module.getId(), key));
+      int version = Callbacks.getVersion(module, key, instance);
       Rollout rollout = module.findCountedRollout();
-      if (rollout != null && areDeadLettersExcessive(stream.tenant(), module)) {
-        byte[] instance = requireNonNull(leader.state().getInstances().find(module.getId(), key));
-        if (Callbacks.getVersion(module, key, instance) == rollout.version()) {
-          return Failure.of(
-              ErrorCode.QUOTA_EXCEEDED,
-              ("the key runs version %d of module %s, whose dead letters in partition %d have taken"
-                      + " half of what backlog-bytes left free; resubmit or discard them")
-                  .formatted(rollout.version(), module.getName(), leader.partitionId()));
-        }
+      // Only the last rollout has counts, so any of the stream's dead letters may be an earlier
+      // one's.
+      if (rollout != null && version == rollout.version()
+          ? areDeadLettersExcessive(stream.tenant(), module)
+          : isWithdrawn(module, key, version)
+              && exceedsFreeAllowance(
+                  stream.tenant(), getAmount(stream, Resource.DEAD_LETTER_BYTES))) {
+        return Failure.of(
+            ErrorCode.QUOTA_EXCEEDED,
+            ("the key runs version %d of module %s, whose dead letters in partition %d have taken"
+                    + " half of what backlog-bytes left free; resubmit or discard them")
+                .formatted(version, module.getName(), leader.partitionId()));
       }
     }
     return null;
+  }
+
+  private static boolean isWithdrawn(ActiveModule module, Slice key, int version) {
+    int targetVersion = module.getTargetVersion(key);
+    return version != targetVersion
+        && module.getUpgradePlan(targetVersion).countInstancesLeftBehind(version, 1, 0) > 0;
   }
 
   /**
@@ -266,14 +349,16 @@ final class StorageQuotas {
   boolean areDeadLettersExcessive(Tenant tenant, ActiveModule module) {
     Rollout rollout = module.findCountedRollout();
     RolloutCounts counts = leader.state().getRolloutTotals().getCounts(module.getId());
-    if (rollout == null
-        || counts.version() != rollout.version()
-        || counts.next().trapCount() == 0) {
-      return false;
-    }
-    long usedBytes = streams.getTenantUsage(tenant.getId()).get(Resource.DEAD_LETTER_BYTES);
-    long ownBytes = Math.min(usedBytes, counts.next().deadLetterBytes());
-    return usedBytes + ownBytes >= loans.getLimit(tenant, StoredQuota.DEAD_LETTER_BYTES);
+    return rollout != null
+        && counts.version() == rollout.version()
+        && exceedsFreeAllowance(tenant, counts.next().deadLetterBytes());
+  }
+
+  private boolean exceedsFreeAllowance(Tenant tenant, long deadLetterBytes) {
+    long usedBytes = getAmount(tenant, StoredQuota.DEAD_LETTER_BYTES);
+    return deadLetterBytes > 0
+        && usedBytes + Math.min(usedBytes, deadLetterBytes)
+            >= loans.getLimit(tenant, StoredQuota.DEAD_LETTER_BYTES);
   }
 
   /** Failed upgrades may fill half of the partition's share of the dead letters' allowance. */
@@ -282,8 +367,20 @@ final class StorageQuotas {
         < tenant.getQuotas().backlogBytes();
   }
 
-  private boolean areDeadLettersFull(Tenant tenant) {
-    return hasReached(tenant, StoredQuota.DEAD_LETTER_BYTES);
+  /** Returns whether the dead letters are past their limit by at least {@code extraShareCount}. */
+  private boolean areDeadLettersFull(Tenant tenant, int extraShareCount) {
+    StoredQuota kind = StoredQuota.DEAD_LETTER_BYTES;
+    return hasReached(tenant, kind)
+        && (extraShareCount == 0
+            || (getAmount(tenant, kind) - loans.getLimit(tenant, kind))
+                    * getPartitionCount()
+                    / extraShareCount
+                >= tenant.getQuotas().backlogBytes());
+  }
+
+  private long getAmount(ActiveStream stream, Resource resource) {
+    StreamState held = streams.find(stream.id());
+    return held == null ? 0 : held.getUsage().get(resource);
   }
 
   private int getPartitionCount() {

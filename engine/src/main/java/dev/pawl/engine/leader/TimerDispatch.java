@@ -1,7 +1,5 @@
 package dev.pawl.engine.leader;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.pawl.engine.log.Invocation;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
@@ -33,9 +31,16 @@ final class TimerDispatch {
   private final TimerHold hold;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
+  private final StreamOutages outages;
   private final Wakeups wakeups;
 
-  TimerDispatch(LeaderContext leader, TimerHold hold, Callbacks callbacks, StorageQuotas quotas) {
+  TimerDispatch(
+      LeaderContext leader,
+      TimerHold hold,
+      Callbacks callbacks,
+      StorageQuotas quotas,
+      StreamOutages outages) {
+    this.outages = outages;
     this.leader = leader;
     this.hold = hold;
     this.callbacks = callbacks;
@@ -44,6 +49,7 @@ final class TimerDispatch {
   }
 
   void dispatchDueWakeups() {
+    outages.pollOutages();
     long maxDeadlineMillis = updateMaxDeadlineMillis();
     if (maxDeadlineMillis == Long.MIN_VALUE) {
       return;
@@ -69,7 +75,8 @@ final class TimerDispatch {
     if (waitMillis > MAX_WAIT_MILLIS) {
       return Long.MAX_VALUE;
     } else if (waitMillis <= 0) {
-      waitMillis = leader.canRunCallbacks() ? 0 : STALLED_RETRY_MILLIS;
+      waitMillis =
+          leader.canRunCallbacks() && !leader.replica().isStalled() ? 0 : STALLED_RETRY_MILLIS;
     }
     long dueNanos = getNowNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return wakeups.getEarliestMillis() <= hold.getReleasedThroughMillis()
@@ -82,7 +89,10 @@ final class TimerDispatch {
    * that may fire once it is due, or {@link Long#MIN_VALUE} if none may.
    */
   private long updateMaxDeadlineMillis() {
-    if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
+    if (wakeups.hasTimers() && leader.replica().isStalled()) {
+      hold.onStalled();
+      return Long.MIN_VALUE;
+    } else if (wakeups.hasTimers() && !leader.canRunCallbacks()) {
       return Long.MIN_VALUE;
     }
     hold.onAvailable(getNowNanos(), leader.loop().clock().getEpochMillis());
@@ -120,8 +130,10 @@ final class TimerDispatch {
     private final ModuleWakeups due;
     private final long throughMillis;
 
-    /** Since when the stream has refused messages, or null if it takes them. */
-    private @Nullable Long refusingSinceNanos;
+    private final long dispatchNanos = getNowNanos();
+
+    /** The wake-up whose callback was discarded because it would keep adding to a full outbox. */
+    private @Nullable Wakeup repeatingSender;
 
     private long resumeNanos = Long.MIN_VALUE;
 
@@ -136,7 +148,12 @@ final class TimerDispatch {
     @Override
     public Progress run() {
       ActiveStream stream = leader.loop().directory().find(due.getStreamId());
-      if (stream != null && (!hasStreamResumed(stream) || isHeld())) {
+      if (stream != null
+          && (!hasStreamResumed(stream)
+              || isHeld()
+              || leader
+                  .waiting()
+                  .hasMessageFrom(stream.id(), Math.max(dispatchNanos, resumeNanos)))) {
         return Progress.BLOCKED;
       }
       ActiveModule module = stream == null ? null : stream.findModule(due.getModuleId());
@@ -155,17 +172,15 @@ final class TimerDispatch {
       return Math.min(due.getEarliestMillis(), throughMillis) > updateMaxDeadlineMillis();
     }
 
-    /** A deploy or a full backlog is an outage of one stream, after which messages go first too. */
     private boolean hasStreamResumed(ActiveStream stream) {
-      if (stream.isHeld() || quotas.areTimersPaused(stream.tenant())) {
-        refusingSinceNanos = requireNonNullElse(refusingSinceNanos, getNowNanos());
+      if (outages.updateOutage(stream)) {
         return false;
-      } else if (refusingSinceNanos != null) {
-        long outageMillis = TimeUnit.NANOSECONDS.toMillis(getNowNanos() - refusingSinceNanos);
-        long holdNanos = Math.min(TimerHold.getHoldNanos(outageMillis), remainingHoldNanos);
-        remainingHoldNanos -= holdNanos;
-        resumeNanos = getNowNanos() + holdNanos;
-        refusingSinceNanos = null;
+      }
+      long startNanos = Math.max(resumeNanos, getNowNanos());
+      long endNanos = Math.min(outages.getHoldEndNanos(stream), startNanos + remainingHoldNanos);
+      if (endNanos > startNanos) {
+        remainingHoldNanos -= endNanos - startNanos;
+        resumeNanos = endNanos;
       }
       return getNowNanos() >= resumeNanos;
     }
@@ -175,7 +190,7 @@ final class TimerDispatch {
       Progress progress = callbacks.prepare(stream, module, key);
       if (progress != Progress.DONE) {
         return progress;
-      } else if (quotas.areTimersPaused(stream.tenant())) {
+      } else if (quotas.areTimersPaused(stream)) {
         // A conversion has reached a quota, and may not have been the instance's last.
         return Progress.BLOCKED;
       }
@@ -202,9 +217,23 @@ final class TimerDispatch {
             stream,
             module,
             new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key),
-            execution -> leader.log().appendCheckpoints(stream, execution));
+            wakeup.equals(repeatingSender) && quotas.isOutboxFull(stream)
+                ? ExecutionRouter.IN_FULL_CYCLE
+                : ExecutionRouter.NO_HOPS,
+            execution -> logFiring(stream, wakeup, execution));
       }
       return due.getEarliestMillis() > throughMillis ? finish() : Progress.YIELDED;
+    }
+
+    /** A timer adds to a full outbox only to free a quota, so it must leave fewer timers. */
+    private void logFiring(ActiveStream stream, Wakeup wakeup, Execution execution) {
+      if (execution.hasSent()
+          && !execution.getContext().hasFewerTimers()
+          && quotas.isOutboxFull(stream)) {
+        repeatingSender = wakeup;
+      } else {
+        leader.log().appendCheckpoints(stream, execution);
+      }
     }
 
     private Progress finish() {

@@ -20,7 +20,7 @@ public final class TimerHold {
   /** The sum of the holds that one timer waits for before it may be released. */
   static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  private static final long MAX_HOLD_MILLIS = 10_000;
+  static final long MAX_HOLD_MILLIS = 10_000;
 
   /** Longer than the interval between the turns of an idle loop. */
   private static final long MIN_OUTAGE_MILLIS = 500;
@@ -32,6 +32,9 @@ public final class TimerHold {
   private long availableEpochMillis;
   private long availableNanos;
   private long endNanos;
+
+  /** For how long before {@link #availableNanos} the current outage has lasted. */
+  private long undetectedMillis;
 
   /** By how much the hold was extended since the recorded time {@link #periodStartMillis}. */
   private long periodHoldNanos = PERIOD_NANOS;
@@ -81,9 +84,15 @@ public final class TimerHold {
     extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);
   }
 
+  /** Reports that the leader does not commit, which it notices only after some time. */
+  void onStalled() {
+    undetectedMillis = MIN_OUTAGE_MILLIS;
+  }
+
   /** Reports that the partition takes messages. */
   void onAvailable(long nowNanos, long epochMillis) {
-    extend(nowNanos, getGapMillis(nowNanos, epochMillis));
+    extend(nowNanos, getGapMillis(nowNanos, epochMillis) + undetectedMillis);
+    undetectedMillis = 0;
     availableNanos = nowNanos;
     availableEpochMillis = epochMillis;
   }

@@ -52,6 +52,17 @@ final class WaitingWork {
     return queue != null && !queue.isEmpty();
   }
 
+  /** Returns whether a message of the stream has been waiting since {@code nanos} or earlier. */
+  boolean hasMessageFrom(int streamId, long nanos) {
+    WorkQueue queue = messageQueues.get(streamId);
+    return queue != null && queue.getOldestNanos() <= nanos;
+  }
+
+  /** Reports that the tenant's suspended work belongs to the stream's first waiting message. */
+  void onMessageSuspended(int streamId) {
+    messageQueues.get(streamId).adoptSuspendedWork();
+  }
+
   void add(Kind kind, ActiveStream stream, Task task) {
     getQueues(kind)
         .computeIfAbsent(

@@ -159,6 +159,7 @@ public final class Scheduler {
   private void runTenant(Tenant tenant) {
     if (tenant.suspendedWork != null && hasShare(tenant) && tenant.suspendedWork.runSlice()) {
       tenant.suspendedWork = null;
+      tenant.suspendedQueue = null;
       if (suspendedCount-- >= maxSuspendedCount / 2 && !readyTenants.isEmpty()) {
         return; // Another tenant may be waiting to start a long callback.
       }

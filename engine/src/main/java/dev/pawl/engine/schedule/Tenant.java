@@ -52,6 +52,9 @@ public final class Tenant {
   boolean isScheduled;
   @Nullable SuspendedWork suspendedWork;
 
+  /** The queue whose first task has started {@link #suspendedWork}. */
+  @Nullable WorkQueue suspendedQueue;
+
   /** Until when the tenant's next callback is expected to be suspended too. */
   long longRunningUntilNanos = Long.MIN_VALUE;
 

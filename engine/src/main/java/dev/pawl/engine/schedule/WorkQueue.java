@@ -63,6 +63,8 @@ public final class WorkQueue {
     }
     if (first != null && progress == Task.Progress.DONE) {
       removeFirst();
+    } else {
+      adoptSuspendedWork();
     }
     isListed = !entries.isEmpty();
     return isListed;
@@ -79,11 +81,30 @@ public final class WorkQueue {
     }
   }
 
-  /** Fails the tasks that have waited for longer than {@code timeoutNanos}. */
+  /** Returns when the first task was added, or {@link Long#MAX_VALUE} if there is none. */
+  public long getOldestNanos() {
+    return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().enqueuedNanos();
+  }
+
+  /** Takes the tenant's suspended work, if it has any, to be that of the first task. */
+  public void adoptSuspendedWork() {
+    if (tenant.suspendedWork != null) {
+      tenant.suspendedQueue = this;
+    }
+  }
+
+  /**
+   * Fails the tasks that have waited for longer than {@code timeoutNanos}. One whose callbacks are
+   * running does not wait, and its fuel bounds it.
+   */
   public void expire(long timeoutNanos) {
     long nowNanos = scheduler.getNowNanos();
+    Entry running = equals(tenant.suspendedQueue) ? entries.poll() : null;
     while (!entries.isEmpty() && nowNanos - entries.getFirst().enqueuedNanos() > timeoutNanos) {
       removeFirst().fail(tenant.explainDelay(nowNanos));
+    }
+    if (running != null) {
+      entries.addFirst(running);
     }
   }
 

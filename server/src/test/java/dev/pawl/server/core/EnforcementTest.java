@@ -333,6 +333,10 @@ class EnforcementTest {
     assertThat(cluster.findProcess(nodeId).node.isValid(session)).isFalse();
     assertThat(cluster.findProcess(nodeId).revocationCount).isPositive();
 
+    // A callback of the tenant's first stream may send to this one at once.
+    cluster.callNode(leaderId, cluster.createDeploy("destination", false));
+    assertThat(getDefinitions(nodeId).findStream("acme", "destination")).isNotNull();
+
     cluster.callNode(leaderId, new RemoveModule("acme", "s", "m"));
     assertThat(getDefinitions(nodeId).findStream(streamId).modules()).isEmpty();
 
