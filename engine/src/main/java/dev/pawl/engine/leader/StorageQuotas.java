@@ -322,7 +322,7 @@ final class StorageQuotas {
       Rollout rollout = module.findCountedRollout();
       // Only the last rollout has counts, so any of the stream's dead letters may be an earlier
       // one's.
-      if (rollout != null && version == rollout.version()
+      if ((rollout != null && version == rollout.version())
           ? areDeadLettersExcessive(stream.tenant(), module)
           : isWithdrawn(module, key, version)
               && exceedsFreeAllowance(

@@ -176,7 +176,10 @@ class CatalogServiceTest {
     StreamDefinition stream = large.callCatalog(new DescribeStream("acme", "s"));
     assertThat(stream.isHeld()).isFalse();
     assertThat(stream.modules().getFirst().versions()).hasSize(1);
-    large.callCatalog(createDeploy("new-stream"));
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "did not answer",
+        () -> large.callCatalog(createDeploy("new-stream")));
     assertFails(
         ErrorCode.OUTCOME_UNKNOWN,
         "did not answer",
