@@ -94,6 +94,15 @@ final class InputOptions {
       description = "Accepts a last CSV row that starts with a label such as 'Total'.")
   private boolean allowsTotalRow;
 
+  @Option(
+      names = "--quotes",
+      paramLabel = "enclosing|literal",
+      description =
+          "Whether double quotes enclose CSV values, or are part of them (default: enclosing, unless that would merge rows).")
+  private CsvOptions.@Nullable Quotes quotes;
+
+  private @Nullable String expectedStream;
+
   /**
    * Opens a file, or standard input if its name is {@code -}.
    *
@@ -141,6 +150,15 @@ final class InputOptions {
     sequenceField = name;
   }
 
+  void setExpectedStream(StreamName name) {
+    expectedStream = name.toString();
+  }
+
+  /** Returns whether each row has a key and a payload, and perhaps a sequence. */
+  boolean hasEnvelopes() {
+    return getKeySource() instanceof KeySource.Envelope;
+  }
+
   boolean hasSequences() {
     return sequenceField != null;
   }
@@ -161,10 +179,7 @@ final class InputOptions {
     BufferedReader reader = new BufferedReader(InputText.decode(input, encoding), BUFFER_SIZE);
     if ((format == null ? detectFormat(reader) : format) == Format.JSONL) {
       return new JsonRowReader(
-          reader,
-          keySource,
-          sequenceField == null ? ExtraFields.NONE : ExtraFields.ofSequence(sequenceField),
-          ADVICE);
+          reader, keySource, getExtraFields(keySource).withExpectedStream(expectedStream), ADVICE);
     } else if (keySource instanceof KeySource.Envelope) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
@@ -172,8 +187,18 @@ final class InputOptions {
               + " or --key");
     }
     CsvOptions options =
-        new CsvOptions(delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim, sequenceField);
+        new CsvOptions(
+            delimiter, headerLine, allowsTotalRow, mayGrow, isVerbatim, sequenceField, quotes);
     return new CsvRowReader(reader, keySource, options, ADVICE);
+  }
+
+  private ExtraFields getExtraFields(KeySource keySource) {
+    if (sequenceField != null) {
+      return ExtraFields.ofSequence(sequenceField);
+    }
+    return keySource instanceof KeySource.Envelope
+        ? ExtraFields.ofEnvelope(false)
+        : ExtraFields.NONE;
   }
 
   private KeySource getKeySource() {

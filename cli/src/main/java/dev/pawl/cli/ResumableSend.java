@@ -17,11 +17,8 @@ import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each message carries a checksum of the whole input up to its line, so a partition's mark
  * vouches for every line before it. Nothing is sent until the input has matched the marks of all
- * available partitions. The lines before the last mark that an interrupted run left unapplied wait
- * in memory until then.
+ * partitions. The lines before the last mark that an interrupted run left unapplied wait in memory
+ * until then.
  */
 final class ResumableSend {
   private record CheckedRow(InputRow row, int checksum) {}
@@ -47,9 +44,6 @@ final class ResumableSend {
   private final NamedSource source;
   private final PacedBuffer buffer;
   private final CRC32C runningChecksum = new CRC32C();
-
-  /** The last line that was sent to each partition whose mark could not be checked in advance. */
-  private final Map<Integer, Long> lastSequencesByUnopenedPartition = new TreeMap<>();
 
   private boolean isAtEnd;
 
@@ -78,38 +72,23 @@ final class ResumableSend {
     }
   }
 
-  /** Throws if a partition that opened late took lines for duplicates of a line that never came. */
-  void verifyLateMarks() {
-    lastSequencesByUnopenedPartition.forEach(
-        (partition, lastSequence) -> {
-          SourceMark mark = source.findMark(partition);
-          if (mark != null
-              && lastSequence != Sources.NO_SEQUENCE
-              && lastSequence < mark.sequence()) {
-            throw new PawlException(
-                ErrorCode.SOURCE_MISMATCH,
-                "this input lacks line %d of the one that source '%s' sent before, so its lines for partition %d were not applied"
-                    .formatted(mark.sequence(), sourceName, partition));
-          }
-        });
+  /** A message has one identity, so it would not be a duplicate of one with the same sequence. */
+  static void requireNoSequence(InputRow row) {
+    if (row.messageSequence() != Sources.NO_SEQUENCE) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT,
+          "line %d: field \"sequence\" already makes a repeat safe; omit --source, or remove the field"
+              .formatted(row.lineNumber()));
+    }
   }
 
   /** Reads up to the last mark, and returns the rows until there that are not applied yet. */
   private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
     PriorityQueue<MarkedMessage> unmatchedMarks =
         new PriorityQueue<>(Comparator.comparingLong(MarkedMessage::sequence));
-    Map<Integer, SourceMark> marksByPartition = new HashMap<>();
-    lastSequencesByUnopenedPartition.clear();
-    for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {
-      SourceMark mark = source.findMark(partition);
-      if (mark == null) {
-        lastSequencesByUnopenedPartition.put(partition, Sources.NO_SEQUENCE);
-      } else {
-        marksByPartition.put(partition, mark);
-      }
-    }
+    List<SourceMark> marks = source.getMarks();
     // Several partitions may have the same filter.
-    marksByPartition.values().stream()
+    marks.stream()
         .flatMap(mark -> mark.listMessages().stream())
         .distinct()
         .forEach(unmatchedMarks::add);
@@ -122,7 +101,7 @@ final class ResumableSend {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
       CheckedRow checked = addChecksum(row);
-      if (!isApplied(row, marksByPartition)) {
+      if (!isApplied(row, marks)) {
         heldRows.add(checked);
         heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
       } else if (!row.isHeader()) {
@@ -130,11 +109,6 @@ final class ResumableSend {
       }
       if (row.sequence() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
         unmatchedMarks.remove();
-      } else if (heldBytes > MAX_HELD_BYTES && !lastSequencesByUnopenedPartition.isEmpty()) {
-        throw new PawlException(
-            ErrorCode.UNAVAILABLE,
-            "partitions %s did not answer, so nothing was sent; run the command again"
-                .formatted(lastSequencesByUnopenedPartition.keySet()));
       } else if (row.sequence() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
         throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
       }
@@ -143,9 +117,9 @@ final class ResumableSend {
     return heldRows;
   }
 
-  private boolean isApplied(InputRow row, Map<Integer, SourceMark> marksByPartition) {
+  private boolean isApplied(InputRow row, List<SourceMark> marks) {
     long keyHash = partitioner.computeKeyHash(streamId, row.key(), 0, row.key().length);
-    SourceMark mark = marksByPartition.get(partitioner.getPartition(keyHash));
+    SourceMark mark = marks.get(partitioner.getPartition(keyHash) - 1);
     return mark != null
         && (row.sequence() <= mark.sequence()
             || mark.filters().stream()
@@ -165,6 +139,7 @@ final class ResumableSend {
   }
 
   private CheckedRow addChecksum(InputRow row) {
+    requireNoSequence(row);
     byte[] sequence = new byte[Long.BYTES];
     Bytes.putLong(sequence, 0, row.sequence());
     runningChecksum.update(sequence);
@@ -173,10 +148,6 @@ final class ResumableSend {
   }
 
   private boolean sendRow(CheckedRow checked) {
-    if (!lastSequencesByUnopenedPartition.isEmpty() && !checked.row().isHeader()) {
-      lastSequencesByUnopenedPartition.replace(
-          partitioner.getPartition(streamId, checked.row().key()), checked.row().sequence());
-    }
     return checked.row().isHeader()
         || buffer.tryAdd(
             checked.row(),

@@ -12,6 +12,7 @@ import dev.pawl.input.PrefetchingRowReader;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ final class SendCommand extends OneStreamCommand {
   @Option(
       names = "--complete",
       description =
-          "With --source, sends a last CSV row that has no line break. Otherwise it is held back,"
+          "With --source or --sequence-field, sends a last CSV row that has no line break. Otherwise it is held back,"
               + " because its writer may not have finished it.")
   private boolean isComplete;
 
@@ -91,11 +92,12 @@ final class SendCommand extends OneStreamCommand {
   @Override
   void run(PawlClient client, Printer printer) throws IOException {
     int streamId = name.find(client).id();
+    input.setExpectedStream(name);
     boolean isRereadable = !InputOptions.isStandardInput(file) && Files.isRegularFile(file);
     long rowCount = isRereadable ? validateFile() : UNKNOWN_ROW_COUNT;
     String total = rowCount == UNKNOWN_ROW_COUNT ? "" : " of %,d".formatted(rowCount);
     SendTracker tracker = new SendTracker(messagesPerSecond);
-    boolean isResumable = sourceName != null || input.hasSequences();
+    boolean isResumable = isResumable();
     ProducerOptions options =
         ProducerOptions.DEFAULT
             .withBufferBytes(BUFFER_BYTES)
@@ -105,7 +107,6 @@ final class SendCommand extends OneStreamCommand {
         new Thread(() -> getErr().println(tracker.describeInterruption(isResumable)));
     Runtime.getRuntime().addShutdownHook(signalHook);
     IncompleteRowException incompleteRow = null;
-    Runnable finalCheck = () -> {};
     try (var _ =
             Progress.start(
                 getErr(),
@@ -115,21 +116,22 @@ final class SendCommand extends OneStreamCommand {
         Producer producer = client.createProducer(options);
         RowReader reader = openForSending(isRereadable);
         PacedBuffer buffer = new PacedBuffer(producer, tracker, /* mayHoldRows= */ isRereadable)) {
-      if (input.hasSequences()) {
-        SequencedSource source = producer.createSequencedSource();
+      if (sourceName == null) {
+        SequencedSource sequenced = producer.createSequencedSource();
+        EphemeralSource ephemeral = producer.createSource(streamId);
         sendRows(
             reader,
             buffer,
-            (target, row) ->
+            (target, row) -> {
+              if (row.messageSequence() == Sources.NO_SEQUENCE) {
+                target.add(ephemeral, row.toMessage(), row.lineNumber());
+              } else {
                 target.add(
-                    source, streamId, row.messageSequence(), row.toMessage(), row.lineNumber()));
-      } else if (sourceName == null) {
-        EphemeralSource source = producer.createSource(streamId);
-        sendRows(
-            reader, buffer, (target, row) -> target.add(source, row.toMessage(), row.lineNumber()));
+                    sequenced, streamId, row.messageSequence(), row.toMessage(), row.lineNumber());
+              }
+            });
       } else {
         ResumableSend send = new ResumableSend(client, producer, streamId, sourceName, buffer);
-        finalCheck = send::verifyLateMarks;
         try {
           send.sendAll(reader);
         } catch (PawlException e) {
@@ -148,7 +150,6 @@ final class SendCommand extends OneStreamCommand {
       }
     }
     tracker.requireSuccess(isResumable);
-    finalCheck.run();
     if (!tracker.hasStarted()) {
       tracker.printSummary(printer);
     }
@@ -176,7 +177,11 @@ final class SendCommand extends OneStreamCommand {
   }
 
   private boolean mayGrow() {
-    return sourceName != null && !isComplete;
+    return isResumable() && !isComplete;
+  }
+
+  private boolean isResumable() {
+    return sourceName != null || input.hasSequences();
   }
 
   private RowReader openInput() throws IOException {
@@ -199,14 +204,19 @@ final class SendCommand extends OneStreamCommand {
 
   /** Reads the whole file, so that a bad line leaves nothing half sent. Returns its row count. */
   private long validateFile() throws IOException {
-    OptionalLong parallelCount = input.tryValidateInParallel(file, mayGrow());
+    boolean needsRowCheck = sourceName != null && input.hasEnvelopes();
+    OptionalLong parallelCount =
+        needsRowCheck ? OptionalLong.empty() : input.tryValidateInParallel(file, mayGrow());
     if (parallelCount.isPresent()) {
       return parallelCount.getAsLong();
     }
     AtomicLong rowCount = new AtomicLong();
     try (var _ = Progress.start(getErr(), () -> "%,d rows checked".formatted(rowCount.get()));
         RowReader reader = openInput()) {
-      while (reader.readRow() != null) {
+      for (InputRow row; (row = reader.readRow()) != null; ) {
+        if (needsRowCheck) {
+          ResumableSend.requireNoSequence(row);
+        }
         rowCount.incrementAndGet();
       }
     } catch (IncompleteRowException _) {

@@ -170,6 +170,55 @@ class InputOptionsTest {
   }
 
   @Test
+  void unnamedFirstColumnIsSentOrOmittedAsAWhole() throws IOException {
+    assertThat(readAll(",id\n23,a\n1,a\n", KEY_FIELD))
+        .last()
+        .asString()
+        .contains("\"column_1\":\"1\"");
+    assertThatThrownBy(() -> readAll(",id\n0,a\n1,a\n3,a\n", KEY_FIELD))
+        .hasMessageContainingAll("line 4", "column 1 has no name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ID,Fuel,Speed", "vehicle,fuel,speed", "Id,SPEED,FUEL"})
+  void refusesASecondHeaderWithOtherSpellings(String header) {
+    String input = "id,speed,fuel\na,50,300\n" + header + "\na,290,60\n";
+    assertThatThrownBy(() -> readAll(input, KEY_FIELD))
+        .hasMessageContainingAll("line 3", "second header");
+    assertThatThrownBy(() -> readAll(input, "--key", "k")).hasMessageContaining("second header");
+  }
+
+  @Test
+  void valuesMayEqualColumnNames() throws IOException {
+    assertThat(readAll("id,source,target\n7,target,source\n", KEY_FIELD)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ";"})
+  void quotesThatEncloseWholeRowsNeedADecision(String delimiter) throws IOException {
+    String input = "id,note\na,\"late\nb,ok\nc,rim 22\"\nd,\"ok\"\n".replace(",", delimiter);
+
+    assertThatThrownBy(() -> readAll(input, KEY_FIELD))
+        .hasMessageContainingAll("line 2", "--quotes");
+    assertThat(readAll(input, "--key-field=id", "--quotes=ENCLOSING")).hasSize(2);
+    assertThat(readAll(input, "--key-field=id", "--quotes=LITERAL"))
+        .hasSize(4)
+        .endsWith("5 d {\"id\":\"d\",\"note\":\"\\\"ok\\\"\"}");
+  }
+
+  @Test
+  void namesGzipAsTheCause() {
+    assertThatThrownBy(() -> readAll(new byte[] {0x1f, (byte) 0x8b, 8, 0}, KEY_FIELD))
+        .hasMessageContaining("gzip");
+  }
+
+  @Test
+  void refusesATotalAboveASecondHeader() {
+    assertThatThrownBy(() -> readAll("id,n\na,1\nTotal,1\nid,n\nb,2\n", KEY_FIELD))
+        .hasMessageContainingAll("line 3", "total");
+  }
+
+  @Test
   void oneKeyNeedsAHeader() throws IOException {
     assertThat(readAll("speed\n1.5\n2\n", "--key", "k"))
         .containsExactly("2 k {\"speed\":\"1.5\"}", "3 k {\"speed\":\"2\"}");

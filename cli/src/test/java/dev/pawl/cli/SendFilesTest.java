@@ -22,7 +22,8 @@ class SendFilesTest extends ClientCommandsTestBase {
       FIRST_PAYLOAD + "{\"id\":\"van-1\",\"lat\":\"50.11\",\"lon\":\"8.69\"}";
 
   @ParameterizedTest
-  @ValueSource(strings = {"van-1,50.11,8", "van-1,50", "van"})
+  @ValueSource(
+      strings = {"van-1,50.11,8", "van-1,50", "van", "van-1,50.11,\"8", "van-1,50.11,\"8\n"})
   void holdsBackALastRowUntilItsLineEnds(String partialRow) throws IOException {
     send(writeFile("log.csv", FIRST_ROWS + partialRow))
         .assertFailure("line 3", "held back", "--complete");
@@ -55,6 +56,46 @@ class SendFilesTest extends ClientCommandsTestBase {
 
     run("source", "delete", stream, listed.get("id").asText(), "--by-id").assertSuccess();
     assertThat(run("source", "list", stream, "--json").assertSuccess().out()).isEmpty();
+  }
+
+  @Test
+  void sequencedRowIsHeldBackUntilItsLineEnds() throws IOException {
+    String[] arguments = {"send", stream, "--key-field=id", "--sequence-field=n", "--file"};
+    run(concatenate(arguments, writeFile("log.csv", "id,n\na,10").toString()))
+        .assertFailure("held back");
+    run(concatenate(arguments, writeFile("log.csv", "id,n\na,102\n").toString())).assertSuccess();
+
+    assertThat(getState("a")).isEqualTo("{\"id\":\"a\",\"n\":\"102\"}");
+  }
+
+  @Test
+  void messageWithASequenceAppliesOnce() throws IOException {
+    String lines =
+        """
+        {"key": "a", "sequence": 7, "payload": "x"}
+        {"key": "b", "payload": "y"}
+        """;
+    String file = writeFile("spool.jsonl", lines).toString();
+
+    run("send", stream, "--file", file).assertSuccess();
+    run("send", stream, "--file", file).assertSuccess();
+    run("send", stream, "--file", file, "--source=log")
+        .assertFailure("line 1", "sequence", "nothing was sent");
+
+    assertThat(getState("a") + getState("b")).isEqualTo("xyy");
+  }
+
+  @Test
+  void refusesAMessageForAnotherStream() throws IOException {
+    String lines =
+        """
+        {"key": "a", "stream": "%s", "payload": "x"}
+        {"key": "a", "stream": "other/gps", "payload": "y"}
+        """
+            .formatted(stream);
+
+    run("send", stream, "--file", writeFile("spool.jsonl", lines).toString())
+        .assertFailure("line 2", "stream", "nothing was sent");
   }
 
   @Test

@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that one header names, and how a record below it becomes a message. */
 final class CsvColumns {
-  /** The name of an unnamed first column, wherever it does more than count the rows. */
+  /** The name of an unnamed first column, unless it only counts the rows. */
   private static final SerializedString FIRST_COLUMN_NAME = new SerializedString("column_1");
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -21,6 +22,7 @@ final class CsvColumns {
   private final KeySource keySource;
   private final RowBuilder builder;
   private final Set<String> distinctNames = new HashSet<>();
+  private final Set<String> namesIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   /** Up to the last named column. Null stands for a column without a name. */
   private final List<@Nullable SerializedString> names = new ArrayList<>();
@@ -33,6 +35,9 @@ final class CsvColumns {
   private final int sequenceIndex;
   private int rowFieldCount;
   private long rowCount;
+
+  /** The first value of an unnamed first column if it is 0 or 1, and otherwise -1. */
+  private int firstRowNumber = -1;
 
   CsvColumns(
       List<String> header, KeySource keySource, @Nullable String sequenceName, RowBuilder builder) {
@@ -47,6 +52,7 @@ final class CsvColumns {
     while (names.getLast() == null) {
       names.removeLast();
     }
+    namesIgnoringCase.addAll(distinctNames);
     anchorName = findAnchorName(header, keySource);
     anchorIndex = header.indexOf(anchorName);
     this.sequenceName = sequenceName == null ? null : findColumn(header, sequenceName);
@@ -85,7 +91,7 @@ final class CsvColumns {
    */
   boolean isRepeatedHeader(CsvRecord record) {
     if (!record.getField(0).startsWith(BYTE_ORDER_MARK)
-        && !record.getFields().contains(anchorName)) {
+        && record.getFields().stream().noneMatch(namesIgnoringCase::contains)) {
       return false;
     }
     Set<String> otherNames = new HashSet<>(getNames(record));
@@ -93,8 +99,14 @@ final class CsvColumns {
     if (otherNames.equals(distinctNames)) {
       return true;
     }
+    long similarCount = otherNames.stream().filter(namesIgnoringCase::contains).count();
+    boolean hasSimilarNames =
+        similarCount >= Math.min(2, distinctNames.size())
+            && otherNames.stream().noneMatch(CsvHeaderFinder::isNumber);
     otherNames.retainAll(distinctNames);
-    if (otherNames.size() > 1 || getNames(record).indexOf(anchorName) == anchorIndex) {
+    if (hasSimilarNames
+        || (otherNames.size() > 1 && otherNames.contains(anchorName))
+        || getNames(record).indexOf(anchorName) == anchorIndex) {
       throw builder.createError(
           "this is a second header, with other columns than the first; send each part by itself");
     }
@@ -149,13 +161,20 @@ final class CsvColumns {
   /** Returns the name under which a value is sent, or null if it carries no information. */
   private @Nullable SerializedString findName(int index, String value) {
     SerializedString name = index < names.size() ? names.get(index) : null;
-    if (name != null || value.isEmpty()) {
+    if (name != null || (value.isEmpty() && (index > 0 || firstRowNumber < 0))) {
       return name;
     } else if (index > 0 || distinctNames.contains(FIRST_COLUMN_NAME.getValue())) {
       throw builder.createError("column " + (index + 1) + " has a value, but no name");
     }
-    boolean isRowNumber =
-        value.equals(Long.toString(rowCount)) || value.equals(Long.toString(rowCount + 1));
-    return isRowNumber ? null : FIRST_COLUMN_NAME;
+    if (rowCount == 0) {
+      firstRowNumber = List.of("0", "1").indexOf(value);
+    }
+    if (firstRowNumber < 0) {
+      return FIRST_COLUMN_NAME;
+    } else if (!value.equals(Long.toString(firstRowNumber + rowCount))) {
+      throw builder.createError(
+          "column 1 has no name, and numbers the rows above but not this one; name it in the header, or delete it");
+    }
+    return null;
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isVerbatim whether values keep their spaces and a repeated header is a row, as in the
  *     checksums of a source that release 0.1.0 started
  * @param sequenceColumn the column with each message's sequence within its key, or null
+ * @param quotes null for {@link Quotes#ENCLOSING}, with an error where that would merge rows
  */
 public record CsvOptions(
     @Nullable Character delimiter,
@@ -19,4 +20,13 @@ public record CsvOptions(
     boolean allowsTotalRow,
     boolean mayGrow,
     boolean isVerbatim,
-    @Nullable String sequenceColumn) {}
+    @Nullable String sequenceColumn,
+    @Nullable Quotes quotes) {
+  /** What double quotes mean. */
+  public enum Quotes {
+    /** They enclose a value, as in RFC 4180. */
+    ENCLOSING,
+    /** They are part of the value, as in {@code text/tab-separated-values}. */
+    LITERAL
+  }
+}

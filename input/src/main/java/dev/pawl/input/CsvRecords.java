@@ -48,21 +48,29 @@ final class CsvRecords {
     }
   }
 
+  /** A noncharacter, since the parser needs some quote. */
+  private static final char NO_QUOTE = '\uFFFF';
+
+  private final boolean mayGrow;
   private final EndTracker tracker;
   private final Iterator<CsvRecord> records;
 
   CsvRecords(Reader input, char delimiter, CsvOptions options, boolean allowsUnclosedQuote) {
     tracker = new EndTracker(input);
+    mayGrow = options.mayGrow() && !allowsUnclosedQuote;
+    boolean areQuotesLiteral = options.quotes() == CsvOptions.Quotes.LITERAL;
+    FieldModifier stripper = areQuotesLiteral ? FieldModifiers.STRIP : STRIP_UNQUOTED;
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
+            .quoteCharacter(areQuotesLiteral ? NO_QUOTE : '"')
             .allowUnclosedQuote(allowsUnclosedQuote)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .maxBufferSize(MAX_RECORD_CHARS)
             .build(
                 CsvRecordHandler.builder()
-                    .fieldModifier(options.isVerbatim() ? FieldModifiers.NOP : STRIP_UNQUOTED)
+                    .fieldModifier(options.isVerbatim() ? FieldModifiers.NOP : stripper)
                     .maxFieldSize(MAX_RECORD_CHARS)
                     .maxRecordSize(MAX_RECORD_CHARS)
                     .build(),
@@ -83,6 +91,10 @@ final class CsvRecords {
       return null;
     } catch (CsvParseException e) {
       String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
+      if (mayGrow && tracker.isAtEnd) {
+        throw new IncompleteRowException(
+            "the input ends inside a row (" + e.getMessage() + cause + ")", null);
+      }
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "invalid CSV: " + e.getMessage() + cause);
     }
   }

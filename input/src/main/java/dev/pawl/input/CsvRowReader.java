@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Reads CSV with a header line. Each row becomes a JSON object whose values are all strings. */
 public final class CsvRowReader implements RowReader {
   private static final Pattern TOTAL_LABEL =
-      Pattern.compile("\\s*((grand |sub-?)?totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "\\s*((grand |sub-?)?totals?(?-i: [a-z]+)?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
 
   private final BufferedReader input;
   private final KeySource keySource;
   private final CsvOptions options;
   private final RowBuilder builder;
+  private final char delimiter;
   private final CsvRecords records;
   private final Matcher totalLabelMatcher = TOTAL_LABEL.matcher("");
   private @Nullable CsvColumns columns;
@@ -39,7 +41,8 @@ public final class CsvRowReader implements RowReader {
     builder = new RowBuilder(advice);
     CsvHeaderFinder.Candidate header =
         new CsvHeaderFinder(input, options, keySource, builder).findHeader();
-    records = new CsvRecords(input, header == null ? ',' : header.delimiter(), options, false);
+    delimiter = header == null ? ',' : header.delimiter();
+    records = new CsvRecords(input, delimiter, options, false);
     if (header != null) {
       CsvRecord record = requireNonNull(records.readRecord());
       for (; record.getStartingLineNumber() < header.lineNumber(); titleCount++) {
@@ -65,7 +68,9 @@ public final class CsvRowReader implements RowReader {
     for (CsvRecord record; (record = readRecord()) != null; ) {
       builder.startRow(record.getStartingLineNumber());
       if (options.mayGrow() && records.isUnterminated()) {
-        throw new IncompleteRowException(record.getStartingLineNumber(), tryCreateRow(record));
+        throw new IncompleteRowException(
+            "line " + record.getStartingLineNumber() + " has no line break at its end",
+            tryCreateRow(record));
       } else if (options.isVerbatim()) {
         InputRow row = createRow(record);
         return CsvColumns.getNames(record).equals(headerNames) ? row.toHeader() : row;
@@ -74,6 +79,10 @@ public final class CsvRowReader implements RowReader {
         return createRow(record);
       }
       requireNoRepeatedTitle();
+      if (lastRow != null && isRefusedTotal(lastRow)) {
+        builder.startRow(lastRow.getStartingLineNumber());
+        throw createTotalRowError();
+      }
       hasSecondHeader = true;
       readHeader(record);
     }
@@ -106,12 +115,38 @@ public final class CsvRowReader implements RowReader {
   }
 
   private InputRow createRow(CsvRecord record) throws IOException {
-    if (!options.allowsTotalRow() && hasTotalLabel(record) && isAtEnd()) {
-      throw builder.createError(
-          "the last row is labeled as a spreadsheet's total; delete it and any subtotals, or pass"
-              + " --allow-total-row to send it as a message");
+    if (isRefusedTotal(record) && isAtEnd()) {
+      throw createTotalRowError();
+    } else if (options.quotes() == null && delimiter != ',') {
+      requireNoEnclosedRows(record);
     }
     return requireNonNull(columns).createRow(record);
+  }
+
+  private boolean isRefusedTotal(CsvRecord record) {
+    return !options.allowsTotalRow() && hasTotalLabel(record);
+  }
+
+  private PawlException createTotalRowError() {
+    return builder.createError(
+        "the last row is labeled as a spreadsheet's total; delete it and any subtotals, or pass"
+            + " --allow-total-row to send it as a message");
+  }
+
+  /** Only commas have a standard for quotes. With other delimiters, many writers use none. */
+  private void requireNoEnclosedRows(CsvRecord record) {
+    for (String field : record.getFields()) {
+      if (field.indexOf(delimiter) < 0) {
+        continue;
+      }
+      long lineBreakCount = (field + " ").lines().count() - 1;
+      long delimiterCount = field.chars().filter(character -> character == delimiter).count();
+      if (lineBreakCount > 0 && delimiterCount >= record.getFieldCount() - 1) {
+        throw builder.createError(
+            "a pair of quotes encloses what may be several rows; pass --quotes literal if quotes are"
+                + " part of the values, or --quotes enclosing if this is one value");
+      }
+    }
   }
 
   private @Nullable InputRow tryCreateRow(CsvRecord record) throws IOException {

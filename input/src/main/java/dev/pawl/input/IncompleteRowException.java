@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 public final class IncompleteRowException extends RuntimeException {
   private final transient @Nullable InputRow row;
 
-  IncompleteRowException(long lineNumber, @Nullable InputRow row) {
-    super("line " + lineNumber + " has no line break at its end");
+  IncompleteRowException(String message, @Nullable InputRow row) {
+    super(message);
     this.row = row;
   }
 

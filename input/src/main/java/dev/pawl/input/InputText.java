@@ -1,5 +1,7 @@
 package dev.pawl.input;
 
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -17,6 +19,8 @@ public final class InputText {
    */
   private static final String UNDECODABLE = "\uDFFF";
 
+  private static final ByteOrderMark GZIP_SIGNATURE = new ByteOrderMark("gzip", 0x1f, 0x8b);
+
   private InputText() {}
 
   /** Decodes as the byte order mark says or, without one, as {@code defaultCharset}. */
@@ -25,12 +29,17 @@ public final class InputText {
         BOMInputStream.builder()
             .setInputStream(input)
             .setByteOrderMarks(
+                GZIP_SIGNATURE,
                 ByteOrderMark.UTF_8,
                 ByteOrderMark.UTF_16LE,
                 ByteOrderMark.UTF_16BE,
                 ByteOrderMark.UTF_32LE,
                 ByteOrderMark.UTF_32BE)
             .get();
+    if (stream.hasBOM(GZIP_SIGNATURE)) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the input is compressed with gzip; decompress it first");
+    }
     Charset charset =
         stream.hasBOM() ? Charset.forName(stream.getBOMCharsetName()) : defaultCharset;
     return new InputStreamReader(

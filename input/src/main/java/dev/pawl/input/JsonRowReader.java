@@ -123,6 +123,15 @@ public final class JsonRowReader implements RowReader {
           throw builder.createError("field \"stream\" must appear once, as a string");
         }
         stream = parser.getText();
+      } else if (extraFields.expectedStream() != null
+          && name.equals("stream")
+          && !parser.hasToken(JsonToken.VALUE_NULL)) {
+        if (!parser.getText().equals(extraFields.expectedStream())) {
+          throw builder.createError(
+              "field \"stream\" differs from "
+                  + extraFields.expectedStream()
+                  + ", to which this input is sent");
+        }
       } else if (!name.equals("payload") && !name.equals("payload_base64")) {
         parser.skipChildren();
       } else if (payload != null) {

@@ -73,7 +73,10 @@ final class SendEndpoint {
     Producer producer = client.getProducer();
     List<InputRow> rows =
         keyField == null
-            ? readRows(exchange, new KeySource.Envelope(), new ExtraFields("sequence", true, false))
+            ? readRows(
+                exchange,
+                new KeySource.Envelope(),
+                ExtraFields.ofEnvelope(false).withExpectedStream(tenant + "/" + stream))
             : readRows(
                 exchange,
                 new KeySource.Field(keyField),
@@ -100,7 +103,7 @@ final class SendEndpoint {
   static void sendToStreams(Exchange exchange, TokenClient client) throws IOException {
     Producer producer = client.getProducer();
     List<InputRow> rows =
-        readRows(exchange, new KeySource.Envelope(), new ExtraFields("sequence", true, true));
+        readRows(exchange, new KeySource.Envelope(), ExtraFields.ofEnvelope(true));
     Map<String, Target> targetsByPath = new HashMap<>();
     List<Target> targets = new ArrayList<>(rows.size());
     List<StreamMessage> messages = new ArrayList<>(rows.size());
