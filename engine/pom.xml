@@ -26,5 +26,10 @@
       <artifactId>pawl-testing</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pawl</groupId>
+      <artifactId>pawl-control</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,8 @@
 package dev.pawl.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.pawl.client.Admin;
 import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.input.InstanceStateReader;
@@ -153,12 +156,36 @@ final class InstanceCommand {
             "Fails if the instance was created, reset, put or converted after generation N.")
     private @Nullable Long ifGeneration;
 
+    @Option(
+        names = "--if-state-sha256",
+        paramLabel = "HEX",
+        description =
+            "Fails if a callback has changed the state that had this hash. Needs --if-generation.")
+    private @Nullable String ifStateSha256;
+
+    @Override
+    void validateArguments() {
+      if (ifStateSha256 != null && ifGeneration == null) {
+        throw createUsageError("--if-state-sha256 needs --if-generation");
+      }
+    }
+
     @Override
     void run(PawlClient client, Printer printer) throws IOException {
       byte[] state = ModuleFiles.readBytes(stateFile, "state", Limits.MAX_STATE_BYTES);
-      client
-          .getAdmin()
-          .putInstance(name.tenant(), name.stream(), name.module(), key, state, ifGeneration);
+      Admin admin = client.getAdmin();
+      if (ifStateSha256 == null) {
+        admin.putInstance(name.tenant(), name.stream(), name.module(), key, state, ifGeneration);
+      } else {
+        admin.putInstanceIfUnchanged(
+            name.tenant(),
+            name.stream(),
+            name.module(),
+            key,
+            state,
+            requireNonNull(ifGeneration),
+            ifStateSha256);
+      }
       printer.printOutcome(
           "Put " + state.length + " bytes into instance " + key + " of " + name + ".",
           new Row().add("key", key).add("change", "put"));
@@ -185,10 +212,10 @@ final class InstanceCommand {
             ErrorCode.INVALID_ARGUMENT,
             file + " must be a regular file, because it is checked before it is imported");
       }
-      long totalCount = InstanceStateReader.readAll(Files.newInputStream(file), _ -> {});
-      client.getAdmin().getModule(name.tenant(), name.stream(), name.module());
       InstanceImport states =
           client.getAdmin().startImport(name.tenant(), name.stream(), name.module());
+      long totalCount =
+          InstanceStateReader.readAll(Files.newInputStream(file), states::checkLayout);
       try (var _ =
           Progress.start(
               getErr(),

@@ -1,8 +1,13 @@
 package dev.pawl.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.InstanceImport;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +60,56 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
     assertThat(result.get("imported_count").asLong()).isEqualTo(5_037);
     assertThat(getState("bus-3") + getState("new-4999")).isEqualTo(state + "new");
     assertThat(getUsage("instance_count")).isEqualTo(5_037);
+  }
+
+  @Test
+  void importRefusesStatesThatAreOlderThanAnUpgradeOrAReset() throws IOException {
+    sendPayloads("truck", "a");
+    String listed = run("instance", "list", module, "--json").assertSuccess().out();
+    try (PawlClient client = cluster.connect()) {
+      InstanceImport beforeUpgrade = startImport(client);
+      deployCallbacks(storeCharacter('M'), "", storeCharacter('U'));
+
+      assertThatThrownBy(beforeUpgrade::finish).hasMessageContaining("a state has layout 1");
+      String file = writeFile("states.jsonl", listed).toString();
+      assertThat(run("instance", "import", module, "--file", file).err())
+          .contains("GENERATION_MISMATCH", "change its module_version");
+      assertThat(getState("truck")).isEqualTo("U");
+
+      InstanceImport beforeReset = startImport(client);
+      deployAppender('!', "--reset-state").assertSuccess();
+      assertThatThrownBy(beforeReset::finish).hasMessageContaining("was reset or created again");
+    }
+  }
+
+  private InstanceImport startImport(PawlClient client) {
+    InstanceImport states = client.getAdmin().startImport(tenant, "gps", "appender");
+    states.add(new InstanceState("truck", new byte[] {'x'}));
+    return states;
+  }
+
+  @Test
+  void putWithAStateHashKeepsALaterMessage() throws IOException {
+    sendPayloads("truck", "a", "b");
+    String generation =
+        run("instance", "get", module, "truck", "--json").parseRecord().get("generation").asText();
+    String file = writeFile("state.bin", "put").toString();
+    String[] put = {
+      "instance",
+      "put",
+      module,
+      "truck",
+      "--state-file",
+      file,
+      "--if-generation",
+      generation,
+      "--if-state-sha256"
+    };
+
+    assertThat(run(concatenate(put, Sha256.computeHex(new byte[] {'a'}))).err())
+        .contains("GENERATION_MISMATCH");
+    run(concatenate(put, Sha256.computeHex(new byte[] {'a', 'b'}))).assertSuccess();
+    assertThat(getState("truck")).isEqualTo("put");
   }
 
   @Test

@@ -42,6 +42,7 @@ import dev.pawl.protocol.PartitionRequest.GetSoleBacklog;
 import dev.pawl.protocol.PartitionRequest.GetTotals;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.LogLine;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
@@ -51,6 +52,7 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.SoleBacklog;
+import dev.pawl.protocol.PartitionRequest.StateCondition;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
@@ -66,7 +68,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -408,17 +412,57 @@ public final class Admin {
       String key,
       byte[] state,
       @Nullable Long ifGeneration) {
-    var instance = new PartitionRequest.InstanceState(key, state);
+    putState(tenant, stream, module, new InstanceState(key, state), ifGeneration, null);
+  }
+
+  /**
+   * Like {@link #putInstance}, but also fails with {@link ErrorCode#GENERATION_MISMATCH} if a
+   * callback has changed the state since the caller read it.
+   *
+   * @param ifStateSha256 of the state that the caller read, in hexadecimal
+   */
+  public void putInstanceIfUnchanged(
+      String tenant,
+      String stream,
+      String module,
+      String key,
+      byte[] state,
+      long ifGeneration,
+      String ifStateSha256) {
+    if (!ifStateSha256.matches("\\p{XDigit}{64}")) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the state's SHA-256 must have 64 hexadecimal digits");
+    }
+    var condition = new StateCondition(ifGeneration, ifStateSha256.toLowerCase(Locale.ROOT));
+    putState(tenant, stream, module, new InstanceState(key, state), 0L, condition);
+  }
+
+  private void putState(
+      String tenant,
+      String stream,
+      String module,
+      InstanceState instance,
+      @Nullable Long ifGeneration,
+      @Nullable StateCondition ifState) {
     instance.checkSize();
     int streamId = findStreamId(tenant, stream);
+    ModuleDefinition definition = getModule(tenant, stream, module);
     call(
-        getPartition(streamId, key),
-        new PartitionRequest.PutInstances(streamId, module, List.of(instance), ifGeneration));
+        getPartition(streamId, instance.key()),
+        new PartitionRequest.PutInstances(
+            streamId,
+            module,
+            List.of(instance),
+            ifGeneration,
+            definition.id(),
+            definition.getCurrentVersion().layout(),
+            ifState));
   }
 
   /** Starts to do {@link #putInstance} for many keys. */
   public InstanceImport startImport(String tenant, String stream, String module) {
-    return new InstanceImport(client, findStreamId(tenant, stream), module);
+    return new InstanceImport(
+        client, findStreamId(tenant, stream), getModule(tenant, stream, module));
   }
 
   /** Returns null if a quota refuses the read, since a deletion is the way back under it. */
@@ -445,13 +489,19 @@ public final class Admin {
 
   /** Evicts every instance of a module, and returns their count. It converts none. */
   public long evictInstances(String tenant, String stream, String module) {
-    return listings.evictInstances(findStreamId(tenant, stream), module);
+    return listings.evictInstances(findStreamId(tenant, stream), getModule(tenant, stream, module));
   }
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */
   public Replay replayInstance(String tenant, String stream, String module, String key) {
     int streamId = findStreamId(tenant, stream);
-    return call(getPartition(streamId, key), new ReplayInstance(streamId, module, key));
+    var request =
+        new ReplayInstance(streamId, module, key, ThreadLocalRandom.current().nextLong() | 1);
+    Replay replay;
+    do {
+      replay = call(getPartition(streamId, key), request);
+    } while (replay.isUnfinished());
+    return replay;
   }
 
   /**
@@ -477,7 +527,8 @@ public final class Admin {
       String module,
       boolean isDryRun,
       Consumer<RebuildResult> action) {
-    return listings.rebuildInstances(findStreamId(tenant, stream), module, isDryRun, action);
+    return listings.rebuildInstances(
+        findStreamId(tenant, stream), getModule(tenant, stream, module), isDryRun, action);
   }
 
   /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */

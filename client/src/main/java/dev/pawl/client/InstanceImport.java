@@ -3,6 +3,7 @@ package dev.pawl.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.Partitioner;
@@ -15,7 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Replaces the states of many instances of one module, in atomic batches per partition. Each
  * partition has one batch in progress, so of two states for one key, the later one stays. If a
- * method throws, some batches may have applied. Not thread-safe, except {@link #getImportedCount}.
+ * method throws, some batches may have applied. The states are for the module and the layout at the
+ * import's start, so a reset or a change of layout stops it. Not thread-safe, except {@link
+ * #getImportedCount}.
  */
 public final class InstanceImport {
   /** Bounds the states that wait for their batch to fill, or for its answer. */
@@ -32,13 +35,13 @@ public final class InstanceImport {
 
   private final PawlClient client;
   private final int streamId;
-  private final String module;
+  private final ModuleDefinition module;
   private final Partitioner partitioner;
   private final List<Batches> batchesByPartition = new ArrayList<>();
   private final int maxBatchBytes;
   private final AtomicLong importedCount = new AtomicLong();
 
-  InstanceImport(PawlClient client, int streamId, String module) {
+  InstanceImport(PawlClient client, int streamId, ModuleDefinition module) {
     this.client = client;
     this.streamId = streamId;
     this.module = module;
@@ -49,6 +52,11 @@ public final class InstanceImport {
     maxBatchBytes =
         (int)
             Math.min(PutInstances.MAX_BYTES, MAX_PENDING_BYTES / 2 / partitioner.partitionCount());
+  }
+
+  /** Throws if the import would refuse the state's layout, so that a file can be checked first. */
+  public void checkLayout(InstanceState instance) {
+    instance.checkLayout(module, module.getCurrentVersion().layout());
   }
 
   /**
@@ -115,7 +123,16 @@ public final class InstanceImport {
     batches.sizeBytes = 0;
     batches.lastCall =
         client
-            .call(partition, new PutInstances(streamId, module, instances, null))
+            .call(
+                partition,
+                new PutInstances(
+                    streamId,
+                    module.name(),
+                    instances,
+                    null,
+                    module.id(),
+                    module.getCurrentVersion().layout(),
+                    null))
             .thenRun(() -> importedCount.addAndGet(instances.size()));
   }
 }

@@ -7,6 +7,7 @@ import dev.pawl.client.Admin.InstanceList;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
@@ -65,10 +66,10 @@ final class Listings {
         page -> page.instances().forEach(action));
   }
 
-  long evictInstances(int streamId, String module) {
+  long evictInstances(int streamId, ModuleDefinition module) {
     LongAdder count = new LongAdder();
     forEachPage(
-        token -> new EvictInstances(streamId, module, token),
+        token -> new EvictInstances(streamId, module.name(), token, module.id()),
         EvictionPage::nextPageToken,
         page -> count.add(page.evictedCount()));
     return count.sum();
@@ -87,12 +88,13 @@ final class Listings {
 
   /** One partition's error says that it had no effect, which is not true of the whole rebuild. */
   RebuildSummary rebuildInstances(
-      int streamId, String module, boolean isDryRun, Consumer<RebuildResult> action) {
+      int streamId, ModuleDefinition module, boolean isDryRun, Consumer<RebuildResult> action) {
     AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
     AtomicBoolean mayHaveEffect = new AtomicBoolean();
     try {
       forEachPage(
-          new RebuildInstances(streamId, module, null, isDryRun)::withPageToken,
+          new RebuildInstances(streamId, module.name(), null, isDryRun, Bytes.EMPTY, module.id())
+              ::withPageToken,
           RebuildPage::nextPageToken,
           page -> {
             mayHaveEffect.set(!isDryRun);

@@ -1,14 +1,21 @@
 package dev.pawl.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeadLettersTest {
   private static final ResubmitDeadLetter RESUBMIT_FIRST = new ResubmitDeadLetter(1, 1, false);
@@ -20,7 +27,8 @@ class DeadLettersTest {
     fixture.send(1, "k", "trap always");
 
     assertThat(fixture.getOutcome(fixture.await(fixture.submitCall(RESUBMIT_FIRST))))
-        .isEqualTo("CALLBACK_TRAPPED: dead letter 1-1 trapped again, and now has id 1-2: always");
+        .isEqualTo(
+            "CALLBACK_TRAPPED: dead letter 1-1 trapped again, and now has id 1-2; the list of dead letters shows the reason");
     assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-2");
   }
 
@@ -62,6 +70,40 @@ class DeadLettersTest {
 
     assertThat(fixture.getError(RESUBMIT_FIRST)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     assertThat(fixture.listDeadLetters()).extracting(DeadLetter::getId).containsExactly("1-1");
+  }
+
+  /** The dead letter is from version 1 of the module with id 1. */
+  @ParameterizedTest
+  @CsvSource({
+    "removed, 1, 0, INVALID_ARGUMENT",
+    "removed and then reset, 2, 50, INVALID_ARGUMENT",
+    "reset, 2, 1, CALLBACK_TRAPPED"
+  })
+  void messageRunsAfterAResetButNotInANamesake(
+      String change, int firstNumber, int firstId, ErrorCode expectedCode) {
+    fixture.send(1, "k", "trap always");
+    Version first = new Version(firstNumber, "log x", 0, 0, firstNumber, 0, 0, 0, false);
+    fixture.changeCatalog(
+        catalog ->
+            catalog.setModule(1, new ModuleDefinition(51, "m", List.of(first), null, firstId)));
+
+    assertThat(fixture.getError(RESUBMIT_FIRST)).as(change).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void storedResultOfAResubmissionOmitsTheTrapsReason() {
+    fixture.send(1, "k", "trap secret");
+    ChangeId changeId = fixture.call(new BeginPartitionChange());
+    Failure expected = fixture.awaitFailure(fixture.submitChange(RESUBMIT_FIRST, changeId));
+
+    fixture.call(new ResubmitDeadLetter(1, 2, true));
+    fixture.flush();
+    fixture.restart();
+
+    assertThat(fixture.awaitFailure(fixture.submitChange(RESUBMIT_FIRST, changeId)))
+        .isEqualTo(expected);
+    assertThat(fixture.replica.rows.values())
+        .noneMatch(row -> new String(row, UTF_8).contains("secret"));
   }
 
   @Test

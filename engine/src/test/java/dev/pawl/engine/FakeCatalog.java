@@ -69,6 +69,10 @@ final class FakeCatalog implements Definitions {
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
   }
 
+  void setModule(int streamId, ModuleDefinition module) {
+    define(streamId, false, List.of(module));
+  }
+
   void setRollout(int streamId, Rollout rollout) {
     define(
         streamId, false, List.of(findStream(streamId).modules().getFirst().withRollout(rollout)));

@@ -208,6 +208,10 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     return lastRequestId;
   }
 
+  boolean isAnswered(long requestId) {
+    return repliesByRequestId.containsKey(requestId);
+  }
+
   long await(long requestId) {
     for (int turn = 0; turn < 10_000 && !repliesByRequestId.containsKey(requestId); turn++) {
       runTurns(1);

@@ -3,14 +3,23 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.EvictInstances;
+import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.PartitionRequest.StateCondition;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Sha256;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +47,7 @@ class PutTest {
     fixture.send(1, "k", "append damaged; timer 7 1000");
     long oldGeneration = fixture.getInstance("k").generation();
     fixture.changeCatalog(catalog -> catalog.replaceModule(1, "append U"));
-    fixture.call(createPut(oldGeneration, "k", "ok"));
+    fixture.call(createPut(null, "k", "ok"));
     fixture.send(1, "k", "append +");
     fixture.advanceMillis(3_000);
 
@@ -53,6 +62,66 @@ class PutTest {
         .isEqualTo(ErrorCode.GENERATION_MISMATCH);
     assertThat(fixture.getError(createPut(oldGeneration, "new", "x")))
         .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conditionFailsIfTheLayoutHasChangedSinceTheRead(boolean isRollback) {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("append 1", false);
+    module.deployBinary("append 2", true);
+    fixture.send(1, "k", "append a");
+    long generation = fixture.getInstance("k").generation();
+    module.changeConfig(1);
+    fixture.call(createPut(generation, "k", "b"));
+    generation = fixture.getInstance("k").generation();
+
+    if (isRollback) {
+      module.restoreVersion(1, false);
+    } else {
+      module.deployBinary("append U", true);
+    }
+
+    assertThat(fixture.getError(createPut(generation, "k", "c")))
+        .isEqualTo(ErrorCode.GENERATION_MISMATCH);
+    assertThat(fixture.getState("k")).isEqualTo(isRollback ? "b" : "bU");
+  }
+
+  @Test
+  void stateConditionKeepsAMessageThatArrivedSinceTheRead() {
+    fixture.send(1, "k", "append a");
+    PutInstances stale = createStateConditionalPut(fixture.getInstance("k"));
+    fixture.send(1, "k", "append b");
+
+    assertThat(fixture.getError(stale)).isEqualTo(ErrorCode.GENERATION_MISMATCH);
+    assertThat(fixture.getState("k")).isEqualTo("ab");
+    fixture.call(createStateConditionalPut(fixture.getInstance("k")));
+    assertThat(fixture.getState("k")).isEqualTo("edited");
+  }
+
+  private static PutInstances createStateConditionalPut(Instance read) {
+    var condition = new StateCondition(read.generation(), Sha256.computeHex(read.state()));
+    return new PutInstances(
+        1, "m", createPut(null, "k", "edited").instances(), 0L, 0, 0, condition);
+  }
+
+  @Test
+  void requestsForARemovedModuleLeaveItsNamesakeAlone() {
+    int oldId = fixture.catalog.findStream(1).modules().getFirst().id();
+    fixture.changeCatalog(catalog -> catalog.resetModule(1));
+    fixture.send(1, "k", "append a");
+    Instance expected = fixture.getInstance("k");
+
+    assertThat(
+            List.<PartitionRequest<?>>of(
+                new PutInstances(
+                    1, "m", createPut(null, "k", "b").instances(), null, oldId, 1, null),
+                new ChangeInstance(1, "m", "k", Change.DELETE, null, oldId),
+                new EvictInstances(1, "m", Bytes.EMPTY, oldId),
+                new RebuildInstances(1, "m", null, false, Bytes.EMPTY, oldId)))
+        .map(fixture::getError)
+        .containsOnly(ErrorCode.GENERATION_MISMATCH);
+    assertThat(fixture.getInstance("k")).usingRecursiveComparison().isEqualTo(expected);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.pawl.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.ErrorCode;
@@ -22,6 +23,7 @@ import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Quotas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,6 +249,97 @@ class RebuildTest {
     fixture.call(new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false));
 
     assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("acb");
+  }
+
+  /** The timer appends a T, and traps at 5 s. A message at 4 s leaves it as it is. */
+  @ParameterizedTest
+  @CsvSource({
+    "3000, true",
+    "3000, false",
+    "5000, true",
+    "7000, true",
+    "7000, false",
+    "60000, true"
+  })
+  void trappedTimerRunsOnlyWhenItIsResubmitted(int newDelayMillis, boolean isResubmittedFirst) {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("timer 100 5000", false);
+    fixture.send(1, "k", "append a; $version; timer 1 900000");
+    module.deployBinary(ScriptedGuests.WITHOUT_ON_TIMER, false);
+    fixture.advanceMillis(4_000);
+    fixture.send(1, "k", "append b");
+    fixture.advanceMillis(6_000);
+    module.deployBinary("timer 100 " + newDelayMillis, false);
+    var resubmission =
+        new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false);
+
+    if (!isResubmittedFirst) {
+      rebuildInstance("k");
+    }
+    fixture.call(resubmission);
+    assertThat(fixture.getState("k")).isEqualTo("abT");
+    rebuildInstance("k");
+    fixture.advanceMillis(60_000);
+
+    assertThat(fixture.getState("k")).isEqualTo("abT");
+  }
+
+  @Test
+  void firesAnEarlierTimerWithTheIdOfOneThatTrapped() {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("timer 100 5000", false);
+    fixture.send(1, "k", "append a; $version");
+    fixture.advanceMillis(4_000);
+    fixture.send(1, "k", "append b; $version");
+    module.deployBinary(ScriptedGuests.WITHOUT_ON_TIMER, false);
+    fixture.advanceMillis(6_000);
+    module.deployBinary("timer 100 3000", false);
+
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("aTb");
+  }
+
+  @Test
+  void refusesIfATimerThatTheCopyHasFiredTrapsMeanwhile() {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("size 65536; timer 100 5000", false);
+    fixture.send(1, "k", "append a; $version");
+    fixture.advanceMillis(4_000);
+    module.deployBinary("timer 100 3000", false);
+    fixture.replica.isHistoryPaused = true;
+    RebuildClient client = startRebuild("k");
+
+    fixture.advanceMillis(2_000);
+    fixture.replica.isHistoryPaused = false;
+
+    assertThat(awaitFailure(client).message()).contains("trapped during the rebuild");
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("a");
+  }
+
+  @Test
+  void takesKeysWithManyTrappedTimersInSeveralBatches() {
+    Map<String, Integer> roundCountsByKey = Map.of("a", 1_100, "b", 1_100, "c", 2_100, "d", 1);
+    String script =
+        IntStream.rangeClosed(1, 16)
+            .mapToObj(id -> "; timer -" + id + " 1")
+            .collect(joining("", "size 1", ""));
+    for (int round = 0; round < 2_100; round++) {
+      for (String key : List.of("a", "b", "c", "d")) {
+        if (round < roundCountsByKey.get(key)) {
+          fixture.send(1, key, script);
+        }
+      }
+      while (fixture.getUsage().timerCount() > 0) {
+        fixture.advanceMillis(5);
+      }
+    }
+
+    assertThat(new RebuildClient(null, true).readAllPages())
+        .<Object>map(
+            result ->
+                result instanceof Rebuilt rebuilt
+                    ? rebuilt.skippedCount()
+                    : ((NotRebuilt) result).failure().code())
+        .containsExactly(17_600L, 17_600L, ErrorCode.TOO_LARGE, 16L);
   }
 
   @Test

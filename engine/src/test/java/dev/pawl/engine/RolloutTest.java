@@ -3,6 +3,7 @@ package dev.pawl.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
@@ -54,9 +55,18 @@ class RolloutTest {
   }
 
   @Test
-  void putStateHasTheVersionOfItsKey() {
+  void putStateMustHaveTheLayoutOfItsKey() {
+    for (InstanceState state :
+        List.of(
+            new InstanceState(EXCLUDED, new byte[1]),
+            new InstanceState(EXCLUDED, new byte[1], 2),
+            new InstanceState(INCLUDED, new byte[1], 1))) {
+      assertThat(fixture.getError(new PutInstances(1, "m", List.of(state), null)))
+          .isEqualTo(ErrorCode.GENERATION_MISMATCH);
+    }
     List<InstanceState> states =
-        Stream.of(INCLUDED, EXCLUDED).map(key -> new InstanceState(key, new byte[1])).toList();
+        List.of(
+            new InstanceState(INCLUDED, new byte[1]), new InstanceState(EXCLUDED, new byte[1], 1));
 
     fixture.call(new PutInstances(1, "m", states, null));
 

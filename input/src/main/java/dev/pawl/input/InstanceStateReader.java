@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import java.util.Base64;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads JSON Lines with {@code key} and {@code state_base64}, and ignores their other fields. */
+/**
+ * Reads JSON Lines with {@code key}, {@code state_base64} and optionally {@code module_version},
+ * and ignores their other fields.
+ */
 public final class InstanceStateReader {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -56,10 +60,18 @@ public final class InstanceStateReader {
   private static InstanceState readObject(JsonParser parser) throws IOException {
     String key = null;
     byte[] state = null;
+    int moduleVersion = PartitionRequest.UNCHECKED;
     boolean isObject = parser.isExpectedStartObjectToken();
     while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
       String name = parser.currentName();
-      if (parser.nextToken() != JsonToken.VALUE_STRING) {
+      JsonToken value = parser.nextToken();
+      if (name.equals("module_version") && value != JsonToken.VALUE_NULL) {
+        if (value != JsonToken.VALUE_NUMBER_INT || parser.getIntValue() < 1) {
+          throw new PawlException(
+              ErrorCode.INVALID_ARGUMENT, "module_version must be a positive integer");
+        }
+        moduleVersion = parser.getIntValue();
+      } else if (value != JsonToken.VALUE_STRING) {
         parser.skipChildren();
       } else if (name.equals("key")) {
         key = parser.getText();
@@ -72,7 +84,7 @@ public final class InstanceStateReader {
           ErrorCode.INVALID_ARGUMENT,
           "expected a JSON object with the strings key and state_base64");
     }
-    InstanceState instance = new InstanceState(key, state);
+    InstanceState instance = new InstanceState(key, state, moduleVersion);
     instance.checkSize();
     return instance;
   }

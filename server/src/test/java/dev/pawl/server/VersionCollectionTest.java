@@ -49,7 +49,11 @@ class VersionCollectionTest {
           assertThat(
                   Polling.waitUntil(
                       Duration.ofMinutes(2),
-                      () -> admin.getModule("acme", "gps", "m").versions().size() <= 9))
+                      () ->
+                          admin.getModule("acme", "gps", "m").versions().stream()
+                                  .filter(version -> !version.isExpired())
+                                  .count()
+                              <= 9))
               .isTrue();
         }
       }

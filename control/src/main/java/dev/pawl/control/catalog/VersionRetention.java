@@ -37,8 +37,7 @@ public final class VersionRetention {
   }
 
   /**
-   * Expires the versions before {@code firstKept} on which no instance can run, and forgets those
-   * that no instance's path to the current version passes through.
+   * Expires the versions before {@code firstKept} on which no instance can run.
    *
    * @param usedNumbers the versions that any instance is on
    */
@@ -65,27 +64,8 @@ public final class VersionRetention {
             .orElseThrow();
     Set<Version> runnable = findRunnable(module, minLayout);
     runnable.addAll(forced);
-    int firstIndex = 0;
-    while (firstIndex + 1 < versions.size()
-        && versions.get(firstIndex).getLastNumber() < minNumber
-        && !runnable.contains(versions.get(firstIndex))
-        && !isLayoutBoundary(versions.get(firstIndex), versions.get(firstIndex + 1), minLayout)) {
-      firstIndex++;
-    }
-    return versions.stream()
-        .skip(firstIndex)
-        .map(
-            version ->
-                version.isExpired() || version.number() >= firstKept || runnable.contains(version)
-                    ? version
-                    : version.withExpiredCount(1))
-        .toList();
-  }
-
-  /** The version before a change of layout gives a conversion its source and its argument. */
-  private static boolean isLayoutBoundary(Version version, Version next, int minLayout) {
-    return version.layout() != next.layout()
-        && (version.layout() >= minLayout || next.layout() > minLayout);
+    return VersionRules.expireVersions(
+        versions, version -> version.number() < firstKept && !runnable.contains(version));
   }
 
   /**
@@ -99,11 +79,10 @@ public final class VersionRetention {
       if (version.layout() >= minLayout) {
         lastByLayout.put(version.layout(), version);
       }
+      Version converter = convertersByLayout.get(version.layout());
       if (version.layout() > minLayout
-          && module
-              .findVersion(version.layout())
-              .filter(first -> first.sha256().equals(version.sha256()))
-              .isPresent()) {
+          && (version.startsLayout()
+              || (converter != null && converter.sha256().equals(version.sha256())))) {
         convertersByLayout.put(version.layout(), version);
       }
     }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which version a deploy or a rollback adds to a module, if any. Partitions derive from the
@@ -34,6 +35,9 @@ public final class VersionRules {
   /** The newest versions keep their configuration, for replay and rollback. */
   public static final int RECENT_VERSION_COUNT = 8;
 
+  /** A longer list of versions forgets its oldest binaries that did not change the layout. */
+  static final int MAX_REMEMBERED_COUNT = 800;
+
   private VersionRules() {}
 
   /** Returns whether a deploy of {@code code} that keeps the state would change nothing. */
@@ -44,14 +48,12 @@ public final class VersionRules {
   /** Returns the version {@code number} that deploys {@code code} after {@code versions}. */
   public static Version createDeploy(
       List<Version> versions, int number, Code code, long nowMillis) {
-    int newBinaryLayout =
-        versions.isEmpty() || code.exportsUpgrade() ? number : versions.getLast().layout();
     return new Version(
         number,
         code.id().sha256(),
         code.sizeBytes(),
         nowMillis,
-        findVersion(versions, code.id().sha256()).map(Version::layout).orElse(newBinaryLayout),
+        chooseLayout(versions, number, code),
         code.id().executionLevel(),
         code.imageBytes(),
         0,
@@ -59,6 +61,24 @@ public final class VersionRules {
         code.id().configSha256(),
         code.configBytes(),
         0);
+  }
+
+  /**
+   * {@link VersionRetention} keeps every conversion from a layout that has a runnable version. From
+   * any other, the instances that the binary creates could never reach a later layout.
+   */
+  private static int chooseLayout(List<Version> versions, int number, Code code) {
+    Version earlier = findVersion(versions, code.id().sha256()).orElse(null);
+    if (earlier == null) {
+      return versions.isEmpty() || code.exportsUpgrade() ? number : versions.getLast().layout();
+    } else if (versions.stream()
+        .noneMatch(it -> !it.isExpired() && it.layout() == earlier.layout())) {
+      throw RolloutRules.createRefusal(
+          ("the binary was version %d, with layout %d, which no instance or retained version has any more;"
+                  + " deploy a binary for layout %d, or use --reset-state")
+              .formatted(earlier.number(), earlier.layout(), versions.getLast().layout()));
+    }
+    return earlier.layout();
   }
 
   /**
@@ -112,15 +132,31 @@ public final class VersionRules {
         retained.add(code);
       }
     }
+    return expireVersions(versions, version -> !retained.contains(version.getCodeId()));
+  }
+
+  /**
+   * Drops the code of the versions that {@code isUnused} selects. Their entries stay, since they
+   * define the layout of each version number and binary, and each layout's parent. An entry that
+   * adds nothing to that is merged into the one before it.
+   */
+  static List<Version> expireVersions(List<Version> versions, Predicate<Version> isUnused) {
     List<Version> result = new ArrayList<>();
+    Set<String> seenHashes = new HashSet<>();
+    int excessCount = versions.size() - MAX_REMEMBERED_COUNT;
     for (Version version : versions) {
-      if (!version.isExpired() && retained.contains(version.getCodeId())) {
-        result.add(version);
-      } else if (!result.isEmpty() && canMerge(result.getLast(), version)) {
+      boolean isExpired = version.isExpired() || isUnused.test(version);
+      if (isExpired
+          && !result.isEmpty()
+          && canMerge(result.getLast(), version)
+          && (excessCount > 0 || seenHashes.contains(version.sha256()))) {
         Version first = result.removeLast();
         result.add(first.withExpiredCount(version.getLastNumber() - first.number() + 1));
+        excessCount--;
       } else {
-        result.add(version.withExpiredCount(Math.max(version.expiredCount(), 1)));
+        result.add(
+            isExpired ? version.withExpiredCount(Math.max(version.expiredCount(), 1)) : version);
+        seenHashes.add(version.sha256());
       }
     }
     return List.copyOf(result);
@@ -129,16 +165,21 @@ public final class VersionRules {
   /** A forced rollback affects instances' layouts, and a gap in the numbers marks lost versions. */
   private static boolean canMerge(Version previous, Version next) {
     return previous.isExpired()
-        && previous.sha256().equals(next.sha256())
+        && previous.layout() == next.layout()
         && previous.getLastNumber() + 1 == next.number()
         && !next.isForced();
   }
 
-  /** Finds the first version that has a binary. The layout of an expired one may be dropped. */
+  /**
+   * Finds the first version that has a binary, or else the last expired one. Cluster version 2 gave
+   * an expired binary a second layout.
+   */
   static Optional<Version> findVersion(List<Version> versions, String sha256) {
-    return versions.stream()
-        .filter(version -> !version.isExpired() && version.sha256().equals(sha256))
-        .findFirst();
+    List<Version> matches = versions.stream().filter(it -> it.sha256().equals(sha256)).toList();
+    return matches.stream()
+        .filter(version -> !version.isExpired())
+        .findFirst()
+        .or(() -> matches.reversed().stream().findFirst());
   }
 
   /** A rollback that is run again has the same target, so that a script can safely repeat it. */

@@ -52,6 +52,9 @@ final class ModuleCommands {
   private static final int MAX_STREAMS_PER_TENANT = 1_000;
   private static final int MAX_VERSIONS_PER_MODULE = 1_000;
 
+  /** The memory of an expired version's entry, which counts toward {@code moduleBytes}. */
+  private static final int EXPIRED_VERSION_BYTES = 256;
+
   /** Every running rollout takes a turn of the {@link RolloutMonitor}. */
   private static final int MAX_ROLLOUTS_PER_TENANT = 64;
 
@@ -140,8 +143,6 @@ final class ModuleCommands {
       throw new PawlException(
           ErrorCode.UNAVAILABLE, "a rollout needs a release after 0.1.0 on every node");
     }
-    // An abort adds a version too.
-    Checks.requireRoom(versions.size(), MAX_VERSIONS_PER_MODULE, "retained versions per module");
     long runningCount =
         catalog.getStreams(authorize(target)).stream()
             .flatMap(stream -> stream.definition().modules().stream())
@@ -186,6 +187,8 @@ final class ModuleCommands {
 
   Deployment setConfig(SetModuleConfig request, ValidModule valid, long nowMillis) {
     requireUnchanged(valid.source(), getSource(request));
+    // Also if the rollout has this configuration, since only its share of the keys does.
+    RolloutRules.requireNoneRunning(getModule(getStream(request), request.module()));
     return addCode(request, valid, /* resetState= */ false, nowMillis);
   }
 
@@ -214,7 +217,12 @@ final class ModuleCommands {
     int number = previous == null ? 1 : getNextVersionNumber(previous);
     ModuleDefinition base =
         previous == null || resetState
-            ? new ModuleDefinition(transaction.allocateObjectId(), target.module(), List.of())
+            ? new ModuleDefinition(
+                transaction.allocateObjectId(),
+                target.module(),
+                List.of(),
+                null,
+                getFirstId(previous))
             : previous;
     RolloutRules.requireNoneRunning(base);
     CodeId code = valid.code().id();
@@ -231,6 +239,14 @@ final class ModuleCommands {
     return deployment;
   }
 
+  /** Returns the {@link ModuleDefinition#firstId} of the module that replaces {@code previous}. */
+  private int getFirstId(@Nullable ModuleDefinition previous) {
+    if (previous == null || !catalog.isEnabled(ClusterFeature.TARGET_CHECKS)) {
+      return 0;
+    }
+    return previous.versions().getFirst().number() == 1 ? previous.id() : previous.firstId();
+  }
+
   private void putBinary(String sha256, byte[] bytes) {
     if (catalog.findBinary(sha256) == null) {
       transaction.put(new BinaryRow(sha256, bytes));
@@ -245,6 +261,17 @@ final class ModuleCommands {
     if (running != null
         && (request.version() == 0 || request.version() == running.previousVersion())) {
       module = module.withRollout(running.toRolledBack(null));
+    }
+    int currentNumber = module.getCurrentVersion().number();
+    if (request.currentVersion() != 0
+        && request.currentVersion() != currentNumber
+        && VersionRules.createRollback(
+                module, currentNumber + 1, request.version(), request.isForced(), nowMillis)
+            .isPresent()) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "module %s went from version %d to %d after this request began, so the request left it unchanged"
+              .formatted(module.name(), request.currentVersion(), currentNumber));
     }
     return restoreVersion(stream, module, request.version(), request.isForced(), nowMillis);
   }
@@ -270,8 +297,11 @@ final class ModuleCommands {
 
   private Deployment addVersion(
       StreamRow stream, ModuleDefinition base, ModuleDefinition.Version version) {
+    // A deploy leaves room for its rollback.
     Checks.requireRoom(
-        base.versions().size(), MAX_VERSIONS_PER_MODULE, "retained versions per module");
+        base.versions().size() + (version.isRollback() ? 0 : 1),
+        MAX_VERSIONS_PER_MODULE,
+        "retained versions per module");
     return putModule(
         stream, base.withVersions(VersionRules.expireConfigs(append(base.versions(), version))));
   }
@@ -341,17 +371,21 @@ final class ModuleCommands {
   /** Counts each distinct pair of a binary, or its image if larger, and a configuration. */
   static long computeModuleBytes(Catalog catalog, TenantRow tenant) {
     Map<CodeId, Integer> sizesByCode = new HashMap<>();
+    long expiredCount = 0;
     for (StreamRow stream : catalog.getStreams(tenant)) {
-      stream.getVersions().stream()
-          .filter(version -> !version.isExpired())
-          .forEach(
-              version ->
-                  sizesByCode.merge(
-                      version.getCodeId(),
-                      Math.max(version.sizeBytes(), version.imageBytes()) + version.configBytes(),
-                      Math::max));
+      for (ModuleDefinition.Version version : stream.getVersions()) {
+        if (version.isExpired()) {
+          expiredCount++;
+        } else {
+          sizesByCode.merge(
+              version.getCodeId(),
+              Math.max(version.sizeBytes(), version.imageBytes()) + version.configBytes(),
+              Math::max);
+        }
+      }
     }
-    return sizesByCode.values().stream().mapToLong(Integer::longValue).sum();
+    return expiredCount * EXPIRED_VERSION_BYTES
+        + sizesByCode.values().stream().mapToLong(Integer::longValue).sum();
   }
 
   private void requireModuleQuota(TenantRow tenant) {

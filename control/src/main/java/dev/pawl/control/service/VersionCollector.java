@@ -1,14 +1,9 @@
 package dev.pawl.control.service;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogWriter;
 import dev.pawl.control.catalog.Row.StreamRow;
-import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRetention;
-import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Bytes;
@@ -17,10 +12,8 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.RetireVersions;
 import dev.pawl.protocol.PartitionRequest.VersionsInUse;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -33,8 +26,6 @@ import java.util.Set;
 final class VersionCollector {
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
   private static final long CALL_TIMEOUT_MILLIS = 40_000;
-  private static final int MAX_RUNNING_COUNT = 4;
-  private static final int MAX_REPLAYABLE_VERSION_COUNT = 100;
 
   /** A module whose collection has failed waits this long, so that it delays no other. */
   private static final long RETRY_DELAY_MILLIS = 30_000;
@@ -43,11 +34,8 @@ final class VersionCollector {
   private final Clock clock;
   private final Timers timers;
   private final PeerMessenger peers;
-
-  /** The first kept version of each module's last collection. */
-  private Map<Integer, Integer> firstKeptByModuleId = new HashMap<>();
-
-  private int runningCount;
+  private final CollectionSchedule schedule =
+      new CollectionSchedule(ModuleCommands::computeModuleBytes);
 
   VersionCollector(CatalogWriter writer, Clock clock, Timers timers, PeerMessenger peers) {
     this.writer = writer;
@@ -61,47 +49,21 @@ final class VersionCollector {
   }
 
   private void startCollections() {
-    Catalog catalog = writer.getCatalog();
-    Map<Integer, Integer> collected = firstKeptByModuleId;
-    firstKeptByModuleId = new HashMap<>();
-    for (StreamRow stream : catalog.getStreams()) {
-      for (ModuleDefinition module : stream.definition().modules()) {
-        if (module.versions().size() > VersionRules.RECENT_VERSION_COUNT
-            && module.findRunningRollout() == null) {
-          int lastKept = collected.getOrDefault(module.id(), module.versions().getFirst().number());
-          int firstKept =
-              VersionRetention.getFirstKept(
-                  module, clock.getEpochMillis(), isShortOfSpace(catalog, stream, module));
-          boolean starts = firstKept > lastKept && runningCount < MAX_RUNNING_COUNT;
-          firstKeptByModuleId.put(module.id(), starts ? firstKept : lastKept);
-          if (starts) {
-            runningCount++;
-            new Collection(stream.definition().id(), module, firstKept)
-                .askPartition(Bytes.EMPTY, 0);
-          }
-        }
-      }
+    for (CollectionSchedule.Job job :
+        schedule.startJobs(writer.getCatalog(), clock.getEpochMillis())) {
+      new Collection(job).askPartition(Bytes.EMPTY, 0);
     }
   }
 
-  private static boolean isShortOfSpace(
-      Catalog catalog, StreamRow stream, ModuleDefinition module) {
-    TenantRow tenant = requireNonNull(catalog.findTenant(stream.definition().tenant()));
-    return module.versions().size() > MAX_REPLAYABLE_VERSION_COUNT
-        || ModuleCommands.computeModuleBytes(catalog, tenant) > tenant.quotas().moduleBytes() / 4;
-  }
-
   private final class Collection {
-    private final int streamId;
+    private final CollectionSchedule.Job job;
     private final ModuleDefinition module;
-    private final int firstKept;
     private final Set<Integer> usedNumbers = new HashSet<>();
     private int partition = 1;
 
-    Collection(int streamId, ModuleDefinition module, int firstKept) {
-      this.streamId = streamId;
-      this.module = module;
-      this.firstKept = firstKept;
+    Collection(CollectionSchedule.Job job) {
+      this.job = job;
+      module = job.module();
     }
 
     /** Tries the partition's hosts in turn, since only its leader answers. */
@@ -111,15 +73,19 @@ final class VersionCollector {
       }
       List<Integer> hostIds = writer.getCatalog().getAssignment(partition).getHostIds();
       if (hostIndex >= hostIds.size()) {
-        runningCount--;
-        timers.schedule(RETRY_DELAY_MILLIS, () -> firstKeptByModuleId.remove(module.id()));
+        schedule.finishJob(job);
+        timers.schedule(RETRY_DELAY_MILLIS, () -> schedule.markUncollected(job));
         return;
       }
       peers.call(
           hostIds.get(hostIndex),
           partition,
           new RetireVersions(
-              streamId, module.id(), module.getCurrentVersion().number(), firstKept, pageToken),
+              job.streamId(),
+              module.id(),
+              module.getCurrentVersion().number(),
+              job.firstKept(),
+              pageToken),
           CALL_TIMEOUT_MILLIS,
           reply -> onReply(reply, hostIndex),
           _ -> askPartition(pageToken, hostIndex + 1));
@@ -136,22 +102,22 @@ final class VersionCollector {
       if (partition++ < writer.getCatalog().getPartitioner().partitionCount()) {
         askPartition(Bytes.EMPTY, 0);
       } else {
-        runningCount--;
+        schedule.finishJob(job);
         // If the writer cannot take it now, or the module has changed, the next check starts again.
-        firstKeptByModuleId.remove(module.id());
+        schedule.markUncollected(job);
         writer.update(this::dropVersions);
       }
     }
 
     private void dropVersions(Transaction transaction) {
-      StreamRow stream = transaction.getCatalog().findStreamRow(streamId);
+      StreamRow stream = transaction.getCatalog().findStreamRow(job.streamId());
       int index = stream == null ? -1 : stream.definition().modules().indexOf(module);
       if (stream != null && index >= 0) {
-        firstKeptByModuleId.put(module.id(), firstKept);
+        schedule.markCollected(job);
         List<ModuleDefinition> modules = new ArrayList<>(stream.definition().modules());
         modules.set(
             index,
-            module.withVersions(VersionRetention.dropUnused(module, firstKept, usedNumbers)));
+            module.withVersions(VersionRetention.dropUnused(module, job.firstKept(), usedNumbers)));
         if (!modules.get(index).equals(module)) {
           transaction.put(stream.withModules(modules));
         }

@@ -111,6 +111,28 @@ class VersionRulesTest {
     assertThat(VersionRules.expireConfigs(versions)).isEqualTo(versions);
   }
 
+  @Test
+  void thousandsOfDeploysKeepEveryLayoutInABoundedList() {
+    for (int number = 1; number <= 3_000; number++) {
+      String name = (number % 100 == 1 ? "up" : "b") + number;
+      versions.add(VersionRules.createDeploy(versions, number, createCode(name), 0));
+      if (number % 50 == 0) {
+        List<Version> retained = VersionRetention.dropUnused(getModule(), number - 7, List.of());
+        versions.clear();
+        versions.addAll(retained);
+      }
+    }
+
+    assertThat(versions).hasSize(VersionRules.MAX_REMEMBERED_COUNT);
+    ModuleDefinition module = getModule();
+    for (int number = 1; number <= 3_000; number++) {
+      assertThat(module.getVersion(number).layout()).isEqualTo((number - 1) / 100 * 100 + 1);
+    }
+    assertThat(VersionRules.createDeploy(versions, 3_001, createCode("up2901"), 0).layout())
+        .isEqualTo(2_901);
+    assertThatThrownBy(() -> deploy("up101")).hasMessageContaining("was version 101");
+  }
+
   private void configure(String name, int count) {
     for (int index = 0; index < count; index++) {
       int number = versions.getLast().number() + 1;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
@@ -12,15 +13,20 @@ import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
+import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.Tenant;
+import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.sandbox.ExecutionLevel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -93,6 +99,96 @@ class CommandsTest {
     assertThat(deploy("acme", "s", 10, false)).isEqualTo(first);
     assertThat(catalog.getVersion()).isEqualTo(version);
     assertThat(deploy("acme", "s", 10, true).id()).isNotEqualTo(first.id());
+  }
+
+  @Test
+  void resetKeepsTheFirstIdFromClusterVersion3() {
+    setClusterVersion(2);
+    int firstId = deploy("acme", "s", 10, false).id();
+    deploy("acme", "other", 10, false);
+    assertThat(deploy("acme", "other", 10, true).firstId()).isZero();
+    setClusterVersion(3);
+
+    deploy("acme", "s", 10, true);
+    deploy("acme", "s", 10, true);
+
+    assertThat(deploy("acme", "s", 20, false).firstId()).isEqualTo(firstId);
+  }
+
+  @Test
+  void delayedRollbackLeavesALaterDeployInForce() {
+    List.of(10, 20, 30).forEach(sizeBytes -> deploy("acme", "s", sizeBytes, false));
+
+    assertFails(ErrorCode.GENERATION_MISMATCH, () -> rollBackFrom(2));
+
+    assertThat(List.of(rollBackFrom(3), rollBackFrom(3))).containsExactly(true, false);
+  }
+
+  /** Returns whether the rollback has changed the module. */
+  private boolean rollBackFrom(int currentVersion) {
+    var request = new RollBackModule("acme", "s", "m", 0, false, currentVersion);
+    return commit(transaction -> new ModuleCommands(transaction, OPERATOR).rollBack(request, 0))
+        .isChanged();
+  }
+
+  @Test
+  void configurationOfARunningRolloutCannotBeSet() {
+    setClusterVersion(2);
+    deploy("acme", "s", 10, false);
+    byte[] config = {1};
+    var rollout = new DeployModule("acme", "s", "m", new byte[10], false, config, 10);
+    var valid =
+        new ValidModule(
+            new ModuleValidator.Source(rollout.wasm(), ExecutionLevel.CURRENT, config),
+            new VersionRules.Code(
+                new CodeId("size-10", ExecutionLevel.CURRENT.ordinal(), "config"),
+                10,
+                1,
+                0,
+                false));
+    commit(transaction -> new ModuleCommands(transaction, OPERATOR).deploy(rollout, valid, 0));
+    var request = new SetModuleConfig("acme", "s", "m", config);
+
+    assertThatThrownBy(
+            () ->
+                commit(
+                    transaction ->
+                        new ModuleCommands(transaction, OPERATOR).setConfig(request, valid, 0)))
+        .hasMessageContaining("first run 'pawl module promote'");
+  }
+
+  @Test
+  void collectorSumsEachTenantsModulesOnceAndLetsTenantsTakeTurns() {
+    List<String> tenantNames = List.of("acme", "b", "c", "d", "e", "f");
+    for (String name : tenantNames) {
+      createTenant(name);
+      for (int index = 0; index < 10 * 9; index++) {
+        deploy(name, "s" + index / 9, 1 + index % 9, false);
+      }
+    }
+    List<String> summedNames = new ArrayList<>();
+    var schedule =
+        new CollectionSchedule(
+            (_, row) -> {
+              summedNames.add(row.name());
+              return Long.MAX_VALUE;
+            });
+
+    List<CollectionSchedule.Job> jobs = new ArrayList<>(schedule.startJobs(catalog, 0));
+
+    assertThat(summedNames).isEqualTo(tenantNames);
+    assertThat(schedule.startJobs(catalog, 0)).isEmpty();
+    jobs.forEach(schedule::finishJob);
+    jobs.addAll(schedule.startJobs(catalog, 0));
+    assertThat(jobs).hasSize(8).doesNotHaveDuplicates();
+    assertThat(jobs.stream().map(CollectionSchedule.Job::tenantId).distinct())
+        .hasSameSizeAs(tenantNames);
+  }
+
+  private void setClusterVersion(int version) {
+    Transaction transaction = new Transaction(catalog);
+    transaction.put(new ClusterRow(1, new Partitioner(1, 2, 1), 1, 0, version));
+    catalog = catalog.apply(transaction.finish());
   }
 
   @Test

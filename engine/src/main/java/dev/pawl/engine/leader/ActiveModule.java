@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.guest.LostModule;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.engine.state.Retained;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.sandbox.GuestModule;
@@ -71,6 +72,10 @@ final class ActiveModule {
                 .isPresent());
   }
 
+  ModuleDefinition getDefinition() {
+    return definition;
+  }
+
   boolean hasVersion(int version) {
     return definition.findVersion(version).isPresent();
   }
@@ -126,6 +131,20 @@ final class ActiveModule {
   boolean isBeforeReset(int version, long timeMillis) {
     ModuleDefinition.Version first = definition.versions().getFirst();
     return version < first.number() || timeMillis < first.deployedAtMillis();
+  }
+
+  /**
+   * Returns whether a dead letter with this module's name is from a module that was removed. A
+   * reset changes the id too, but continues the version numbers.
+   *
+   * @param moduleId the dead letter's, or {@link Retained#UNKNOWN_MODULE_ID}
+   */
+  boolean isBeforeCreation(int moduleId, int version, long timeMillis) {
+    ModuleDefinition.Version first = definition.versions().getFirst();
+    if (moduleId == Retained.UNKNOWN_MODULE_ID) {
+      return version >= first.number() && timeMillis < first.deployedAtMillis();
+    }
+    return moduleId != id && (version >= first.number() || moduleId < definition.firstId());
   }
 
   /** Reads the objects that lead to the current code, to bring them into the CPU cache. */

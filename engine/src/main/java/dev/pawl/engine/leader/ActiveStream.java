@@ -2,6 +2,7 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,19 @@ record ActiveStream(
     }
     throw new PawlException(
         ErrorCode.NOT_FOUND, "stream " + definition.name() + " has no module " + name);
+  }
+
+  /** Like {@link #getModule(String)}, but refuses a module without the id {@code expectedId}. */
+  ActiveModule getModule(String name, int expectedId) {
+    ActiveModule module = getModule(name);
+    if (expectedId != PartitionRequest.UNCHECKED && expectedId != module.getId()) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "module "
+              + name
+              + " was reset or created again after this request began, so the request left it unchanged");
+    }
+    return module;
   }
 
   @Nullable ActiveModule findModule(int moduleId) {

@@ -46,12 +46,13 @@ final class Callbacks {
    * omits them if {@link StorageQuotas#checkConversion} fails; no callback may run then.
    */
   Task.Progress prepare(ActiveStream stream, ActiveModule module, Slice key) {
-    return prepareBefore(stream, module, key, Integer.MAX_VALUE);
+    return prepareBefore(stream, module, key, UpgradePlan.NONE_KEPT);
   }
 
-  /** Like {@link #prepare}, but converts to no layout from {@code layoutLimit} on. */
-  Task.Progress prepareBefore(
-      ActiveStream stream, ActiveModule module, Slice key, int layoutLimit) {
+  /**
+   * Like {@link #prepare}, but takes no step that a rollback to {@code firstKept} or later spares.
+   */
+  Task.Progress prepareBefore(ActiveStream stream, ActiveModule module, Slice key, int firstKept) {
     byte[] instance = instances.find(module.getId(), key);
     if (instance == null) {
       return Task.Progress.BLOCKED;
@@ -62,13 +63,13 @@ final class Callbacks {
       return awaitCode(module, version);
     }
     if (Instances.isEmpty(instance)) {
-      // A reset left nothing to convert, and an on_upgrade that reads the state would trap.
-      change(RecordType.RESET, stream, module, key, instance);
-      return prepareBefore(stream, module, key, layoutLimit);
+      // There is nothing to convert, and an on_upgrade that reads the state would trap.
+      change(RecordType.ADOPT, stream, module, key, instance);
+      return prepareBefore(stream, module, key, firstKept);
     }
     switch (module
         .getUpgradePlan(targetVersion)
-        .getNextStep(version, Instances.getAttemptedVersion(instance), layoutLimit)) {
+        .getNextStep(version, Instances.getAttemptedVersion(instance), firstKept)) {
       case UpgradePlan.Stay _ -> {
         return awaitCode(module, version);
       }
@@ -92,7 +93,7 @@ final class Callbacks {
         }
       }
     }
-    return prepareBefore(stream, module, key, layoutLimit);
+    return prepareBefore(stream, module, key, firstKept);
   }
 
   /** Like {@link #prepare}, but throws rather than leave an instance unconverted. */
@@ -182,7 +183,8 @@ final class Callbacks {
     execution.getInvocation().setMessage(key, payload);
     for (int index = 0; index < stream.modules().length; index++) {
       int slot = preparedSlots[index];
-      execution.addStep(index, getVersion(stream.modules()[index], key, instances.get(slot)), slot);
+      byte[] instance = instances.get(slot);
+      execution.addStep(index, getVersion(stream.modules()[index], key, instance), slot, instance);
     }
     runner.runSlice(stream, execution);
     return execution;
@@ -227,7 +229,8 @@ final class Callbacks {
     Execution execution = leader.loop().executions().getCurrent().reset(stream.id(), hopCount);
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
-    execution.addStep(Arrays.asList(stream.modules()).indexOf(module), version, slot);
+    execution.addStep(
+        Arrays.asList(stream.modules()).indexOf(module), version, slot, instances.get(slot));
     runner.runSlice(stream, execution);
     if (execution.isFinished()) {
       onFinished.accept(execution);

@@ -196,14 +196,12 @@ final class DeadLetterRequests {
     if (trap == null) {
       call.replyAfterCommit(new Done());
     } else {
+      // The trap's reason may quote the input, and this result is stored where no erasure finds it.
       call.fail(
           Failure.of(
               ErrorCode.CALLBACK_TRAPPED,
-              "dead letter %s trapped again, and now has id %s: %s"
-                  .formatted(
-                      formatId(entry.getSequence()),
-                      formatId(retained.getLastSequence()),
-                      trap.getMessage())));
+              "dead letter %s trapped again, and now has id %s; the list of dead letters shows the reason"
+                  .formatted(formatId(entry.getSequence()), formatId(retained.getLastSequence()))));
     }
   }
 
@@ -218,6 +216,10 @@ final class DeadLetterRequests {
             .findAny()
             .orElseThrow(
                 () -> createRefusal(entry, "the stream no longer has module " + body.module()));
+    if (module.isBeforeCreation(entry.getModuleId(), body.moduleVersion(), body.timeMillis())) {
+      throw createRefusal(
+          entry, "its module was removed, and another one has taken the name " + body.module());
+    }
     boolean isBeforeReset =
         entry.getModuleId() == Retained.UNKNOWN_MODULE_ID
             ? module.isBeforeReset(body.moduleVersion(), body.timeMillis())

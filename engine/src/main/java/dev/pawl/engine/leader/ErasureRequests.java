@@ -29,11 +29,17 @@ final class ErasureRequests {
   private final LeaderContext leader;
   private final GuestLogs logs;
   private final DeadLetterRequests deadLetters;
+  private final ReplayRequests replays;
 
-  ErasureRequests(LeaderContext leader, GuestLogs logs, DeadLetterRequests deadLetters) {
+  ErasureRequests(
+      LeaderContext leader,
+      GuestLogs logs,
+      DeadLetterRequests deadLetters,
+      ReplayRequests replays) {
     this.leader = leader;
     this.logs = logs;
     this.deadLetters = deadLetters;
+    this.replays = replays;
   }
 
   void countForwarded(Call call, ActiveStream target, CountForwarded request) {
@@ -63,6 +69,7 @@ final class ErasureRequests {
     leader.log().appendErasure(stream, key, instances, lastSequence);
     call.replyAfterCommit(new Done());
     logs.eraseKey(stream.id(), key.decodeText());
+    replays.eraseKey(stream.id(), key.decodeText());
     deadLetters.releaseDeadLetters(stream.id());
     leader.loop().scheduler().chargeFuel(stream.tenant(), CallbackContext.CHECKPOINT_FUEL);
     return Task.Progress.DONE;

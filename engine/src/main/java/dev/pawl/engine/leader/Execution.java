@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.Invocation;
+import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class Execution {
 
     /** Set when the execution is suspended, since the cache may then move or evict the instance. */
     byte @Nullable [] retainedInstance;
+
+    /** Whether a reset, put or rebuild has left the instance with no state and no timer. */
+    boolean hasEmptyInstance;
 
     boolean isStarted;
 
@@ -79,11 +83,12 @@ final class Execution {
     return invocation;
   }
 
-  void addStep(int moduleIndex, int version, int slot) {
+  void addStep(int moduleIndex, int version, int slot, byte[] instance) {
     Step step = steps[stepCount++];
     step.moduleIndex = moduleIndex;
     step.version = version;
     step.slot = slot;
+    step.hasEmptyInstance = Instances.isEmpty(instance) && Instances.exists(instance);
     step.retainedInstance = null;
     step.isStarted = false;
   }

@@ -14,7 +14,7 @@ final class InstanceEviction {
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final Call call;
-  private final String moduleName;
+  private final EvictInstances request;
   private final InstanceScan scan;
   private int evictedCount;
 
@@ -22,12 +22,12 @@ final class InstanceEviction {
     this.leader = leader;
     this.callbacks = callbacks;
     this.call = call;
-    moduleName = request.module();
+    this.request = request;
     scan = new InstanceScan(leader, request.pageToken());
   }
 
   Task.Progress runStep(ActiveStream stream) {
-    ActiveModule module = stream.getModule(moduleName);
+    ActiveModule module = stream.getModule(request.module(), request.moduleId());
     if (scan.isAtEndOfBatch()) {
       call.replyAfterConfirmation(new EvictionPage(evictedCount, scan.createToken()));
       return Task.Progress.DONE;

@@ -33,9 +33,8 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     }
   }
 
-  private static final int MAX_BYTES = 32 << 20;
-
   private final HistoryParser parser;
+  private final int maxBytes;
   private final Deque<RecordedCallback> checkpoints = new ArrayDeque<>();
 
   /** Newest first. */
@@ -44,11 +43,12 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   private boolean isFromCreation;
   private @Nullable Start start;
   private long skippedCount;
-  private long visitedBytes;
-  private long collectedBytes;
+  private long sizeBytes;
   private @Nullable String damage;
 
-  InstanceHistory(int moduleId, String key) {
+  /** The history ends with the entry that brings it to {@code maxBytes}. */
+  InstanceHistory(int moduleId, String key, int maxBytes) {
+    this.maxBytes = maxBytes;
     parser = new HistoryParser(moduleId, key::equals);
   }
 
@@ -59,10 +59,10 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
       EntryPart part = parseEntry(position, entry.payload(), entry.type() == LogEntry.COMMAND);
       if (part.callbackCount() > 0) {
         pendingParts.add(part);
-        visitedBytes += getSizeBytes(part);
+        sizeBytes += getSizeBytes(part);
       }
     }
-    return !isFromCreation && visitedBytes < MAX_BYTES;
+    return !isFromCreation && sizeBytes < maxBytes;
   }
 
   /** Returns the entries that must be fetched, newest first. */
@@ -73,20 +73,28 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   /** Adds the next of those entries, and returns whether there is room for more. */
   boolean addFetchedEntry(byte[] payload) {
     collectPartsWithInputs();
-    if (collectedBytes < MAX_BYTES) {
-      pendingParts.addFirst(parseEntry(pendingParts.remove().position(), payload, true));
-      collectPartsWithInputs();
+    EntryPart reduced = pendingParts.remove();
+    EntryPart whole = parseEntry(reduced.position(), payload, true);
+    pendingParts.addFirst(whole);
+    sizeBytes += getSizeBytes(whole) - getSizeBytes(reduced);
+    while (sizeBytes - getSizeBytes(pendingParts.getLast()) >= maxBytes) {
+      sizeBytes -= getSizeBytes(pendingParts.removeLast());
+      isFromCreation = false;
+      start = null;
     }
-    return collectedBytes < MAX_BYTES;
+    collectPartsWithInputs();
+    return !pendingParts.isEmpty();
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   /** Starts the history after the newest entry that still lacks its inputs. */
   void finish() {
     collectPartsWithInputs();
     isFromCreation &= pendingParts.isEmpty();
-    if (collectedBytes < MAX_BYTES) {
-      skippedCount = pendingParts.stream().mapToLong(EntryPart::callbackCount).sum();
-    }
+    skippedCount = pendingParts.stream().mapToLong(EntryPart::callbackCount).sum();
     pendingParts.clear();
   }
 
@@ -126,12 +134,8 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
   }
 
   private void collectPartsWithInputs() {
-    while (collectedBytes < MAX_BYTES
-        && !pendingParts.isEmpty()
-        && pendingParts.element().hasInputs()) {
-      EntryPart part = pendingParts.remove();
-      part.checkpoints().reversed().forEach(checkpoints::addFirst);
-      collectedBytes += getSizeBytes(part);
+    while (!pendingParts.isEmpty() && pendingParts.element().hasInputs()) {
+      pendingParts.remove().checkpoints().reversed().forEach(checkpoints::addFirst);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
@@ -37,7 +38,9 @@ final class InstanceRequests {
         call,
         target,
         request.module(),
+        PartitionRequest.UNCHECKED,
         request.key(),
+        /* isRead= */ true,
         (stream, module, key, instance) -> {
           call.reserveReply(instance.length);
           call.replyAfterConfirmation(describe(leader.state(), key, instance));
@@ -55,6 +58,7 @@ final class InstanceRequests {
         call,
         target,
         request.module(),
+        request.moduleId(),
         request.key(),
         /* isRead= */ false,
         (stream, module, key, instance) -> {
@@ -80,16 +84,15 @@ final class InstanceRequests {
     }
   }
 
-  /** Runs {@code action} in the tenant's turn, or fails the call if there is no such instance. */
-  void submit(Call call, ActiveStream target, String moduleName, String keyText, Action action) {
-    submit(call, target, moduleName, keyText, /* isRead= */ true, action);
-  }
-
-  /** A change shows no state, so it also takes an instance whose conversion a quota has paused. */
+  /**
+   * Runs {@code action} in the tenant's turn, or fails the call if there is no such instance. A
+   * change shows no state, so it also takes an instance whose conversion a quota has paused.
+   */
   private void submit(
       Call call,
       ActiveStream target,
       String moduleName,
+      int moduleId,
       String keyText,
       boolean isRead,
       Action action) {
@@ -99,7 +102,7 @@ final class InstanceRequests {
         call,
         target,
         stream -> {
-          ActiveModule module = stream.getModule(moduleName);
+          ActiveModule module = stream.getModule(moduleName, moduleId);
           Task.Progress progress =
               isRead
                   ? callbacks.prepareRead(stream, module, key)

@@ -9,10 +9,13 @@ import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.PartitionRequest.PutInstances;
+import dev.pawl.protocol.PartitionRequest.StateCondition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Sha256;
 import java.util.List;
 
 /**
@@ -53,7 +56,7 @@ final class PutRequests {
 
   private Task.Progress runStep(
       Call call, ActiveStream stream, PutInstances request, List<Slice> keys) {
-    ActiveModule module = stream.getModule(request.module());
+    ActiveModule module = stream.getModule(request.module(), request.moduleId());
     boolean areAllLoaded = true;
     for (Slice key : keys) {
       areAllLoaded &= instances.find(module.getId(), key) != null;
@@ -83,10 +86,10 @@ final class PutRequests {
     boolean addsState = false;
     for (int index = 0; index < keys.size(); index++) {
       byte[] instance = getInstance(module, keys.get(index));
-      if (request.ifGeneration() != null) {
-        InstanceRequests.requireExisting(instance, request.module(), null);
-        instanceRequests.checkGeneration(request.ifGeneration(), instance);
-      }
+      request
+          .instances()
+          .get(index)
+          .checkLayout(module.getDefinition(), checkCondition(module, request, instance));
       addsInstance |= !Instances.exists(instance);
       addsState |=
           request.instances().get(index).state().length
@@ -96,6 +99,28 @@ final class PutRequests {
     if (refusal != null) {
       throw refusal.toException();
     }
+  }
+
+  /** Returns the layout of a state that names no version, or throws if a condition fails. */
+  private int checkCondition(ActiveModule module, PutInstances request, byte[] instance) {
+    StateCondition ifState = request.ifState();
+    Long generation = ifState == null ? request.ifGeneration() : Long.valueOf(ifState.generation());
+    if (generation == null) {
+      return request.layout() == PartitionRequest.UNCHECKED
+          ? module.getDefinition().getCurrentVersion().layout()
+          : request.layout();
+    }
+    InstanceRequests.requireExisting(instance, request.module(), null);
+    instanceRequests.checkGeneration(generation, instance);
+    if (ifState != null
+        && !ifState
+            .sha256()
+            .equals(Sha256.computeHex(Instances.viewState(instance, new Slice()).toByteArray()))) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH, "the instance's state does not have the expected SHA-256");
+    }
+    // A deploy or rollback changes no generation until the instance is converted.
+    return module.getUpgradePlan().getLayout(Instances.getModuleVersion(instance));
   }
 
   private byte[] getInstance(ActiveModule module, Slice key) {

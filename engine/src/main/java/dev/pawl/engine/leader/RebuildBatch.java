@@ -67,7 +67,9 @@ final class RebuildBatch {
   /** Takes a step. Returns {@code DONE} if the copies reflect every record of the leader. */
   Task.Progress catchUp(Tenant tenant, ActiveModule module) {
     if (history == null) {
-      history = new RebuildHistory(leader, module.getId(), copiesByKey.keySet());
+      history =
+          new RebuildHistory(
+              leader, module.getId(), copiesByKey.sequencedKeySet(), this::onSearchEnded);
     }
     if (remainingCatchUpCount < 0) {
       throw new PawlException(
@@ -96,6 +98,17 @@ final class RebuildBatch {
       }
     }
     return Task.Progress.YIELDED;
+  }
+
+  private void onSearchEnded(StartSearch search) {
+    while (copiesByKey.size() > search.getIncludedKeyCount()) {
+      deferLastKey();
+    }
+    for (RebuiltInstance copy : copiesByKey.values()) {
+      int oldSizeBytes = copy.getSizeBytes();
+      copy.setTrappedTimers(search.getTrappedTimers(copy.getKey()));
+      sizeBytes += copy.getSizeBytes() - oldSizeBytes;
+    }
   }
 
   private void countEvent(HistoryEvent event) {
@@ -153,9 +166,13 @@ final class RebuildBatch {
 
   private void truncateToLimit() {
     while (sizeBytes > MAX_BYTES) {
-      removeCopy(requireNonNull(copiesByKey.lastEntry()).getValue());
-      isTruncated = true;
+      deferLastKey();
     }
+  }
+
+  private void deferLastKey() {
+    removeCopy(requireNonNull(copiesByKey.lastEntry()).getValue());
+    isTruncated = true;
   }
 
   /** Returns whether keys that were added have been left to the next batch. */

@@ -17,7 +17,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class RebuildHistory {
 
   private final LeaderContext leader;
   private final HistoryParser parser;
+  private final Consumer<StartSearch> onSearchEnded;
   private final Map<String, Location> startsByKey = new HashMap<>();
   private final Set<String> keysWithLostInputs = new HashSet<>();
   private final Deque<EntryEvents> chunk = new ArrayDeque<>();
@@ -51,7 +54,12 @@ final class RebuildHistory {
   private long tailIndex;
 
   /** The caller must pass every entry that is proposed from now on to {@link #onProposed}. */
-  RebuildHistory(LeaderContext leader, int moduleId, Set<String> keys) {
+  RebuildHistory(
+      LeaderContext leader,
+      int moduleId,
+      SequencedSet<String> keys,
+      Consumer<StartSearch> onSearchEnded) {
+    this.onSearchEnded = onSearchEnded;
     this.leader = leader;
     parser = new HistoryParser(moduleId, new HashSet<>(keys)::contains);
     leader.log().propose();
@@ -139,6 +147,7 @@ final class RebuildHistory {
             startsByKey.putAll(current.getStartsByKey());
             damage = current.findDamage();
             search = null;
+            onSearchEnded.accept(current);
             seekFirstStart();
           }
           endWait();

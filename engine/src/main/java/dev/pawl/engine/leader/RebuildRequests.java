@@ -26,8 +26,8 @@ final class RebuildRequests {
   /** A batch, its history's buffers, and two pages. */
   private static final long REBUILD_BYTES = RebuildBatch.MAX_BYTES + (4 << 20);
 
-  private static final long MAX_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  static final long MAX_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private record RebuildId(int streamId, long id) {}
 
@@ -59,9 +59,12 @@ final class RebuildRequests {
     leader.log().setProposalListener(this::onProposed);
   }
 
-  /** Creates the memory for the rebuilds of a loop with this budget for its instances. */
+  /**
+   * Creates the memory for the rebuilds and replays of a loop with this budget for its instances.
+   */
   static Pool createPool(long memoryBudgetBytes) {
-    return new Pool("rebuild_bytes", Math.max(memoryBudgetBytes / 4, 2 * REBUILD_BYTES));
+    return new Pool(
+        "rebuild_bytes", Math.max(memoryBudgetBytes / 4, ReplayRun.MAX_HISTORY_BYTES * 5L / 4));
   }
 
   void rebuildInstances(Call call, ActiveStream target, RebuildInstances request) {
@@ -70,7 +73,7 @@ final class RebuildRequests {
     }
     Function<ActiveStream, Task.Progress> step =
         request.pageToken().length == 0
-            ? stream -> issueToken(call, stream.getModule(request.module()))
+            ? stream -> issueToken(call, stream.getModule(request.module(), request.moduleId()))
             : new PageRequest(call, request)::runStep;
     leader
         .waiting()

@@ -19,6 +19,7 @@ import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.Callback;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One instance of a {@link RebuildBatch}. It decides which callbacks each recorded event needs. */
@@ -63,6 +64,18 @@ final class RebuiltInstance {
 
   private int getTargetVersion(ActiveModule module) {
     return module.getTargetVersion(encodeKey());
+  }
+
+  /** Takes {@link StartSearch#getTrappedTimers}, before the first event. */
+  void setTrappedTimers(Set<Timer> timers) {
+    if (timers.size() > StartSearch.MAX_TRAPPED_TIMER_COUNT) {
+      refuse(
+          ErrorCode.TOO_LARGE,
+          "over %d of the instance's timers have trapped"
+              .formatted(StartSearch.MAX_TRAPPED_TIMER_COUNT));
+    } else {
+      recordedTimers.setTrappedTimers(timers);
+    }
   }
 
   /** Takes the instance's next event. The caller then runs all of {@link #pollCallback}. */
@@ -111,10 +124,28 @@ final class RebuiltInstance {
     }
     HistoryEvent event = pendingEvent;
     pendingEvent = null;
-    if (event != null) {
+    if (event instanceof RecordedCallback callback && mayHaveFiredTrappedTimer(callback)) {
+      refuse(
+          ErrorCode.CALLBACK_TRAPPED,
+          "timer %d of the instance trapped during the rebuild; run the rebuild again"
+              .formatted(callback.invocation().getArgument()));
+      return null;
+    } else if (event != null) {
       recordedTimers.applyEvent(event);
     }
     return event instanceof RecordedCallback callback ? planRepetition(callback) : null;
+  }
+
+  /** The search knows only the traps before it, so the copy may have fired a later one's timer. */
+  private boolean mayHaveFiredTrappedTimer(RecordedCallback callback) {
+    return unrecordedFiringCount > 0
+        && callback.isTrapped()
+        && isFiring(callback.invocation())
+        && !recordedTimers.willTrap(callback.invocation().getArgument());
+  }
+
+  private static boolean isFiring(Invocation invocation) {
+    return invocation.getCallback() == Callback.TIMER && !invocation.isResubmitted();
   }
 
   /** A state that was put has the layout of the version that was current then. */
@@ -165,16 +196,15 @@ final class RebuiltInstance {
         .setRecordedValues(stateVersion, timeMillis, deriveSeed());
   }
 
-  /** A recorded firing consumes its timer, even if it trapped, so that no timer fires again. */
+  /** A recorded firing consumes the copy's timer if that is due, or if the firing trapped. */
   private @Nullable Invocation planRepetition(RecordedCallback recorded) {
     Invocation invocation = recorded.invocation();
     if (invocation.getCallback() == Callback.UPGRADE) {
       return null; // The copy has had the layout of its version from the start.
     }
+    long dueMillis = recorded.isTrapped() ? Long.MAX_VALUE : invocation.getTimeMillis();
     boolean isTimerNotDue =
-        invocation.getCallback() == Callback.TIMER
-            && !invocation.isResubmitted()
-            && !getInstance().removeDueTimer(invocation.getArgument(), invocation.getTimeMillis());
+        isFiring(invocation) && !getInstance().removeDueTimer(invocation.getArgument(), dueMillis);
     if (isTimerNotDue || recorded.isTrapped()) {
       skippedCount++;
       return null;

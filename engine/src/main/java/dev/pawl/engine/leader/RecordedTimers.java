@@ -12,14 +12,32 @@ import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.WireReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The timers that an instance had at a point of its history. The history tells when each of them
  * fired. A rebuild must itself fire any other timer that its version sets.
+ *
+ * <p>A firing that trapped belongs to its dead letter, which may be resubmitted before or after the
+ * rebuild. So while the instance had such a timer, the copy's timer of that id does not fire.
  */
 final class RecordedTimers {
+  private static final int TRAPPED_TIMER_BYTES = 80;
+
   private byte[] timers = Bytes.EMPTY;
+  private Set<Timer> trappedTimers = Set.of();
+
+  void setTrappedTimers(Set<Timer> trappedTimers) {
+    this.trappedTimers = trappedTimers;
+  }
+
+  /** Returns whether the instance has a timer {@code id} whose firing is known to have trapped. */
+  boolean willTrap(int id) {
+    return !trappedTimers.isEmpty()
+        && Timers.toList(Slice.of(timers)).stream()
+            .anyMatch(timer -> timer.id() == id && trappedTimers.contains(timer));
+  }
 
   void applyEvent(HistoryEvent event) {
     if (event instanceof Start start) {
@@ -38,12 +56,12 @@ final class RecordedTimers {
     }
     List<Timer> recorded = Timers.toList(Slice.of(timers));
     return copy.getTimers().stream()
-        .filter(timer -> !recorded.contains(timer))
+        .filter(timer -> !recorded.contains(timer) && !willTrap(timer.id()))
         .findFirst()
         .orElse(null);
   }
 
   int getSizeBytes() {
-    return timers.length;
+    return timers.length + TRAPPED_TIMER_BYTES * trappedTimers.size();
   }
 }

@@ -1,42 +1,41 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.engine.guest.DetachedInstance;
-import dev.pawl.engine.guest.RecordedRouter;
-import dev.pawl.engine.log.EffectComparison;
-import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
-import dev.pawl.engine.log.Invocation;
-import dev.pawl.engine.log.Slice;
-import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
-import dev.pawl.engine.state.Instances;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.Callback;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
- * Executes an instance's history again. It starts from nothing if history reaches the instance's
- * creation, and otherwise from the stored state with each retained checkpoint undone. A full state
- * cannot be undone, so the oldest one is then the start.
+ * Keeps a leader's {@link ReplayRun}s between their requests. A replay advances only while a
+ * request waits for it, and is dropped once its client stops asking. A request for an unknown one
+ * starts it.
  */
 final class ReplayRequests {
-  private static final int MAX_REPLY_BYTES = 4 << 20;
-  private static final int STEP_OVERHEAD_BYTES = 64;
+  private static final Replay UNFINISHED =
+      new Replay(false, 0, List.of(), Bytes.EMPTY, Bytes.EMPTY, false, 0, /* isUnfinished= */ true);
+
+  private static final class OpenReplay {
+    final ReplayRun run;
+    Call lastCall;
+    long lastStepNanos;
+
+    OpenReplay(ReplayRun run, Call call) {
+      this.run = run;
+      lastCall = call;
+    }
+  }
 
   private final LeaderContext leader;
   private final InstanceRequests instanceRequests;
-  private final Int2ObjectHashMap<Call> lastCallsByTenantId = new Int2ObjectHashMap<>();
+  private final Map<ReplayInstance, OpenReplay> replaysByRequest = new LinkedHashMap<>();
 
   ReplayRequests(LeaderContext leader, InstanceRequests instanceRequests) {
     this.leader = leader;
@@ -44,188 +43,124 @@ final class ReplayRequests {
   }
 
   void replayInstance(Call call, ActiveStream target, ReplayInstance request) {
-    Call lastCall = lastCallsByTenantId.get(target.tenant().getId());
-    if (lastCall != null && lastCall.isUnanswered()) {
-      throw new PawlException(
-          ErrorCode.UNAVAILABLE, "the tenant has another replay in progress in this partition");
-    }
-    lastCallsByTenantId.put(target.tenant().getId(), call);
-    instanceRequests.submit(
-        call,
-        target,
-        request.module(),
-        request.key(),
-        (stream, module, key, instance) -> {
-          Run run =
-              new Run(call, module, new InstanceHistory(module.getId(), request.key()), instance);
-          leader.log().propose();
-          leader
-              .replica()
-              .readHistory(
-                  leader.replica().getAppliedIndex(),
-                  run.history,
-                  () -> call.runOrFail(() -> run.fetchInputs(stream, module)));
-        });
+    instanceRequests.encodeKey(target, request.key());
+    PageRequest page = new PageRequest(call, request);
+    leader
+        .waiting()
+        .add(
+            WaitingWork.Kind.REPLAYS,
+            target,
+            new RequestTask(leader, call, target.id(), 0, page::runStep));
   }
 
-  private final class Run {
-    private final Call call;
-    private final int moduleId;
-    private final InstanceHistory history;
-    private final byte[] storedState;
-    private final byte[] storedTimers;
-    private final Deque<ReplayStep> steps = new ArrayDeque<>();
-    private final EffectComparison comparison = new EffectComparison();
-    private DetachedInstance instance;
-    private @Nullable Iterator<RecordedCallback> toUndo;
-
-    /** The state at which the replay starts, if the history has it. */
-    private byte @Nullable [] fullState;
-
-    private long stepCount;
-    private int replyBytes;
-    private boolean doAllStepsMatch = true;
-
-    Run(Call call, ActiveModule module, InstanceHistory history, byte[] stored) {
-      this.call = call;
-      this.moduleId = module.getId();
-      this.history = history;
-      storedState = Instances.viewState(stored, new Slice()).toByteArray();
-      storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
-      instance = new DetachedInstance(Bytes.EMPTY, Bytes.EMPTY);
+  void dropIdleReplays() {
+    if (!replaysByRequest.isEmpty()) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      dropReplays(
+          (request, open) ->
+              !open.lastCall.isUnanswered()
+                  && (!isPaged(request)
+                      || nowNanos - open.lastStepNanos > RebuildRequests.IDLE_TIMEOUT_NANOS));
     }
+  }
 
-    void fetchInputs(ActiveStream stream, ActiveModule initialModule) {
-      Runnable startSteps =
-          () -> {
-            history.finish();
-            history.skipExpiredVersions(initialModule::isExpired);
-            instance = history.createFirstInstance();
-            RequestTask.submit(leader, call, stream, this::runStep);
-          };
-      leader
-          .replica()
-          .fetchCommands(
-              history.getPositionsWithoutInputs(),
-              history::addFetchedEntry,
-              () -> call.runOrFail(startSteps));
+  /** Makes the replays of a key start again, so that none shows its history after an erasure. */
+  void eraseKey(int streamId, String key) {
+    dropReplays((request, _) -> request.streamId() == streamId && request.key().equals(key));
+  }
+
+  void close() {
+    dropReplays((_, _) -> true);
+  }
+
+  private void dropReplays(BiPredicate<ReplayInstance, OpenReplay> filter) {
+    replaysByRequest.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::dropReplay);
+  }
+
+  private void dropReplay(ReplayInstance request) {
+    OpenReplay open = replaysByRequest.remove(request);
+    if (open != null) {
+      open.run.releaseMemory();
+    }
+  }
+
+  private static boolean isPaged(ReplayInstance request) {
+    return request.replayId() != 0;
+  }
+
+  /** A request that starts or continues a replay. */
+  private final class PageRequest {
+    private final Call call;
+    private final ReplayInstance request;
+    private final long arrivalNanos = leader.loop().scheduler().getNowNanos();
+    private long deadlineNanos = Long.MAX_VALUE;
+
+    PageRequest(Call call, ReplayInstance request) {
+      this.call = call;
+      this.request = request;
     }
 
     Task.Progress runStep(ActiveStream stream) {
-      if (history.findDamage() != null) {
+      long nowNanos = leader.loop().scheduler().getNowNanos();
+      OpenReplay open = findOrOpenReplay(stream.tenant().getId());
+      open.lastCall = call;
+      open.lastStepNanos = nowNanos;
+      try {
+        if (!open.run.tryAcquireMemory()) {
+          return awaitMemory(open.run, nowNanos);
+        }
+        deadlineNanos = Math.min(deadlineNanos, nowNanos + RebuildRequests.MAX_CALL_NANOS);
+        Task.Progress progress = open.run.runStep(call, stream);
+        if (progress == Task.Progress.DONE) {
+          dropReplay(request);
+        } else if (isPaged(request) && nowNanos >= deadlineNanos) {
+          return replyUnfinished(open.run);
+        }
+        return progress;
+      } catch (PawlException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          dropReplay(request);
+        }
+        throw e;
+      }
+    }
+
+    /** Without an id, an earlier call's replay is another one, and would give a stale answer. */
+    private OpenReplay findOrOpenReplay(int tenantId) {
+      OpenReplay open = replaysByRequest.get(request);
+      if (open != null && !isPaged(request) && open.lastCall != call) {
+        dropReplay(request);
+      }
+      return replaysByRequest.computeIfAbsent(
+          request, _ -> new OpenReplay(new ReplayRun(leader, request, tenantId), call));
+    }
+
+    /**
+     * The replay that holds the memory may be behind this one in the queue. The wait counts from
+     * the request's arrival, so that the waits of many requests do not add up.
+     */
+    private Task.Progress awaitMemory(ReplayRun run, long nowNanos) {
+      if (!isPaged(request)) {
         throw new PawlException(
-            ErrorCode.HISTORY_DAMAGED,
-            "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
-                .formatted(leader.partitionId(), history.findDamage()));
+            ErrorCode.UNAVAILABLE,
+            "other replays and rebuilds hold the memory that this replay needs");
       }
-      if (!history.isFromCreation() && toUndo == null) {
-        fullState = history.skipThroughFirstFullState();
-        if (history.getCheckpoints().isEmpty() && history.getSkippedCount() > 0) {
-          throw new PawlException(
-              ErrorCode.HISTORY_EXPIRED,
-              "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
-                  .formatted(leader.partitionId()));
-        }
-        if (history.getCheckpoints().isEmpty()) {
-          throw new PawlException(
-              ErrorCode.HISTORY_EXPIRED,
-              "nothing was replayed, because the history on the leader of partition "
-                  + leader.partitionId()
-                  + " has no callback of this instance whose earlier state is known; history-hours and history-mib limit it");
-        }
-        instance = new DetachedInstance(fullState == null ? storedState : fullState, storedTimers);
-        toUndo = history.getCheckpoints().descendingIterator();
+      return nowNanos - arrivalNanos < RebuildRequests.MAX_CALL_NANOS
+          ? Task.Progress.BLOCKED
+          : replyUnfinished(run);
+    }
+
+    private Task.Progress replyUnfinished(ReplayRun run) {
+      if (!run.hasStarted()) {
+        dropReplay(request);
       }
-      if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
-        RecordedCallback undone = toUndo.next();
-        if (!undone.isMergedWithNext()) {
-          instance.undo(undone.effects(), /* keepsState= */ fullState != null);
-        }
-        leader
-            .loop()
-            .scheduler()
-            .chargeFuel(stream.tenant(), instance.getState().length / Long.BYTES);
-        return Task.Progress.YIELDED;
-      }
-      RecordedCallback next = history.getCheckpoints().peek();
-      if (next != null) {
-        return redo(stream, next);
-      }
-      boolean isMatch =
-          doAllStepsMatch
-              && Arrays.equals(instance.getState(), storedState)
-              && instance.getTimers().equals(Timers.toList(Slice.of(storedTimers)));
-      call.replyAfterConfirmation(
-          new Replay(
-              history.isFromCreation(),
-              stepCount,
-              List.copyOf(steps),
-              instance.getState(),
-              storedState,
-              isMatch,
-              history.getSkippedCount(),
-              /* isUnfinished= */ false));
+      call.replyAfterConfirmation(UNFINISHED);
       return Task.Progress.DONE;
     }
-
-    private Task.Progress redo(ActiveStream stream, RecordedCallback recorded) {
-      ActiveModule module = stream.findModule(moduleId);
-      if (module == null) {
-        throw new PawlException(
-            ErrorCode.NOT_FOUND, "the module was reset or removed during the replay");
-      }
-      Invocation invocation =
-          recorded.invocation().setRouter(new RecordedRouter(recorded.effects()));
-      if (module.isExpired(invocation.getModuleVersion())) {
-        throw new PawlException(
-            ErrorCode.HISTORY_EXPIRED,
-            "the configuration of version "
-                + invocation.getModuleVersion()
-                + " was dropped during the replay");
-      }
-      return new DetachedRunner(leader.loop(), stream.tenant(), module)
-          .runCallback(
-              instance,
-              invocation,
-              result -> compareStep(history.getCheckpoints().removeFirst(), result));
-    }
-
-    private void compareStep(RecordedCallback recorded, DetachedInstance.Result result) {
-      Invocation invocation = recorded.invocation();
-      boolean isMatch =
-          recorded.isTrapped() == (result.trap() != null)
-              && comparison.addCallback(
-                  result.effects(),
-                  instance.getState(),
-                  recorded.isMergedWithNext() ? null : recorded.effects());
-      doAllStepsMatch &= isMatch;
-      addStep(
-          new ReplayStep(
-              describeCallback(invocation.getCallback()),
-              invocation.getArgument(),
-              invocation.getTimeMillis(),
-              invocation.getModuleVersion(),
-              invocation.getInput().toByteArray(),
-              instance.getState().length,
-              result.outputs().size(),
-              result.trap(),
-              isMatch));
-    }
-
-    private void addStep(ReplayStep step) {
-      stepCount++;
-      steps.add(step);
-      replyBytes += getSizeBytes(step);
-      while (replyBytes > MAX_REPLY_BYTES) {
-        replyBytes -= getSizeBytes(steps.removeFirst());
-      }
-    }
-  }
-
-  private static int getSizeBytes(ReplayStep step) {
-    return STEP_OVERHEAD_BYTES
-        + step.input().length
-        + (step.trap() == null ? 0 : 3 * step.trap().length());
   }
 
   static String describeCallback(Callback callback) {

@@ -103,7 +103,7 @@ final class RequestRouter {
     replays = new ReplayRequests(leader, instances);
     rebuilds = new RebuildRequests(leader, instances, quotas);
     deadLetters = new DeadLetterRequests(leader, callbacks, quotas);
-    erasures = new ErasureRequests(leader, logs, deadLetters);
+    erasures = new ErasureRequests(leader, logs, deadLetters, replays);
   }
 
   void onCall(
@@ -238,10 +238,12 @@ final class RequestRouter {
 
   void endTurn() {
     rebuilds.dropIdleRebuilds();
+    replays.dropIdleReplays();
   }
 
   void failOpenCalls(Failure failure) {
     rebuilds.close();
+    replays.close();
     List.copyOf(openCalls).forEach(call -> call.fail(failure));
   }
 }

@@ -2,21 +2,27 @@ package dev.pawl.engine.leader;
 
 import dev.pawl.engine.log.HistoryEvent;
 import dev.pawl.engine.log.HistoryEvent.Location;
+import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.engine.log.HistoryParser;
+import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.replication.Replica;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a partition's history, newest first, for the last creation, reset or put of each of some
- * instances. It needs no inputs. During a read, only the reading thread may use it.
+ * instances, and for the timers that have trapped since. It needs no inputs. During a read, only
+ * the reading thread may use it.
  */
 final class StartSearch implements GroupLog.HistoryVisitor {
   /** Ends a read, since all partitions of a node share the threads that read history. */
@@ -25,14 +31,21 @@ final class StartSearch implements GroupLog.HistoryVisitor {
   /** What reading an entry costs, besides its payload. */
   static final int ENTRY_OVERHEAD_BYTES = 4 << 10;
 
+  /** Of all keys together. The search leaves out the last keys to stay within it. */
+  static final int MAX_TRAPPED_TIMER_COUNT = 32_768;
+
+  private final Deque<String> includedKeys;
+  private final Map<String, Set<Timer>> trappedTimersByKey = new HashMap<>();
   private final Set<String> remainingKeys;
   private final HistoryParser parser;
   private final Map<String, Location> startsByKey = new HashMap<>();
   private long nextIndex;
   private long readBytes;
+  private int trappedTimerCount;
   private @Nullable String damage;
 
-  StartSearch(int moduleId, Set<String> keys, long lastIndex) {
+  StartSearch(int moduleId, SequencedSet<String> keys, long lastIndex) {
+    includedKeys = new ArrayDeque<>(keys);
     remainingKeys = new HashSet<>(keys);
     parser = new HistoryParser(moduleId, remainingKeys::contains);
     nextIndex = lastIndex;
@@ -56,12 +69,41 @@ final class StartSearch implements GroupLog.HistoryVisitor {
             && !start.isRebuild()
             && remainingKeys.remove(start.key())) {
           startsByKey.put(start.key(), start.location());
+        } else if (event instanceof MissingInput(String key, _, Timer timer)
+            && timer != null
+            && remainingKeys.contains(key)) {
+          addTrappedTimer(key, timer);
         }
       }
     }
     nextIndex = entry.index() - 1;
     readBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
     return !remainingKeys.isEmpty() && readBytes < MAX_READ_BYTES;
+  }
+
+  private void addTrappedTimer(String key, Timer timer) {
+    if (trappedTimersByKey.computeIfAbsent(key, _ -> new HashSet<>()).add(timer)) {
+      trappedTimerCount++;
+    }
+    while (trappedTimerCount > MAX_TRAPPED_TIMER_COUNT && includedKeys.size() > 1) {
+      String lastKey = includedKeys.removeLast();
+      trappedTimerCount -= getTrappedTimers(lastKey).size();
+      trappedTimersByKey.remove(lastKey);
+      remainingKeys.remove(lastKey);
+    }
+    if (trappedTimerCount > MAX_TRAPPED_TIMER_COUNT) {
+      remainingKeys.clear();
+    }
+  }
+
+  /** Returns how many of the first keys the search has covered, which is at least one. */
+  int getIncludedKeyCount() {
+    return includedKeys.size();
+  }
+
+  /** The set is incomplete if it exceeds {@link #MAX_TRAPPED_TIMER_COUNT}. */
+  Set<Timer> getTrappedTimers(String key) {
+    return trappedTimersByKey.getOrDefault(key, Set.of());
   }
 
   @Override

@@ -33,7 +33,10 @@ final class UpgradePlan {
   /** The state passes through the {@code on_upgrade} of a version. */
   record Convert(int version, int previousVersion) implements Step {}
 
-  private record Origin(int version, int attemptedVersion) {}
+  private record Origin(int version, int attemptedVersion, int firstKept) {}
+
+  /** As {@code firstKept}, permits every step. */
+  static final int NONE_KEPT = Integer.MAX_VALUE;
 
   private static final int NO_LAYOUT = 0;
   private static final int MAX_CACHED_STEP_COUNT = 64;
@@ -61,18 +64,19 @@ final class UpgradePlan {
    *     else {@code version}
    */
   Step getNextStep(int version, int attemptedVersion) {
+    return getNextStep(version, attemptedVersion, NONE_KEPT);
+  }
+
+  /**
+   * Like {@link #getNextStep(int, int)}, but makes no change of layout that is due to a version
+   * from {@code firstKept} on, so that a rollback of that version finds the instance unchanged.
+   */
+  Step getNextStep(int version, int attemptedVersion, int firstKept) {
     if (stepsByOrigin.size() == MAX_CACHED_STEP_COUNT) {
       stepsByOrigin.clear();
     }
-    return stepsByOrigin.computeIfAbsent(new Origin(version, attemptedVersion), this::planStep);
-  }
-
-  /** Like {@link #getNextStep(int, int)}, but converts to no layout from {@code layoutLimit} on. */
-  Step getNextStep(int version, int attemptedVersion, int layoutLimit) {
-    Step step = getNextStep(version, attemptedVersion);
-    return step instanceof Convert convert && getLayout(convert.version()) >= layoutLimit
-        ? new Stay()
-        : step;
+    return stepsByOrigin.computeIfAbsent(
+        new Origin(version, attemptedVersion, firstKept), this::planStep);
   }
 
   /**
@@ -95,29 +99,50 @@ final class UpgradePlan {
     int layout = getLayout(origin.version());
     Optional<Version> forced =
         lineage.contains(layout) ? Optional.empty() : findForcedRollback(layout);
+    boolean isForcedLater = forced.isPresent() && forced.get().number() >= origin.firstKept();
     // Also in a withdrawn layout, an idle instance must not run a binary that was replaced.
-    Optional<Version> adopter = forced.or(() -> findNewest(version -> version.layout() == layout));
-    if (adopter.isPresent() && adopter.get().number() != origin.version()) {
-      return new Adopt(adopter.get().number());
+    Optional<Version> adopter =
+        forced
+            .filter(_ -> !isForcedLater)
+            .or(() -> findNewest(version -> version.layout() == layout));
+    if (adopter.isPresent() && adopter.get().getLastNumber() != origin.version()) {
+      return new Adopt(adopter.get().getLastNumber());
     }
     NavigableSet<Integer> attemptedLayouts = listLineage(getLayout(origin.attemptedVersion()));
     for (int next : lineage.tailSet(layout, false)) {
       if (!attemptedLayouts.contains(next)) {
-        String sha256 = module.getVersion(next).sha256();
-        return new Convert(
-            findNewest(version -> version.layout() == next && version.sha256().equals(sha256))
-                .orElseThrow()
-                .number(),
-            findNewest(version -> version.layout() == layout && version.number() < next)
-                .map(Version::number)
-                .orElse(origin.version()));
+        return !isForcedLater && isInEveryLineageSince(next, origin.firstKept() - 1)
+            ? planConversion(origin.version(), layout, next)
+            : new Stay();
       }
     }
     return new Stay();
   }
 
+  /** Only a rebuild's copy can be so old that its conversion has expired. */
+  private Step planConversion(int originVersion, int layout, int nextLayout) {
+    String sha256 = module.findVersion(nextLayout).map(Version::sha256).orElse(null);
+    int previousVersion =
+        findNewest(version -> version.layout() == layout && version.number() < nextLayout)
+            .map(Version::getLastNumber)
+            .orElse(originVersion);
+    Version converter =
+        findNewest(version -> version.layout() == nextLayout && version.sha256().equals(sha256))
+            .orElse(null);
+    return converter == null || converter.isExpired()
+        ? new Stay()
+        : new Convert(converter.number(), previousVersion);
+  }
+
+  private boolean isInEveryLineageSince(int layout, int firstNumber) {
+    return layout <= firstNumber
+        && module.versions().stream()
+            .filter(version -> version.getLastNumber() >= firstNumber)
+            .allMatch(version -> listLineage(version.layout()).contains(layout));
+  }
+
   /** A version that the catalog has lost counts as a withdrawn layout of its own. */
-  private int getLayout(int version) {
+  int getLayout(int version) {
     return module.findVersion(version).map(Version::layout).orElse(version);
   }
 

@@ -18,6 +18,7 @@ final class WaitingWork {
     MESSAGES(5),
     REQUESTS(30),
     REBUILDS(30),
+    REPLAYS(30),
     /** A timer is never given up. */
     TIMERS(Long.MAX_VALUE);
 

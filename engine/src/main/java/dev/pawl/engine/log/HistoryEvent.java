@@ -1,6 +1,8 @@
 package dev.pawl.engine.log;
 
+import dev.pawl.protocol.PartitionRequest.Timer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a log entry says about one instance, as a replay or a rebuild needs it. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -37,8 +39,13 @@ public sealed interface HistoryEvent {
     }
   }
 
-  /** A checkpoint in an entry that lacks its inputs. */
-  record MissingInput(String key, Location location) implements HistoryEvent {}
+  /**
+   * A checkpoint in an entry that lacks its inputs.
+   *
+   * @param trappedTimer the timer that it consumed, if its callback trapped
+   */
+  record MissingInput(String key, Location location, @Nullable Timer trappedTimer)
+      implements HistoryEvent {}
 
   String key();
 

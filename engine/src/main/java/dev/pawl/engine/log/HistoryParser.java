@@ -5,11 +5,14 @@ import dev.pawl.engine.log.HistoryEvent.MissingInput;
 import dev.pawl.engine.log.HistoryEvent.RecordedCallback;
 import dev.pawl.engine.log.HistoryEvent.Start;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.WireReader;
+import dev.pawl.sandbox.Callback;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Extracts the {@link HistoryEvent}s of some of a module's instances from log entries. It is
@@ -50,10 +53,19 @@ public record HistoryParser(int moduleId, Predicate<String> keyFilter) {
         byte[] effects = record.getEffects().toByteArray();
         events.add(new RecordedCallback(key, location, invocation, record.isTrapped(), effects));
       } else if (record.getType() == RecordType.CHECKPOINT) {
-        events.add(new MissingInput(key, location));
+        events.add(new MissingInput(key, location, findTrappedTimer(record)));
       }
     }
     return events;
+  }
+
+  private static @Nullable Timer findTrappedTimer(RecordCursor record) {
+    if (!record.isTrapped() || record.getCallback() != Callback.TIMER || record.isResubmitted()) {
+      return null;
+    }
+    WireReader effects = new WireReader(record.getEffects().toByteArray());
+    Delta.skip(effects);
+    return Timers.readRemovedTimer(effects);
   }
 
   private static Start readStart(String key, Location location, RecordCursor record) {

@@ -2,6 +2,7 @@ package dev.pawl.engine.log;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.protocol.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,24 @@ public final class Timers {
       earliestMillis = Math.min(earliestMillis, Bytes.getLong(array, start + Integer.BYTES));
     }
     return earliestMillis;
+  }
+
+  /**
+   * Reads a {@link Delta} that only removes one timer, and returns that timer. Each other one is in
+   * both versions, so it cancels out of the XOR of all of the delta's slots.
+   */
+  static Timer readRemovedTimer(WireReader reader) {
+    int head = reader.readCount();
+    if (head % 2 == 1) {
+      reader.readCount();
+    }
+    byte[] slots = new byte[head / 2];
+    Delta.applyRuns(reader, slots, 0, slots.length);
+    byte[] timer = new byte[TIMER_BYTES];
+    for (int offset = 0; offset < slots.length; offset += TIMER_BYTES) {
+      Delta.xorBytes(timer, 0, slots, offset, timer, 0, TIMER_BYTES);
+    }
+    return toList(Slice.of(timer)).getFirst();
   }
 
   /** Returns the timers in order of deadline. */

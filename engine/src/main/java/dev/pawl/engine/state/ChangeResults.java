@@ -1,6 +1,9 @@
 package dev.pawl.engine.state;
 
 import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.storage.KeyValue;
@@ -75,8 +78,26 @@ public final class ChangeResults implements RowKind {
     }
   }
 
-  private void put(long nonce, byte[] result) {
+  private void put(long nonce, byte[] stored) {
+    byte[] result = removeTrapReason(stored);
+    isDirty |= result.length != stored.length;
     resultsByNonce.put(nonce, result);
     sizeBytes += OVERHEAD_BYTES + result.length;
+  }
+
+  /**
+   * A leader of cluster version 2 ends a {@link ErrorCode#CALLBACK_TRAPPED} with the guest's text.
+   * That may quote a key or a payload, and no erasure would find it here.
+   */
+  private static byte[] removeTrapReason(byte[] result) {
+    if (result.length == 0) {
+      return result;
+    }
+    Failure failure = RecordCodec.decode(Failure.class, result);
+    int reasonIndex = failure.message().indexOf(": ");
+    return failure.code() == ErrorCode.CALLBACK_TRAPPED && reasonIndex >= 0
+        ? RecordCodec.encode(
+            Failure.class, Failure.of(failure.code(), failure.message().substring(0, reasonIndex)))
+        : result;
   }
 }

@@ -60,8 +60,8 @@ final class InstanceEndpoints {
   static FullHttpResponse importInstances(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
     byte[] body = exchange.readBody();
-    InstanceStateReader.readAll(new ByteArrayInputStream(body), _ -> {});
     InstanceImport states = admin.startImport(path.tenant(), path.stream(), path.module());
+    InstanceStateReader.readAll(new ByteArrayInputStream(body), states::checkLayout);
     InstanceStateReader.readAll(new ByteArrayInputStream(body), states::add);
     states.finish();
     return Responses.createJson(new Row().add("imported_count", states.getImportedCount()));

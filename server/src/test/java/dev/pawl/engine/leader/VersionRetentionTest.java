@@ -6,6 +6,7 @@ import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,7 +25,7 @@ class VersionRetentionTest {
       List<Integer> used = random.ints(random.nextInt(3), 1, lastNumber + 1).boxed().toList();
       ModuleDefinition kept =
           new ModuleDefinition(1, "m", VersionRetention.dropUnused(full, firstKept, used));
-      droppedCount += lastNumber - kept.versions().size();
+      droppedCount += kept.versions().stream().mapToInt(Version::expiredCount).sum();
 
       int target = random.nextInt(firstKept, lastNumber + 1);
       boolean isForced = random.nextBoolean();
@@ -50,15 +51,28 @@ class VersionRetentionTest {
       module = new ModuleDefinition(1, "m", VersionRetention.dropUnused(module, firstKept, used));
       for (int number = lastNumber + 1; number <= lastNumber + 3; number++) {
         used.add(number - 1);
-        VersionRules.Code code =
-            new VersionRules.Code("binary-" + random.nextInt(1, number + 3), 1, 0, 0, true);
-        module = append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+        module = deployOrRecompile(module, number, "binary-" + random.nextInt(1, number + 3));
         for (int origin : used) {
           assertThat(tracePath(module, origin).toString())
               .as("seed %d", seed)
               .doesNotContain("without code");
         }
       }
+    }
+  }
+
+  /** Deploys a new binary if {@code sha256} is refused because its layout has expired. */
+  private static ModuleDefinition deployOrRecompile(
+      ModuleDefinition module, int number, String sha256) {
+    VersionRules.Code code = new VersionRules.Code(sha256, 1, 0, 0, true);
+    try {
+      return append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
+    } catch (PawlException e) {
+      assertThat(module.versions())
+          .filteredOn(version -> version.sha256().equals(sha256))
+          .isNotEmpty()
+          .allMatch(Version::isExpired);
+      return deployOrRecompile(module, number, "recompiled-" + number);
     }
   }
 
