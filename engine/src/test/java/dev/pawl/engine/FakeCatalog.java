@@ -84,6 +84,16 @@ final class FakeCatalog implements Definitions {
     define(streamId, false, List.of(new ModuleDefinition(module.id(), module.name(), versions)));
   }
 
+  /** Adds the streams {@code empty-0} and so on to tenant 1. */
+  void addStreamsWithoutModules(int count) {
+    for (int index = 0; index < count; index++) {
+      int id = LAST_STREAM_ID + 1 + index;
+      streamsById.put(
+          id, new StreamDefinition(id, 1, "t1", "empty-" + index, false, List.of(), List.of()));
+    }
+    revision++;
+  }
+
   void removeModules(int streamId) {
     define(streamId, false, List.of());
   }
@@ -177,7 +187,7 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public int getLastStreamId() {
-    return streamsById.containsKey(LAST_STREAM_ID) ? LAST_STREAM_ID : NEXT_STREAM_ID;
+    return streamsById.keySet().stream().reduce(NEXT_STREAM_ID, Math::max);
   }
 
   @Override

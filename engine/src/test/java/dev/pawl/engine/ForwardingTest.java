@@ -18,6 +18,7 @@ import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +153,29 @@ class ForwardingTest {
     fixture.changeCatalog(catalog -> catalog.removeStream(NEXT_STREAM_ID));
     fixture.runFor(2_000);
     assertThat(fixture.getUsage().backlogBytes()).isZero();
+  }
+
+  @Test
+  void manyRefusedQueuesShareOneRateOfRetries() {
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithoutModules(3_000));
+    for (int index = 0; index < 3_000; index++) {
+      assertThat(fixture.send(1, "k", "send empty-" + index + " d append x")).isEqualTo("APPLIED");
+    }
+    fixture.runFor(10_000);
+    AtomicInteger retryCount = new AtomicInteger();
+    fixture.isForwardFrameLost =
+        frame -> {
+          MessageCursor message =
+              new MessageCursor().wrap(frame, Frames.HEADER_BYTES, frame.length);
+          while (Frames.getType(frame) == ForwardFrames.MESSAGES && message.advance()) {
+            retryCount.incrementAndGet();
+          }
+          return false;
+        };
+
+    fixture.runFor(10_000);
+
+    assertThat(retryCount).hasValueBetween(3_000, 12_000);
   }
 
   @Test

@@ -36,7 +36,7 @@ public final class NodeMain {
       ClassPreloader.initializeClasses();
     }
     HeapManager.startThreads();
-    NodeServer server = new NodeServer(config, new SystemClock(), NodeMain::haltProcess);
+    NodeServer server = new NodeServer(config, SystemClock.createFiltered(), NodeMain::haltProcess);
     server.start();
     if (resources.mayPinThreads()) {
       ThreadPinner.startIfSuitable(resources.coreCount(), resources.loopCount() - 1);

@@ -25,7 +25,10 @@ final class Delivery {
   static final long TIMEOUT_NANOS = 1_000_000_000;
 
   private static final long MIN_BACKOFF_NANOS = 10_000_000;
-  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final int MAX_BACKOFF_SHIFT = 10;
+  private static final long MAX_BACKOFF_NANOS = 320_000_000;
+  private static final long BACKOFF_NANOS_PER_QUEUE = 1_000_000;
+  private static final long MAX_SHARED_BACKOFF_NANOS = 10_000_000_000L;
   private static final int MAX_WINDOW = 1 << 16;
   private static final int WINDOW_GROWTH_FACTOR = 8;
 
@@ -56,7 +59,16 @@ final class Delivery {
   }
 
   static long getBackoffNanos(int failureCount) {
-    return MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_SHIFT);
+    return computeBackoffNanos(failureCount, MAX_BACKOFF_NANOS);
+  }
+
+  private static long computeBackoffNanos(int failureCount, long maxNanos) {
+    return Math.min(MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_SHIFT), maxNanos);
+  }
+
+  /** Returns the time before which a poll has nothing to do for this delivery. */
+  long getNextPollNanos() {
+    return inFlightCount > 0 ? Long.MIN_VALUE : deadlineNanos;
   }
 
   long getInFlightBytes() {
@@ -148,11 +160,18 @@ final class Delivery {
     }
   }
 
-  /** Gives up the messages in flight, to probe with the first of them after a backoff. */
-  void backOff(boolean waitsForItself, long nowNanos) {
+  /**
+   * Gives up the messages in flight, to probe with the first of them after a backoff.
+   *
+   * @param queueCount of the tenant on this event loop, all of which may be probing
+   */
+  void backOff(boolean waitsForItself, int queueCount, long nowNanos) {
     rewind();
     isInCycle = waitsForItself;
     window = isInCycle ? CYCLE_WINDOW : 1;
-    deadlineNanos = nowNanos + getBackoffNanos(failureCount++);
+    long sharedNanos =
+        Math.clamp(
+            queueCount * BACKOFF_NANOS_PER_QUEUE, MAX_BACKOFF_NANOS, MAX_SHARED_BACKOFF_NANOS);
+    deadlineNanos = nowNanos + computeBackoffNanos(failureCount++, sharedNanos);
   }
 }

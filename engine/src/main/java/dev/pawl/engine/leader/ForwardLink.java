@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a partition's outbox queues that go to one other partition, or to itself, to the node that
@@ -30,6 +31,7 @@ final class ForwardLink {
   private static final int FULL_FRAME_BYTES = 256 << 10;
   private static final int LOAD_BYTES = 64 << 10;
   private static final int MAX_LOAD_COUNT = 4;
+  static final long MAX_IDLE_NANOS = 60_000_000_000L;
 
   private final LeaderContext leader;
   private final int partition;
@@ -38,12 +40,15 @@ final class ForwardLink {
   private final Map<OutboxQueue.Id, Delivery> deliveriesById = new LinkedHashMap<>();
   private final Deque<Delivery> readyDeliveries = new ArrayDeque<>();
   private final InFlightBytes inFlight = new InFlightBytes();
-  private WireWriter frame = new WireWriter();
+  private @Nullable WireWriter frame;
   private int loadCount;
   private int nodeId = Replica.NO_NODE;
   private int failureCount;
   private long resumeNanos = Long.MIN_VALUE;
   private long lastAnswerNanos;
+
+  /** All deliveries are in their backoff until then. */
+  private long nextPollNanos = Long.MIN_VALUE;
 
   /** Whether an event may have let a ready delivery send. */
   private boolean hasNewWork;
@@ -64,6 +69,11 @@ final class ForwardLink {
     return deliveriesById.isEmpty();
   }
 
+  /** Returns whether the link has been idle for too long to keep for the leader that it knows. */
+  boolean isUnused() {
+    return isIdle() && getNowNanos() - lastAnswerNanos >= MAX_IDLE_NANOS;
+  }
+
   boolean canSend() {
     return hasNewWork && getNowNanos() >= resumeNanos;
   }
@@ -82,6 +92,7 @@ final class ForwardLink {
 
   private void markReady(Delivery delivery) {
     if (!delivery.isReady && delivery.canSend(getNowNanos())) {
+      nextPollNanos = Long.MIN_VALUE;
       delivery.isReady = true;
       readyDeliveries.add(delivery);
       hasNewWork = true;
@@ -162,8 +173,10 @@ final class ForwardLink {
       delivery.skipNext(message, getNowNanos());
       return;
     }
-    if (frame.getSize() == 0) {
-      Frames.writeHeader(frame, ForwardFrames.MESSAGES, leader.partitionId(), partition);
+    if (frame == null) {
+      frame =
+          Frames.writeHeader(
+              new WireWriter(), ForwardFrames.MESSAGES, leader.partitionId(), partition);
     }
     delivery.writeNext(message, leader.partitionId(), frame, getNowNanos());
     if (frame.getSize() >= FULL_FRAME_BYTES) {
@@ -172,12 +185,9 @@ final class ForwardLink {
   }
 
   private void sendFrame() {
-    if (frame.getSize() > 0) {
+    if (frame != null) {
       leader.loop().transport().send(nodeId, frame.toByteArray());
-      if (frame.getSize() > LOAD_BYTES) {
-        frame = new WireWriter();
-      }
-      frame.truncate(0);
+      frame = null;
     }
   }
 
@@ -262,7 +272,10 @@ final class ForwardLink {
 
   private void backOff(Delivery delivery, List<Long> awaitedOutboxIds) {
     rewind(delivery);
-    delivery.backOff(waits.setAwaited(delivery.queue.getId(), awaitedOutboxIds), getNowNanos());
+    delivery.backOff(
+        waits.setAwaited(delivery.queue.getId(), awaitedOutboxIds),
+        leader.loop().forwardBudget().getQueueCount(delivery.queue.getTenantId()),
+        getNowNanos());
   }
 
   /** Sends everything in flight again, to {@code leaderId} or else to the next possible leader. */
@@ -286,6 +299,10 @@ final class ForwardLink {
   /** Handles timeouts, the ends of backoffs, skipped messages and removed streams. */
   void poll() {
     hasNewWork |= !readyDeliveries.isEmpty(); // Other links may have freed the loop's budget.
+    if (getNowNanos() < nextPollNanos) {
+      return;
+    }
+    nextPollNanos = Long.MAX_VALUE;
     for (Delivery delivery : List.copyOf(deliveriesById.values())) {
       if (delivery.queue.getCount() > 0 && !leader.replica().isHandingOver()) {
         acknowledge(delivery, Sources.NO_SEQUENCE);
@@ -303,6 +320,7 @@ final class ForwardLink {
         trim(delivery, Outboxes.TRIM_ALL);
       } else {
         markReady(delivery);
+        nextPollNanos = Math.min(nextPollNanos, delivery.getNextPollNanos());
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.pawl.engine.leader;
 import dev.pawl.engine.ForwardFrames;
 import dev.pawl.engine.state.ErasureFilter;
 import dev.pawl.engine.state.OutboxQueue;
+import dev.pawl.engine.state.Outboxes;
 import dev.pawl.replication.GatedAction;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Forwarder {
     gatedFilter = committedFilter = leader.state().getErasures().getFilter();
     ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
     leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
+    leader.state().getOutboxes().setCountListener(leader.loop().forwardBudget()::addQueues);
   }
 
   /**
@@ -113,9 +115,14 @@ final class Forwarder {
       return;
     }
     if (getNowNanos() >= nextPollNanos) {
+      linksByPartition.values().removeIf(ForwardLink::isUnused);
+      links.removeIf(ForwardLink::isUnused);
       links.forEach(ForwardLink::poll);
       boolean isIdle = links.stream().allMatch(ForwardLink::isIdle);
-      nextPollNanos = isIdle ? Long.MAX_VALUE : getNowNanos() + POLL_INTERVAL_NANOS;
+      nextPollNanos =
+          links.isEmpty()
+              ? Long.MAX_VALUE
+              : getNowNanos() + (isIdle ? ForwardLink.MAX_IDLE_NANOS : POLL_INTERVAL_NANOS);
     }
     for (ForwardLink link : links) {
       link.sendMessages(committedPosition);
@@ -140,6 +147,7 @@ final class Forwarder {
 
   void close() {
     leader.state().getOutboxes().setAppendListener(null);
+    leader.state().getOutboxes().setCountListener(Outboxes.NO_COUNT_LISTENER);
     links.forEach(ForwardLink::close);
   }
 }

@@ -22,6 +22,16 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Outboxes implements RowKind {
+  /** Learns of each change in the number of a tenant's queues. */
+  public interface CountListener {
+    void onCountChanged(int tenantId, int change);
+  }
+
+  public static final CountListener NO_COUNT_LISTENER = (_, _) -> {};
+
+  /** The memory of a queue on one replica, with a third of what its leader needs to send it. */
+  public static final int QUEUE_BYTES = 384;
+
   public static final long TRIM_ALL = 0;
 
   private static final int LOW_FIELD_BITS = 20;
@@ -35,6 +45,7 @@ public final class Outboxes implements RowKind {
   private final List<OutboxQueue> emptiedQueues = new ArrayList<>();
 
   private @Nullable Consumer<OutboxQueue> appendListener;
+  private CountListener countListener = NO_COUNT_LISTENER;
 
   Outboxes(StoredQueues unflushed, Erasures erasures) {
     this.erasures = erasures;
@@ -54,6 +65,15 @@ public final class Outboxes implements RowKind {
     this.appendListener = appendListener;
   }
 
+  /** Moves the existing queues from the previous listener's count to that of {@code listener}. */
+  public void setCountListener(CountListener listener) {
+    for (OutboxQueue queue : getQueues()) {
+      countListener.onCountChanged(queue.getTenantId(), -1);
+      listener.onCountChanged(queue.getTenantId(), 1);
+    }
+    countListener = listener;
+  }
+
   public Collection<OutboxQueue> getQueues() {
     return queuesById.values();
   }
@@ -65,6 +85,9 @@ public final class Outboxes implements RowKind {
             new OutboxQueue.Id(stream.getId(), route.streamId(), route.partition()),
             id -> new OutboxQueue(id, stream.getTenantId(), sequence));
     byte[] message = OutboxMessage.encode(sequence, route.hopCount(), senderKey, key, payload);
+    if (queue.getCount() == 0) {
+      countListener.onCountChanged(queue.getTenantId(), 1);
+    }
     queue.add(message);
     stream.getUsage().add(Resource.OUTBOX_BYTES, OutboxMessage.getChargedBytes(message));
     unflushed.addUnflushedBytes(OutboxMessage.getChargedBytes(message));
@@ -104,6 +127,7 @@ public final class Outboxes implements RowKind {
     stream.getUsage().add(Resource.OUTBOX_BYTES, -chargedBytes);
     if (queue.getCount() == 0) {
       queuesById.remove(queue.getId());
+      countListener.onCountChanged(queue.getTenantId(), -1);
       if (queue.hasRows()) {
         emptiedQueues.add(queue);
       }
