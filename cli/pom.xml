@@ -13,6 +13,10 @@
   </properties>
   <dependencies>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.pawl</groupId>
       <artifactId>pawl-backup</artifactId>
     </dependency>

@@ -22,7 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -119,9 +119,15 @@ final class InputOptions {
     }
     InputStream input = isStandardInput(file) ? System.in : Files.newInputStream(file);
     try {
-      // A compressed file that is still being written fails its own checksum.
+      // The JDK's decoder takes a damaged header of a later member for the end of the file.
       return isCompressed(file)
-          ? open(new GZIPInputStream(input, BUFFER_SIZE), /* mayGrow= */ false, isVerbatim)
+          ? open(
+              GzipCompressorInputStream.builder()
+                  .setInputStream(input)
+                  .setDecompressConcatenated(true)
+                  .get(),
+              mayGrow,
+              isVerbatim)
           : open(input, mayGrow, isVerbatim);
     } catch (IOException | RuntimeException e) {
       input.close();

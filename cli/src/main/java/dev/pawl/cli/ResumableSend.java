@@ -3,7 +3,6 @@ package dev.pawl.cli;
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
-import dev.pawl.client.ProducerOptions;
 import dev.pawl.input.IncompleteRowException;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
@@ -15,7 +14,6 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -27,17 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each message carries a checksum of the whole input up to its line, so a partition's mark
  * vouches for every line before it. Nothing is sent until the input has matched the marks of all
- * partitions. The lines before the last mark that an interrupted run left unapplied wait in memory
- * until then.
+ * partitions. The lines before the last mark that an interrupted run left unapplied wait until
+ * then.
  */
 final class ResumableSend {
-  private record CheckedRow(InputRow row, int checksum) {}
-
-  /** More than an interrupted run can have had in flight. */
-  private static final long MAX_HELD_BYTES = ProducerOptions.DEFAULT.bufferBytes();
-
-  private static final int HELD_ROW_OVERHEAD_BYTES = 80;
-
   private final String sourceName;
   private final int streamId;
   private final Partitioner partitioner;
@@ -60,13 +51,14 @@ final class ResumableSend {
   void sendAll(RowReader reader) throws IOException {
     runningChecksum.reset();
     isAtEnd = false;
-    for (CheckedRow held : verifyMarks(reader)) {
-      if (!sendRow(held)) {
+    try (HeldRows heldRows = new HeldRows()) {
+      verifyMarks(reader, heldRows);
+      if (!heldRows.sendAll(this::sendRow)) {
         return;
       }
     }
     for (InputRow row; !isAtEnd && (row = reader.readRow()) != null; ) {
-      if (!sendRow(addChecksum(row))) {
+      if (!sendRow(row, addChecksum(row))) {
         return;
       }
     }
@@ -82,8 +74,8 @@ final class ResumableSend {
     }
   }
 
-  /** Reads up to the last mark, and returns the rows until there that are not applied yet. */
-  private List<CheckedRow> verifyMarks(RowReader reader) throws IOException {
+  /** Reads up to the last mark, and holds the rows until there that are not applied yet. */
+  private void verifyMarks(RowReader reader, HeldRows heldRows) throws IOException {
     PriorityQueue<MarkedMessage> unmatchedMarks =
         new PriorityQueue<>(Comparator.comparingLong(MarkedMessage::sequence));
     List<SourceMark> marks = source.getMarks();
@@ -92,38 +84,33 @@ final class ResumableSend {
         .flatMap(mark -> mark.listMessages().stream())
         .distinct()
         .forEach(unmatchedMarks::add);
-    List<CheckedRow> heldRows = new ArrayList<>();
-    long heldBytes = 0;
     long appliedCount = 0;
     for (MarkedMessage nextMark; (nextMark = unmatchedMarks.peek()) != null; ) {
       InputRow row = readMarkedRow(reader, nextMark);
       if (row == null) {
         throw createMismatch("ends before line " + nextMark.sequence() + " of");
       }
-      CheckedRow checked = addChecksum(row);
+      int checksum = addChecksum(row);
       if (!isApplied(row, marks)) {
-        heldRows.add(checked);
-        heldBytes += row.key().length + row.payload().length + HELD_ROW_OVERHEAD_BYTES;
+        heldRows.add(row, checksum);
       } else if (!row.isHeader()) {
         appliedCount++;
       }
-      if (row.sequence() == nextMark.sequence() && checked.checksum() == nextMark.checksum()) {
+      if (row.sequence() == nextMark.sequence() && checksum == nextMark.checksum()) {
         unmatchedMarks.remove();
-      } else if (row.sequence() >= nextMark.sequence() || heldBytes > MAX_HELD_BYTES) {
+      } else if (row.sequence() >= nextMark.sequence()) {
         throw createMismatch("differs at or before line " + nextMark.sequence() + " from");
       }
     }
     buffer.getTracker().addSkipped(appliedCount);
-    return heldRows;
   }
 
   private boolean isApplied(InputRow row, List<SourceMark> marks) {
     long keyHash = partitioner.computeKeyHash(streamId, row.key(), 0, row.key().length);
     SourceMark mark = marks.get(partitioner.getPartition(keyHash) - 1);
-    return mark != null
-        && (row.sequence() <= mark.sequence()
-            || mark.filters().stream()
-                .anyMatch(filter -> filter.coversMessage(keyHash, row.sequence())));
+    return row.sequence() <= mark.sequence()
+        || mark.filters().stream()
+            .anyMatch(filter -> filter.coversMessage(keyHash, row.sequence()));
   }
 
   /** A last row with no line break counts if an earlier run has sent it as complete. */
@@ -138,22 +125,21 @@ final class ResumableSend {
     }
   }
 
-  private CheckedRow addChecksum(InputRow row) {
+  private int addChecksum(InputRow row) {
     requireNoSequence(row);
     byte[] sequence = new byte[Long.BYTES];
     Bytes.putLong(sequence, 0, row.sequence());
     runningChecksum.update(sequence);
     row.toMessage().updateChecksum(runningChecksum);
-    return new CheckedRow(row, (int) runningChecksum.getValue());
+    return (int) runningChecksum.getValue();
   }
 
-  private boolean sendRow(CheckedRow checked) {
-    return checked.row().isHeader()
+  private boolean sendRow(InputRow row, int checksum) {
+    return row.isHeader()
         || buffer.tryAdd(
-            checked.row(),
-            (target, row) ->
-                target.add(
-                    source, row.sequence(), checked.checksum(), row.toMessage(), row.lineNumber()));
+            row,
+            (target, _) ->
+                target.add(source, row.sequence(), checksum, row.toMessage(), row.lineNumber()));
   }
 
   private PawlException createMismatch(String relation) {

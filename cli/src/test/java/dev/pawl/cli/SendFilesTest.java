@@ -4,10 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.Message;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
+import dev.pawl.client.ProducerOptions;
+import dev.pawl.client.SendBuffer;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.WireWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,8 +116,75 @@ class SendFilesTest extends ClientCommandsTestBase {
       output.write(("Trips\n" + FIRST_ROWS + "van-1,50.11,8.69").getBytes(UTF_8));
     }
 
-    assertThat(send(file).assertSuccess().err()).contains("above the header");
+    send(file).assertFailure("held back");
+    assertThat(send(file, "--complete").assertSuccess().err()).contains("above the header");
     assertThat(getState("van-1")).isEqualTo(BOTH_PAYLOADS);
+  }
+
+  @Test
+  void refusesACompressedFileWithADamagedLaterMember() throws IOException {
+    Path file = directory.resolve("log.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(FIRST_ROWS.getBytes(UTF_8));
+    }
+    byte[] member = Files.readAllBytes(file);
+    member[0] ^= 1;
+    Files.write(file, member, StandardOpenOption.APPEND);
+
+    CommandResult result = send(file);
+    result.assertFailure("IO_ERROR");
+    assertThat(result.out()).isEmpty();
+  }
+
+  /** The cuts of a backup can be that far apart. */
+  @Test
+  void resumesWhereOnePartitionIsFarAheadOfAnother() throws IOException {
+    run(
+            "module",
+            "deploy",
+            module,
+            writeFile(
+                    "m.wat",
+                    "(module (memory (export \"memory\") 1) (func (export \"on_message\")))")
+                .toString())
+        .assertSuccess();
+    int lineCount = 140;
+    String payload = "x".repeat(1_000_000);
+    Message early = Message.of("early".getBytes(UTF_8), payload.getBytes(UTF_8));
+    Path file = directory.resolve("log.jsonl");
+    try (PawlClient client = cluster.connect();
+        Producer producer = client.createProducer(ProducerOptions.DEFAULT);
+        SendBuffer buffer = producer.createSendBuffer((_, _, _) -> {});
+        Writer writer = Files.newBufferedWriter(file)) {
+      int streamId = client.findStream(tenant, "gps").id();
+      Partitioner partitioner = client.getRouting().partitioner();
+      byte[] lastKey =
+          IntStream.range(0, 100)
+              .mapToObj(index -> ("k" + index).getBytes(UTF_8))
+              .filter(
+                  key ->
+                      partitioner.getPartition(streamId, key)
+                          != partitioner.getPartition(streamId, "early".getBytes(UTF_8)))
+              .findFirst()
+              .orElseThrow();
+      Message last = Message.of(lastKey, payload.getBytes(UTF_8));
+      CRC32C checksum = new CRC32C();
+      for (int line = 1; line <= lineCount; line++) {
+        Message message = line == lineCount ? last : early;
+        writer.write(
+            "{\"key\":\"%s\",\"payload\":\"%s\"}\n"
+                .formatted(
+                    new String(line == lineCount ? lastKey : "early".getBytes(UTF_8), UTF_8),
+                    payload));
+        checksum.update(new WireWriter().writeLong(line).toByteArray());
+        message.updateChecksum(checksum);
+      }
+      buffer.add(
+          producer.openSource(streamId, "log"), lineCount, (int) checksum.getValue(), last, 0);
+    }
+
+    assertThat(run("send", stream, "--file=" + file, "--source=log").assertSuccess().out())
+        .contains("139 applied, 1 duplicate");
   }
 
   @Test
