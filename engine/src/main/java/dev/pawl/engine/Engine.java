@@ -28,10 +28,15 @@ import org.agrona.collections.Int2ObjectHashMap;
  * its turn, and then asks for {@link #getNextDeadlineNanos}.
  */
 public final class Engine implements StateMachine.Factory {
+  private static final long PERMIT_POLL_INTERVAL_NANOS = 2_000_000;
+  private static final long BUDGET_UPDATE_INTERVAL_NANOS = 20_000_000;
+
+  private final EngineConfig config;
   private final LoopServices loop;
   private final Int2ObjectHashMap<Partition> partitionsById = new Int2ObjectHashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private int evictionIndex;
+  private long nextBudgetUpdateNanos = Long.MIN_VALUE;
 
   public Engine(
       EngineConfig config,
@@ -40,8 +45,8 @@ public final class Engine implements StateMachine.Factory {
       GuestRuntime runtime,
       ModuleProvider modules,
       ForwardTransport transport) {
-    loop =
-        LoopServices.create(clock, random, runtime, modules, transport, config.memoryBudgetBytes());
+    this.config = config;
+    loop = LoopServices.create(clock, random, runtime, modules, transport, config);
   }
 
   @Override
@@ -121,6 +126,8 @@ public final class Engine implements StateMachine.Factory {
     partitions.forEach(partition -> partition.startTurn(epochMillis));
     loop.scheduler().runQueuedWork();
     forEachLeader(Leader::endTurn);
+    loop.executions().endTurn();
+    updateBudget();
     partitions.forEach(Partition::startLoads);
     for (int count = 0; count < partitions.size() && loop.budget().isExceeded(); count++) {
       evictionIndex = (evictionIndex + 1) % partitions.size();
@@ -130,6 +137,14 @@ public final class Engine implements StateMachine.Factory {
     loop.metrics().getQueuedBytes().set(loop.scheduler().getQueuedBytes());
   }
 
+  private void updateBudget() {
+    long nowNanos = loop.scheduler().getNowNanos();
+    if (nowNanos >= nextBudgetUpdateNanos) {
+      nextBudgetUpdateNanos = nowNanos + BUDGET_UPDATE_INTERVAL_NANOS;
+      loop.budget().setAvailableBytes(loop.memory().getInstanceBytes() / config.loopCount());
+    }
+  }
+
   /** Returns the monotonic time of the next turn that no event will cause, or Long.MAX_VALUE. */
   public long getNextDeadlineNanos() {
     long deadlineNanos = loop.scheduler().getNextDeadlineNanos();
@@ -137,6 +152,9 @@ public final class Engine implements StateMachine.Factory {
       Leader leader = partition.getLeader();
       if (leader != null) {
         deadlineNanos = Math.min(deadlineNanos, leader.getNextDeadlineNanos());
+      } else if (partition.isAwaitingPermit()) {
+        deadlineNanos =
+            Math.min(deadlineNanos, loop.scheduler().getNowNanos() + PERMIT_POLL_INTERVAL_NANOS);
       }
     }
     return deadlineNanos;

@@ -31,6 +31,8 @@ final class Partition implements StateMachine {
   private final RecordApplier applier;
   private final TimerHold timerHold;
   private final BackupCut backupCut;
+  private final ApplyThrottle throttle;
+  private long chargedTableBytes;
   private @Nullable Leader leader;
   private boolean isWaitingToApply;
   private long lastSweepNanos;
@@ -49,6 +51,8 @@ final class Partition implements StateMachine {
             loop.random().nextLong(),
             this::onStoreEvent);
     applier = new RecordApplier(state, replica);
+    throttle = new ApplyThrottle(state, loop);
+    loop.memory().addReplicas(1);
     backupCut = new BackupCut(id, replica, state, loop);
     loggedStates = state.getInstances().getLoggedStates();
     lastSweepNanos = loop.scheduler().getNowNanos();
@@ -91,13 +95,34 @@ final class Partition implements StateMachine {
   }
 
   @Override
+  public boolean needsFlushToLoad() {
+    return state.needsFlushToLoad();
+  }
+
+  @Override
+  public boolean pollReadyToApply() {
+    boolean isReady = throttle.tryAdmitEntry();
+    // A throttled entry must not keep its instances from being evicted.
+    isWaitingToApply &= isReady;
+    return isReady;
+  }
+
+  boolean isAwaitingPermit() {
+    return throttle.isAwaitingPermit();
+  }
+
+  @Override
   public boolean apply(long index, byte[] payload) {
-    if (state.awaitsFlush()) {
+    if (!throttle.tryAdmitEntry(payload.length)) {
+      isWaitingToApply = false;
       return false;
     }
     boolean wasWaiting = isWaitingToApply;
     long previousMillis = state.getTimeMillis();
     isWaitingToApply = !applier.applyEntry(payload);
+    if (!isWaitingToApply) {
+      throttle.onEntryApplied();
+    }
     timerHold.onEntryApplied(previousMillis, loop.clock());
     if (wasWaiting) {
       // A replica that catches up may wait at the end of every turn, so this is its only chance.
@@ -138,12 +163,23 @@ final class Partition implements StateMachine {
 
   void startTurn(long epochMillis) {
     backupCut.closeIfExpired();
+    chargeTables(state.getTableBytes());
     if (leader != null) {
       leader.prepareQueuedWork();
     } else {
       boolean hasLeader = replica.getLeaderId() != Replica.NO_NODE;
       timerHold.onFollowerTurn(loop.scheduler().getNowNanos(), epochMillis, hasLeader);
       unblockRemoval();
+      if (throttle.isAwaitingPermit() && throttle.tryAdmitEntry()) {
+        replica.resumeApplying();
+      }
+    }
+  }
+
+  private void chargeTables(long tableBytes) {
+    if (tableBytes != chargedTableBytes) {
+      loop.memory().addTableBytes(tableBytes - chargedTableBytes);
+      chargedTableBytes = tableBytes;
     }
   }
 
@@ -155,9 +191,21 @@ final class Partition implements StateMachine {
     long nowNanos = loop.scheduler().getNowNanos();
     if (nowNanos - lastRemovalCheckNanos >= REMOVAL_CHECK_INTERVAL_NANOS) {
       lastRemovalCheckNanos = nowNanos;
-      if (state.awaitsFlush() && loop.directory().hasRemovedAnyOf(state)) {
+      boolean hasRemoval = throttle.isThrottling() && loop.directory().hasRemovedAnyOf(state);
+      throttle.checkProgress(hasRemoval);
+      if (hasRemoval) {
         replica.requestDeletionFlush();
       }
+      releaseSpeculativeMemory();
+    }
+  }
+
+  /**
+   * A deposed leader cannot flush before its entries commit, and other partitions need the memory.
+   */
+  private void releaseSpeculativeMemory() {
+    if (replica.getLeaderId() == Replica.NO_NODE && throttle.isMemoryShort()) {
+      replica.discardSpeculativeState();
     }
   }
 
@@ -234,6 +282,9 @@ final class Partition implements StateMachine {
     backupCut.onChangesStored();
     onStoreEvent();
     evict();
+    if (!isWaitingToApply && leader == null) {
+      state.getInstances().evictWhileExhausted();
+    }
   }
 
   private void onStoreEvent() {
@@ -247,6 +298,9 @@ final class Partition implements StateMachine {
     closeLeader();
     backupCut.close();
     state.close();
+    throttle.releasePermit();
+    chargeTables(0);
+    loop.memory().addReplicas(-1);
     onClosed.accept(this);
   }
 

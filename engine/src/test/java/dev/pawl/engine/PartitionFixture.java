@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One partition's leader, with a client. Unless a test steps itself, everything commits at once.
@@ -51,7 +52,7 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private final Map<Integer, Long> lastSequencesByStreamId = new HashMap<>();
   final Deque<byte[]> forwardFrames = new ArrayDeque<>();
   Predicate<byte[]> isForwardFrameLost = _ -> false;
-  private final long memoryBudgetBytes;
+  private final Supplier<EngineConfig> configFactory;
   Principal principal = Principal.OPERATOR;
   long epochMillis = 1_800_000_000_000L;
   Engine engine;
@@ -64,7 +65,11 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
   private long firstReferencedIndex = StateMachine.NO_REFERENCES;
 
   PartitionFixture(long memoryBudgetBytes) {
-    this.memoryBudgetBytes = memoryBudgetBytes;
+    this(() -> new EngineConfig(memoryBudgetBytes));
+  }
+
+  PartitionFixture(Supplier<EngineConfig> configFactory) {
+    this.configFactory = configFactory;
     restart();
   }
 
@@ -75,15 +80,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     ScriptedGuests guests = new ScriptedGuests();
     engine =
         new Engine(
-            new EngineConfig(memoryBudgetBytes),
-            this,
-            new SplittableRandom(lastRequestId),
-            guests,
-            guests,
-            this);
+            configFactory.get(), this, new SplittableRandom(lastRequestId), guests, guests, this);
     engine.setDefinitions(catalog);
     partition = engine.create(1, replica);
     replica.runStoreCallbacks();
+    while (partition.needsFlushToLoad()) {
+      finishFlush(replica.collect(partition));
+    }
     for (long index = firstReferencedIndex; index <= flushedEntryCount; index++) {
       partition.resolveReferences(index, replica.log.get((int) index - 1));
     }
@@ -98,6 +101,10 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
         }
         replica.runStoreCallbacks();
         applyWaitCount++;
+        if (replica.isFlushRequested && !partition.pollReadyToApply()) {
+          finishFlush(replica.collect(partition));
+          flushedEntryCount = index;
+        }
       }
     }
     replica.unappliedCount = 0;

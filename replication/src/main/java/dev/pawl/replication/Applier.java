@@ -44,6 +44,7 @@ final class Applier implements Replica {
   private @Nullable Leader leader;
 
   private boolean isWarm;
+  private boolean isWaitingToApply;
   private boolean isClosed;
 
   /** Creates a state machine from the store. */
@@ -92,6 +93,9 @@ final class Applier implements Replica {
       gate.failAll();
     }
     if (!stateMachine.isLoaded()) {
+      if (stateMachine.needsFlushToLoad()) {
+        flushIfDue();
+      }
       return;
     }
     log.getWal().setReferencedBytes(stateMachine.getReferableBytes());
@@ -99,6 +103,7 @@ final class Applier implements Replica {
       return;
     }
     applyCommitted(budgetBytes);
+    cursor.dropLargeEntry(appliedIndex);
     Leader elected = group.getLeader();
     if (leader == null
         && elected != null
@@ -139,6 +144,7 @@ final class Applier implements Replica {
     isClosed = true;
     log.getWal().setReferencedBytes(0);
     flusher.close();
+    group.host.logReadLimit.endAllReads(group);
     stateMachine.close();
   }
 
@@ -227,6 +233,16 @@ final class Applier implements Replica {
   }
 
   @Override
+  public void resumeApplying() {
+    group.activate();
+  }
+
+  @Override
+  public void discardSpeculativeState() {
+    group.discardSpeculativeState();
+  }
+
+  @Override
   public StoreReader getStore() {
     return store;
   }
@@ -299,12 +315,18 @@ final class Applier implements Replica {
         group.activate();
         return;
       }
+      if (isWaitingToApply && !stateMachine.pollReadyToApply()) {
+        cursor.dropLargeEntry(Long.MAX_VALUE);
+        return;
+      }
       LogEntry entry = readEntry(appliedIndex + 1);
       if (entry == null) {
         return;
       }
-      if (entry.isCommand() && !stateMachine.apply(entry.index(), entry.payload())) {
+      isWaitingToApply = entry.isCommand() && !stateMachine.apply(entry.index(), entry.payload());
+      if (isWaitingToApply) {
         prefetchAfter(entry.index());
+        cursor.dropLargeEntry(Long.MAX_VALUE);
         return;
       }
       markApplied(entry);

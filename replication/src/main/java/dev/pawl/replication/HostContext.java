@@ -28,6 +28,7 @@ final class HostContext {
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
   final FlushQueue flushQueue;
+  final LogReadLimit logReadLimit;
   final Overrides overrides;
 
   /** False while the cluster may have a node that does not understand demoted replicas. */
@@ -72,6 +73,7 @@ final class HostContext {
             config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
+    logReadLimit = new LogReadLimit(config.windowBytes());
     overrides = new Overrides(this);
   }
 

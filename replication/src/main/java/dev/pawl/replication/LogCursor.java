@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a log forward: from the entry cache if possible, otherwise in chunks from the WAL. */
 final class LogCursor {
+  private static final int LARGE_ENTRY_BYTES = 512 << 10;
+
   private final Group group;
   private final int chunkBytes;
   private List<LogEntry> chunk = List.of();
@@ -28,7 +30,10 @@ final class LogCursor {
       return cached;
     }
     LogEntry entry = findInChunk(index);
-    if (entry == null && !isReading && !isMissing(index)) {
+    if (entry == null
+        && !isReading
+        && !isMissing(index)
+        && group.host.logReadLimit.tryBeginRead(group)) {
       readChunk(index);
     }
     return entry;
@@ -48,6 +53,18 @@ final class LogCursor {
     return offset >= 0 && offset < chunk.size() ? chunk.get((int) offset) : null;
   }
 
+  /**
+   * Drops the chunk's last entry, which alone can exceed the chunk's size, if it is large and its
+   * index is at most {@code maxIndex}. It is read again if it is needed.
+   */
+  void dropLargeEntry(long maxIndex) {
+    if (!chunk.isEmpty()
+        && chunk.getLast().index() <= maxIndex
+        && chunk.getLast().payload().length > LARGE_ENTRY_BYTES) {
+      chunk = List.copyOf(chunk.subList(0, chunk.size() - 1));
+    }
+  }
+
   /** Returns whether a read has found that the WAL no longer holds {@code index}. */
   boolean isMissing(long index) {
     return index == missingIndex;
@@ -62,6 +79,7 @@ final class LogCursor {
 
   private void onChunk(long fromIndex, List<LogEntry> entries) {
     isReading = false;
+    group.host.logReadLimit.endRead(group);
     chunk = entries;
     if (entries.isEmpty() && chunkTruncationCount == group.log.getTruncationCount()) {
       missingIndex = fromIndex;

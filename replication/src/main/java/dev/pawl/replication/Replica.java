@@ -97,6 +97,14 @@ public interface Replica {
     requestFlush();
   }
 
+  /**
+   * Passes the entry that waited for memory to {@link StateMachine#apply} again, in a later step.
+   */
+  default void resumeApplying() {}
+
+  /** Replaces the state machine in a later step, if it reflects entries that have not committed. */
+  default void discardSpeculativeState() {}
+
   StoreReader getStore();
 
   /** Opens a snapshot of the flushes so far. The caller must close it. */

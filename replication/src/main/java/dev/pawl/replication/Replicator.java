@@ -363,6 +363,7 @@ final class Replicator {
     }
     sendAppend(entries, confirmationRound);
     nextIndex += entries.size();
+    cursor.dropLargeEntry(nextIndex - 1);
     window.add(nextIndex - 1, sizeBytes);
     if (isThrottled) {
       host.catchUpThrottle.releaseBytes(-sizeBytes);

@@ -16,6 +16,19 @@ public interface StateMachine {
   /** Returns whether the initial reads of the store are complete. Nothing is applied before. */
   boolean isLoaded();
 
+  /** Returns whether the load continues only after a flush, which it has requested. */
+  default boolean needsFlushToLoad() {
+    return false;
+  }
+
+  /**
+   * Returns false if the entry that {@link #apply} has refused still waits for memory, and need not
+   * be read again. It is asked again after a flush, or after {@link Replica#resumeApplying}.
+   */
+  default boolean pollReadyToApply() {
+    return true;
+  }
+
   /** Returns whether it has loaded what it needs to lead at full speed. Only handovers wait. */
   default boolean isWarm() {
     return isLoaded();
@@ -24,8 +37,8 @@ public interface StateMachine {
   /**
    * Applies the next committed command that this object did not propose itself.
    *
-   * @return false if it has changed nothing and waits for a store read; the same entry is passed
-   *     again on a later turn, perhaps after {@link #collectChanges}
+   * @return false if it has changed nothing and waits for a store read or for memory; the same
+   *     entry is passed again on a later turn, perhaps after {@link #collectChanges}
    */
   boolean apply(long index, byte[] payload);
 

@@ -3,6 +3,7 @@ package dev.pawl.server;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Secrets;
 import dev.pawl.control.node.IdentityStore;
+import dev.pawl.engine.EngineConfig;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
@@ -14,6 +15,7 @@ import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
+import dev.pawl.server.config.HeapPlan;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
@@ -67,7 +69,8 @@ public final class NodeServer implements AutoCloseable {
   private final NodeConfig config;
   private final Clock clock;
   private final OpenFiles openFiles = OpenFiles.readLimit();
-  private final Pools pools = Pools.divideHeap(Runtime.getRuntime().maxMemory(), openFiles);
+  private final HeapPlan heapPlan;
+  private final Pools pools;
   private final List<LoopGroup> loopGroups;
   private final List<EventLoop> loops;
   private final Transport transport;
@@ -80,6 +83,8 @@ public final class NodeServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.clock = clock;
+    heapPlan = config.resources().getHeapPlan();
+    pools = Pools.divideHeap(heapPlan, openFiles);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
@@ -148,6 +153,12 @@ public final class NodeServer implements AutoCloseable {
           pools.connections().getCapacity(),
           pools.httpRequests().getCapacity(),
           OpenFiles.RECOMMENDED_LIMIT);
+    }
+    if (heapPlan.isOvercommitted()) {
+      LOG.info(
+          "The memory budgets add up to {} MiB, too much for a heap of {} MiB if tenants fill all of them at once; raise memory-mib for production",
+          heapPlan.getTotalBytes() / Resources.MIB,
+          heapPlan.heapBytes() / Resources.MIB);
     }
     Address httpAddress = config.httpAddress();
     if (httpAddress != null) {
@@ -221,7 +232,7 @@ public final class NodeServer implements AutoCloseable {
     ReplicationConfig replication =
         ReplicationConfig.DEFAULT.withMemoryBounds(
             resources.isSmallHeap() ? 1 << 20 : ReplicationConfig.DEFAULT.windowBytes(),
-            resources.getEntryCacheBytes());
+            resources.getHeapPlan().getEntryCacheBytes());
     ControlConfig control =
         new ControlConfig(
             TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),
@@ -260,6 +271,11 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public Executor getBackgroundExecutor() {
       return backgroundExecutor;
+    }
+
+    @Override
+    public EngineConfig createEngineConfig(long loopInstanceBytes) {
+      return heapPlan.createEngineConfig(pools.modules()::getUsedAmount);
     }
 
     @Override

@@ -48,6 +48,10 @@ final class Execution {
   private int finishedCount;
   private int stateOnlyCount;
   private long fuelUsed;
+  private int effectBytes;
+
+  /** Hands over the permit for large outputs that this execution holds or waits for. */
+  @Nullable Runnable permitRelease;
 
   Execution(CallbackContext context, ExecutionRouter router) {
     this.router = router;
@@ -61,10 +65,32 @@ final class Execution {
    * Starts over, for a message or event of a stream. See {@link ExecutionRouter} for hop counts.
    */
   Execution reset(int streamId, int hopCount) {
+    releasePermit();
+    effectBytes = 0;
     router.setCause(streamId, hopCount);
     stepCount = finishedCount = stateOnlyCount = 0;
     fuelUsed = 0;
     return this;
+  }
+
+  /** Frees the large buffers and the permit of an execution that was logged or abandoned. */
+  void releaseMemory() {
+    releasePermit();
+    for (Checkpoint checkpoint : checkpoints) {
+      checkpoint.releaseLargeBuffer();
+    }
+  }
+
+  private void releasePermit() {
+    if (permitRelease != null) {
+      permitRelease.run();
+      permitRelease = null;
+    }
+  }
+
+  /** Returns the size of the finished steps' effects. */
+  int getEffectBytes() {
+    return effectBytes;
   }
 
   CallbackContext getContext() {
@@ -120,6 +146,7 @@ final class Execution {
     step.fuelUsed = context.getFuelUsed();
     step.effectCount = context.getTypedEffectCount();
     fuelUsed += step.fuelUsed;
+    effectBytes += step.checkpoint.getEffects().getSize();
     stateOnlyCount += step.checkpoint.isStateOnly() ? 1 : 0;
   }
 

@@ -4,6 +4,9 @@ import dev.pawl.engine.guest.CallbackContext;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.schedule.SuspendedWork;
 import dev.pawl.engine.schedule.Tenant;
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.PermitQueue;
+import dev.pawl.protocol.Limits;
 import dev.pawl.sandbox.GuestRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,15 +16,47 @@ import java.util.List;
  * callbacks hold. The {@link Scheduler} bounds their count.
  */
 public final class ExecutionPool {
-  /** A guest's memory and stack, the frame of its message, and the outputs of all its modules. */
-  private static final long MAX_EXECUTION_BYTES = 64 << 20;
+  /** A guest's memory and stack, its message, and the outputs that need no permit. */
+  static final long MAX_EXECUTION_BYTES = 24 << 20;
 
+  /** A partition that cannot commit or flush must not stop the large messages of all others. */
+  private static final long PERMIT_TIMEOUT_NANOS = 5_000_000_000L;
+
+  /** An execution's permit for large outputs, which lasts until its partition has stored them. */
+  private final class OutputPermit implements Runnable {
+    private final PartitionState state;
+    private long expiryNanos;
+
+    OutputPermit(PartitionState state) {
+      this.state = state;
+    }
+
+    @Override
+    public void run() {
+      expiryNanos = scheduler.getNowNanos() + PERMIT_TIMEOUT_NANOS;
+      flushingPermits.add(this);
+      state.runAfterFlush(this::release);
+    }
+
+    void release() {
+      flushingPermits.remove(this);
+      outputPermits.release(this);
+    }
+  }
+
+  private final PermitQueue outputPermits;
+  private final List<OutputPermit> flushingPermits = new ArrayList<>();
   private final GuestRuntime runtime;
   private final Scheduler scheduler;
   private final StreamDirectory directory;
   private final List<Execution> available = new ArrayList<>();
 
-  ExecutionPool(GuestRuntime runtime, Scheduler scheduler, StreamDirectory directory) {
+  ExecutionPool(
+      GuestRuntime runtime,
+      Scheduler scheduler,
+      StreamDirectory directory,
+      PermitQueue outputPermits) {
+    this.outputPermits = outputPermits;
     this.directory = directory;
     this.runtime = runtime;
     this.scheduler = scheduler;
@@ -29,7 +64,7 @@ public final class ExecutionPool {
 
   /** Returns how many executions a loop with this budget for its instances may have. */
   static int getMaxCount(long memoryBudgetBytes) {
-    return Math.clamp(memoryBudgetBytes / 4 / MAX_EXECUTION_BYTES, 2, 8);
+    return Math.clamp(memoryBudgetBytes / 10 / MAX_EXECUTION_BYTES, 2, 8);
   }
 
   /** Returns the execution for a callback of a tenant for which {@link Scheduler#canRun} holds. */
@@ -56,5 +91,29 @@ public final class ExecutionPool {
           }
           return hasEnded;
         });
+  }
+
+  /**
+   * Returns whether {@code execution} may start its next callback. The modules of one message may
+   * emit 32 MiB, which is copied several times until {@code state} has stored it. So a message that
+   * has one callback's limit of outputs continues only with one of the node's permits.
+   */
+  boolean tryStartStep(Execution execution, PartitionState state) {
+    if (execution.getEffectBytes() < Limits.MAX_OUTPUT_BYTES_PER_CALLBACK) {
+      return true;
+    }
+    if (execution.permitRelease == null) {
+      execution.permitRelease = new OutputPermit(state);
+    }
+    return outputPermits.tryAcquire(execution.permitRelease);
+  }
+
+  /** Frees what the executions that ended in this turn still hold. */
+  public void endTurn() {
+    available.forEach(Execution::releaseMemory);
+    while (!flushingPermits.isEmpty()
+        && flushingPermits.getFirst().expiryNanos <= scheduler.getNowNanos()) {
+      flushingPermits.getFirst().release();
+    }
   }
 }

@@ -29,6 +29,9 @@ final class ExecutionRunner {
     CallbackContext context = execution.getContext();
     for (long fuel = 0; !execution.isFinished() && fuel < CallbackContext.SLICE_FUEL / 2; ) {
       Execution.Step step = execution.getCurrentStep();
+      if (!step.isStarted && !leader.loop().executions().tryStartStep(execution, leader.state())) {
+        return;
+      }
       ActiveModule module = stream.modules()[step.moduleIndex];
       logs.setCallback(stream, module, execution.getInvocation());
       boolean hasEnded = step.isStarted ? context.resume() : startStep(execution, step, module);

@@ -17,7 +17,11 @@ public final class ForwardBudget {
   private int queueCount;
 
   ForwardBudget(long instanceBudgetBytes) {
-    limitBytes = Math.clamp(instanceBudgetBytes / 16, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+    limitBytes = getLimitBytes(instanceBudgetBytes);
+  }
+
+  static long getLimitBytes(long instanceBudgetBytes) {
+    return Math.clamp(instanceBudgetBytes / 16, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
   }
 
   boolean hasRoom(int tenantId) {

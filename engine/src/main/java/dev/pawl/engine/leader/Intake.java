@@ -11,6 +11,7 @@ import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Prefetcher;
 import dev.pawl.engine.state.SourceMarks;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -422,6 +423,14 @@ final class Intake {
       batchesWithOutcomes.add(batch);
     }
     batch.addOutcome(ordinal, outcome, rejection);
+  }
+
+  /** Drops the references to the last frame, which every leader would otherwise keep in memory. */
+  void releaseFrame() {
+    arriving.wrap(Bytes.EMPTY, 0, 0);
+    message.wrap(Bytes.EMPTY, 0, 0);
+    key.clear();
+    payload.clear();
   }
 
   /** Passes all outcomes so far to the commit gate. */

@@ -127,6 +127,7 @@ public final class Leader {
   }
 
   public void endTurn() {
+    intake.releaseFrame();
     outputs.answerReadyPolls();
     outputs.expirePolls();
     requests.endTurn();

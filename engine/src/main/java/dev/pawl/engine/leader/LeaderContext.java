@@ -32,6 +32,9 @@ record LeaderContext(
   }
 
   private boolean canLog() {
-    return isCatalogCurrent() && replica.hasCapacity() && log.hasTrustedTime();
+    return isCatalogCurrent()
+        && replica.hasCapacity()
+        && !loop.queueBudget().isFull()
+        && log.hasTrustedTime();
   }
 }

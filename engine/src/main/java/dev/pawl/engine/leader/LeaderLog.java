@@ -35,6 +35,10 @@ import java.util.function.ObjLongConsumer;
  */
 final class LeaderLog {
   private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  /** A record of 50 bytes can create an instance of 64 KiB. */
+  private static final int FULL_INSTANCE_BYTES = 4 << 20;
+
   private static final Slice NO_INPUT = new Slice();
 
   private final Replica replica;
@@ -403,7 +407,8 @@ final class LeaderLog {
   }
 
   boolean isFull() {
-    return entry.getSizeBytes() >= FULL_ENTRY_BYTES;
+    return entry.getSizeBytes() >= FULL_ENTRY_BYTES
+        || applier.getChangedInstanceBytes() >= FULL_INSTANCE_BYTES;
   }
 
   void propose() {
@@ -411,6 +416,7 @@ final class LeaderLog {
       usage.drain();
       rolloutCounts.drain();
       byte[] payload = entry.close();
+      applier.releaseEntry();
       proposalListener.accept(payload, replica.propose(payload));
     }
     awaitingCommit.forEach(replica::afterCommit);

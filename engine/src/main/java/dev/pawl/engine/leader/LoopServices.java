@@ -1,10 +1,12 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.EngineConfig;
 import dev.pawl.engine.ForwardTransport;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.metrics.EngineMetrics;
 import dev.pawl.engine.schedule.Scheduler;
 import dev.pawl.engine.state.MemoryBudget;
+import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Pool;
@@ -21,7 +23,7 @@ public record LoopServices(
     MemoryBudget budget,
     QueueBudget queueBudget,
     ForwardBudget forwardBudget,
-    Pool rebuildPool,
+    NodeMemory memory,
     EngineMetrics metrics,
     ForwardTransport transport) {
   public static LoopServices create(
@@ -30,7 +32,8 @@ public record LoopServices(
       GuestRuntime runtime,
       ModuleProvider modules,
       ForwardTransport transport,
-      long memoryBudgetBytes) {
+      EngineConfig config) {
+    long memoryBudgetBytes = config.memoryBudgetBytes();
     Scheduler scheduler =
         new Scheduler(clock, ExecutionPool.getMaxCount(memoryBudgetBytes), memoryBudgetBytes);
     EngineMetrics metrics = new EngineMetrics();
@@ -38,14 +41,25 @@ public record LoopServices(
     return new LoopServices(
         clock,
         random,
-        new ExecutionPool(runtime, scheduler, directory),
+        new ExecutionPool(runtime, scheduler, directory, config.memory().getOutputPermits()),
         scheduler,
         directory,
         new MemoryBudget(memoryBudgetBytes),
-        new QueueBudget(memoryBudgetBytes),
+        new QueueBudget(config.queueBudgetBytes()),
         new ForwardBudget(memoryBudgetBytes),
-        RebuildRequests.createPool(memoryBudgetBytes),
+        config.memory(),
         metrics,
         transport);
+  }
+
+  /** Returns the most that a loop's executions, queued work and forwarded messages take. */
+  public static long getMaxWorkBytes(long memoryBudgetBytes) {
+    return ExecutionPool.getMaxCount(memoryBudgetBytes) * ExecutionPool.MAX_EXECUTION_BYTES
+        + Scheduler.getMaxQueuedBytes(memoryBudgetBytes)
+        + ForwardBudget.getLimitBytes(memoryBudgetBytes);
+  }
+
+  Pool rebuildPool() {
+    return memory.getRebuildPool();
   }
 }

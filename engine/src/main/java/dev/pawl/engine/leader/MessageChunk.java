@@ -156,6 +156,7 @@ final class MessageChunk {
   void clear() {
     batches.clear();
     frames.clear();
+    key.clear();
     count = 0;
     sizeBytes = 0;
   }

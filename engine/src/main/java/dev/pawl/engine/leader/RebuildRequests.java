@@ -7,7 +7,6 @@ import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.RecordCodec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -57,14 +56,6 @@ final class RebuildRequests {
     this.instanceRequests = instanceRequests;
     this.quotas = quotas;
     leader.log().setProposalListener(this::onProposed);
-  }
-
-  /**
-   * Creates the memory for the rebuilds and replays of a loop with this budget for its instances.
-   */
-  static Pool createPool(long memoryBudgetBytes) {
-    return new Pool(
-        "rebuild_bytes", Math.max(memoryBudgetBytes / 4, ReplayRun.MAX_HISTORY_BYTES * 5L / 4));
   }
 
   void rebuildInstances(Call call, ActiveStream target, RebuildInstances request) {

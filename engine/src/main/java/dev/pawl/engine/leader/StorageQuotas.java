@@ -7,6 +7,7 @@ import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
+import dev.pawl.engine.state.SourceMarks;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.protocol.ErrorCode;
@@ -186,7 +187,7 @@ final class StorageQuotas {
         Math.max(
             tenant.getQuotas().sourceCount(), (long) MIN_STREAM_PAIR_COUNT * getPartitionCount());
     return streams.getTenantUsage(tenant.getId()).get(Resource.FORWARD_MARKS) < limit
-        ? null
+        ? checkMarkMemory(tenant, Resource.FORWARD_MARKS)
         : Tenant.describeQuota("source-count", limit);
   }
 
@@ -263,10 +264,24 @@ final class StorageQuotas {
     return addsInstance || addsState ? checkVolume(tenant) : null;
   }
 
+  /** A tenant may hold no more marks of one {@code kind} than it leaves free in the partition. */
+  private @Nullable Failure checkMarkMemory(Tenant tenant, Resource kind) {
+    int capacity = SourceMarks.getCapacity(leader.loop().memory().getMarkBytesPerReplica());
+    int freeCount = capacity - leader.state().getMarks().getCount();
+    long heldCount = streams.getTenantUsage(tenant.getId()).get(kind);
+    return heldCount < freeCount
+        ? null
+        : Failure.of(
+            ErrorCode.QUOTA_EXCEEDED,
+            ("the tenant has %d source marks in this partition, but may hold no more than it leaves free, and %d of %d are free;"
+                    + " reuse or delete sources, send fewer and larger batches, or have an operator raise memory-mib")
+                .formatted(heldCount, Math.max(freeCount, 0), capacity));
+  }
+
   @Nullable Failure checkNewSource(Tenant tenant) {
     long limit = tenant.getQuotas().sourceCount();
     if (streams.getTenantUsage(tenant.getId()).get(Resource.SOURCES) < limit) {
-      return null;
+      return checkMarkMemory(tenant, Resource.SOURCES);
     }
     return Failure.of(
         ErrorCode.QUOTA_EXCEEDED,

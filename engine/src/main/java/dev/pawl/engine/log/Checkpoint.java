@@ -42,14 +42,19 @@ public final class Checkpoint {
     argument = invocation.getArgument();
     timeMillis = invocation.getTimeMillis();
     seed = invocation.getSeed();
-    if (effects.getSize() > RETAINED_BUFFER_BYTES) {
-      effects = new WireWriter();
-    }
+    releaseLargeBuffer();
     effects.truncate(0);
     runs.clear();
     isStateOnly = false;
     fullStateOffset = 0;
     return this;
+  }
+
+  /** Discards the effects if their buffer is too large to keep for reuse. */
+  public void releaseLargeBuffer() {
+    if (effects.getSize() > RETAINED_BUFFER_BYTES) {
+      effects = new WireWriter();
+    }
   }
 
   /** Returns the buffer for the effects, in the form that {@link EffectCursor} describes. */

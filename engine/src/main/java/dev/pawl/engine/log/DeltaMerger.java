@@ -13,6 +13,8 @@ final class DeltaMerger {
   /** A key that collides with another only loses a merge. */
   private static final int SLOT_COUNT = 1024;
 
+  private static final int RETAINED_FIELD_COUNT = 32 << 10;
+
   /** The bits of a slot that locate a message. The others are further bits of its key's hash. */
   private static final int START_MASK = (1 << 22) - 1;
 
@@ -37,6 +39,9 @@ final class DeltaMerger {
     if (fieldCount > 0) {
       fieldCount = 0;
       Arrays.fill(slots, 0);
+    }
+    if (messageFields.length > RETAINED_FIELD_COUNT) {
+      messageFields = new int[SLOT_COUNT];
     }
   }
 

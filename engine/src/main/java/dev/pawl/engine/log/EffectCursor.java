@@ -54,6 +54,12 @@ public final class EffectCursor {
         .writeVarint(route.hopCount());
   }
 
+  /** Drops the references to the last effect. */
+  public void releaseEffect() {
+    payload.clear();
+    key.clear();
+  }
+
   /** Continues in {@code effects}, which has read both deltas. */
   public EffectCursor open(WireReader effects) {
     reader = effects;

@@ -17,7 +17,8 @@ import java.util.List;
  * decode it, so that the leader applies it with its followers' code.
  */
 public final class EntryWriter {
-  private static final int RETAINED_BUFFER_BYTES = 1 << 20;
+  /** Every leader of a node keeps its own buffers. */
+  private static final int RETAINED_BUFFER_BYTES = 64 << 10;
 
   private final DeltaMerger merger = new DeltaMerger();
   private final LogRecord last = new LogRecord();

@@ -54,6 +54,13 @@ public final class RecordCursor extends LogRecord {
     return this;
   }
 
+  /** Drops the references to the entry. */
+  public void releaseEntry() {
+    reader.wrap(Bytes.EMPTY, 0, 0);
+    key.clear();
+    effects.clear();
+  }
+
   /** Moves to the next record, and returns whether there is one. */
   public boolean advance() {
     if (!reader.hasRemaining()) {

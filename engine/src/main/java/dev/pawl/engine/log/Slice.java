@@ -29,6 +29,11 @@ public final class Slice {
     return this;
   }
 
+  /** Drops the reference to the array, so that it can be collected. */
+  public void clear() {
+    wrap(Bytes.EMPTY, 0, 0);
+  }
+
   public Slice wrap(Slice other) {
     return wrap(other.array, other.offset, other.length);
   }

@@ -59,11 +59,15 @@ public final class Scheduler {
 
   /** At {@code maxSuspendedCount} suspended callbacks, no other can start. It is at least 2. */
   public Scheduler(Clock clock, int maxSuspendedCount, long memoryBudgetBytes) {
-    maxQueuedBytes = Math.clamp(memoryBudgetBytes / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
+    maxQueuedBytes = getMaxQueuedBytes(memoryBudgetBytes);
     this.maxSuspendedCount = maxSuspendedCount;
     this.clock = clock;
     readClock();
     throttle = new CheckpointThrottle(memoryBudgetBytes, nowNanos);
+  }
+
+  public static long getMaxQueuedBytes(long memoryBudgetBytes) {
+    return Math.clamp(memoryBudgetBytes / 8, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
   }
 
   /** A partition of this loop is behind with its commits or flushes. */

@@ -143,6 +143,10 @@ final class ColdDeltas {
     collectedBytes = 0;
   }
 
+  void releaseEntry() {
+    key.clear();
+  }
+
   void close() {
     onChangesStored();
     dropModules(_ -> true);

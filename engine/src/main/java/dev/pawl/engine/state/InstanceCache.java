@@ -379,6 +379,21 @@ public final class InstanceCache implements RowKind {
     }
   }
 
+  /**
+   * Sweeps the whole table up to twice while the budget is exhausted. A follower that catches up
+   * flushes continuously, so it can evict only between two flushes.
+   */
+  public void evictWhileExhausted() {
+    int sweepCount = 2 * Math.ceilDiv(table.getCapacity(), EVICTION_SWEEP_SLOTS);
+    for (int sweep = 0; sweep < sweepCount && budget.isExhausted(); sweep++) {
+      evict();
+    }
+  }
+
+  public boolean isFlushInProgress() {
+    return isFlushInProgress;
+  }
+
   /** Counts the instance in {@code slot} as no longer resident, and returns true. */
   private boolean prepareRemoval(int slot) {
     loggedStates.remove(table.get(slot));

@@ -28,6 +28,7 @@ final class InstanceRecordApplier {
   private final EffectCursor effect = new EffectCursor();
   private final Slice key = new Slice();
   private long nextEvictionFlushMillis;
+  private long changedInstanceBytes;
 
   InstanceRecordApplier(PartitionState state, Replica replica) {
     this.state = state;
@@ -54,6 +55,18 @@ final class InstanceRecordApplier {
       markDirty(instance, statePages | timerPages);
     }
     applyEffects(record, record.getGeneration());
+  }
+
+  long getChangedInstanceBytes() {
+    return changedInstanceBytes;
+  }
+
+  void releaseEntry() {
+    effects.wrap(Bytes.EMPTY, 0, 0);
+    effect.releaseEffect();
+    key.clear();
+    coldDeltas.releaseEntry();
+    changedInstanceBytes = 0;
   }
 
   private void prepareChange(int slot) {
@@ -95,6 +108,7 @@ final class InstanceRecordApplier {
     }
 
     byte[] after = table.get(slot);
+    changedInstanceBytes += Math.max(before.length, after.length);
     updateWakeup(record, after);
     if (record.getType() == RecordType.CHECKPOINT
         && FullState.isNext(record.openEffects(entry, effects))) {

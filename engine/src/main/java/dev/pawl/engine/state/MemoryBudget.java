@@ -5,12 +5,32 @@ public final class MemoryBudget {
   private static final long MIN_OVERSHOOT_BYTES = 4 << 20;
   private static final long MIN_COLD_DELTA_BYTES = 16 << 10;
 
-  private final long limitBytes;
+  private static final long MIN_DISPLACED_LIMIT_BYTES = 4 << 20;
+
+  /** What instances may take, with overshoot and reserve, however much other data is resident. */
+  public static final long MIN_BYTES = MIN_DISPLACED_LIMIT_BYTES + 2 * MIN_OVERSHOOT_BYTES;
+
+  private final long configuredLimitBytes;
+  private long limitBytes;
   private long usedBytes;
   private long coldDeltaBytes;
 
   public MemoryBudget(long limitBytes) {
+    configuredLimitBytes = limitBytes;
     this.limitBytes = limitBytes;
+  }
+
+  /** Returns the limit that, with its overshoot and reserve, takes {@code availableBytes}. */
+  public static long computeLimitBytes(long availableBytes) {
+    return availableBytes / (32 + 8 + 1) * 32;
+  }
+
+  /** Lowers the limit while other resident data leaves only {@code availableBytes} to instances. */
+  public void setAvailableBytes(long availableBytes) {
+    limitBytes =
+        Math.min(
+            configuredLimitBytes,
+            Math.max(computeLimitBytes(availableBytes), MIN_DISPLACED_LIMIT_BYTES));
   }
 
   void add(long bytes) {

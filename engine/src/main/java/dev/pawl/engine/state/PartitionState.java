@@ -10,6 +10,7 @@ import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.StoreReader;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +29,9 @@ import java.util.function.Consumer;
  */
 public final class PartitionState {
   private static final int FORMAT_VERSION = 2;
-  private static final int LOAD_CHUNK_BYTES = 256 << 10;
+
+  /** All partitions load at once, and a small row takes ten times its size in memory. */
+  private static final int LOAD_CHUNK_BYTES = 16 << 10;
 
   /**
    * History epochs count seconds, and are below 2^31. So a counter may rise by 4 million per second
@@ -56,6 +59,10 @@ public final class PartitionState {
 
   private final LostRanges lostPositions = new LostRanges();
   private final LostRanges lostSequences = new LostRanges();
+  private final List<Runnable> uncollectedFlushActions = new ArrayList<>();
+  private final List<Runnable> collectedFlushActions = new ArrayList<>();
+  private final Replica replica;
+  private boolean isClosed;
   private boolean isLoaded;
   private long collectedPosition;
   private long storedPosition;
@@ -79,6 +86,7 @@ public final class PartitionState {
       QueueBudget queueBudget,
       long hashSeed,
       Runnable onStoreEvent) {
+    this.replica = replica;
     store = replica.getStore();
     queues = new StoredQueues(replica, queueBudget);
     wakeups = new Wakeups(streams, queues, onStoreEvent);
@@ -130,7 +138,8 @@ public final class PartitionState {
           if (rows.isEmpty()) {
             onDone.run();
           } else {
-            loadRows(range.startAfter(rows.getLast().key()), loader, onDone);
+            KeyRange remaining = range.startAfter(rows.getLast().key());
+            queues.runWhenMemoryIsFree(() -> loadRows(remaining, loader, onDone));
           }
         });
   }
@@ -153,11 +162,49 @@ public final class PartitionState {
       lostSequences.readFrom(reader);
     }
     storedPosition = position;
+    collectedPosition = position;
     return formatVersion;
+  }
+
+  /** Returns whether the conversion of a store of format 1 waits for a flush of its new rows. */
+  public boolean needsFlushToLoad() {
+    return !isLoaded && queues.hasDeferredLoads();
+  }
+
+  /** Requests a flush, and runs {@code action} when all changes so far are stored or discarded. */
+  public void runAfterFlush(Runnable action) {
+    if (isClosed) {
+      action.run();
+    } else {
+      uncollectedFlushActions.add(action);
+      replica.requestFlush();
+    }
+  }
+
+  private static void runActions(List<Runnable> actions) {
+    actions.forEach(Runnable::run);
+    actions.clear();
+  }
+
+  /** Returns the memory that flushes and eviction can free. */
+  public long getHeldBytes() {
+    return instances.getUsedBytes() + queues.getHeldBytes();
+  }
+
+  /** Returns the memory of the tables that are loaded whole, which displaces cached instances. */
+  public long getTableBytes() {
+    return marks.getSizeBytes() + sourceNames.getSizeBytes();
   }
 
   /** Adds a consistent cut of all changes since the last one to {@code batch}. */
   public void collectChanges(WriteBatch batch) {
+    if (!isLoaded) {
+      // The header keeps format 1, so an interrupted conversion starts again.
+      queues.collectChanges(batch);
+      return;
+    }
+    collectedFlushActions.addAll(uncollectedFlushActions);
+    uncollectedFlushActions.clear();
     WireWriter header = new WireWriter().writeByte(FORMAT_VERSION);
     header.writeVarint(position).writeVarint(termStartPosition).writeVarint(timeMillis);
     header.writeVarint(revision).writeVarint(retained.lastSequence).writeVarint(elapsedMillis);
@@ -171,6 +218,7 @@ public final class PartitionState {
   public void onChangesStored() {
     storedPosition = collectedPosition;
     rowKinds.forEach(RowKind::onChangesStored);
+    runActions(collectedFlushActions);
   }
 
   /**
@@ -202,6 +250,9 @@ public final class PartitionState {
   public void close() {
     instances.close();
     queues.close();
+    isClosed = true;
+    runActions(collectedFlushActions);
+    runActions(uncollectedFlushActions);
   }
 
   public boolean isLoaded() {

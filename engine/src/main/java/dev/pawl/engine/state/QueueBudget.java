@@ -3,10 +3,12 @@ package dev.pawl.engine.state;
 /**
  * The bytes that the unflushed changes of one event loop's stored queues may take. A partition can
  * always use an equal share of the limit, and waits for its flush once all together hold twice the
- * limit.
+ * limit. One entry may exceed a share by far, so at three times the limit all partitions wait.
  */
 public final class QueueBudget {
-  private static final long MIN_LIMIT_BYTES = 4 << 20;
+  public static final int FULL_FACTOR = 3;
+
+  public static final long MIN_LIMIT_BYTES = 4 << 20;
 
   /** A flush collects a partition's queues in one turn of the loop. */
   private static final long MAX_PARTITION_BYTES = 64 << 20;
@@ -16,9 +18,13 @@ public final class QueueBudget {
   private long flushingBytes;
   private int partitionCount;
 
-  /** The limit is a quarter of {@code instanceBudgetBytes}, and in addition to it. */
-  public QueueBudget(long instanceBudgetBytes) {
-    limitBytes = Math.max(MIN_LIMIT_BYTES, instanceBudgetBytes / 4);
+  public QueueBudget(long limitBytes) {
+    this.limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
+  }
+
+  /** Returns whether even a partition that holds less than its share must add no more. */
+  public boolean isFull() {
+    return usedBytes + flushingBytes > FULL_FACTOR * limitBytes;
   }
 
   void addPartitions(int count) {

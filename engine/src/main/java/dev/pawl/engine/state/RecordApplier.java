@@ -63,7 +63,26 @@ public final class RecordApplier {
         }
       }
     }
+    releaseEntry();
     return true;
+  }
+
+  /**
+   * Ends the current entry. Otherwise every partition's views would keep its last one in memory.
+   */
+  public void releaseEntry() {
+    entryCursor.releaseEntry();
+    view.clear();
+    sequenceRows.releaseEntry();
+    instanceApplier.releaseEntry();
+  }
+
+  /**
+   * Returns the size of the instances that the current entry has changed other than in place, all
+   * of which a follower holds in memory at once.
+   */
+  public long getChangedInstanceBytes() {
+    return instanceApplier.getChangedInstanceBytes();
   }
 
   /** Decodes the next records that have an effect, prefetches for them, and returns their count. */
@@ -109,6 +128,7 @@ public final class RecordApplier {
         areAllResident &= state.getInstances().find(ownerId, entryCursor.getEffects()) != null;
       }
     }
+    releaseEntry();
     state.getInstances().startLoads();
     return areAllResident;
   }

@@ -333,9 +333,13 @@ public final class RetainedLog implements RowKind {
 
   @Override
   public List<TableLoad> listLoads(int formatVersion) {
-    return formatVersion == 1
-        ? List.of(new TableLoad(Table.RETAINED_INDEX, this::addToStreamIndex))
-        : List.of();
+    if (formatVersion != 1) {
+      return List.of();
+    }
+    // An interrupted conversion has left rows, which the removal of an unflushed entry would miss.
+    queues.addDroppedRange(Table.STREAM_OUTPUTS.getRange());
+    queues.addDroppedRange(Table.STREAM_DEAD_LETTERS.getRange());
+    return List.of(new TableLoad(Table.RETAINED_INDEX, this::addToStreamIndex));
   }
 
   private void addToStreamIndex(KeyValue format1Row) {

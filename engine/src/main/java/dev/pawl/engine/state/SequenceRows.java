@@ -98,4 +98,8 @@ public final class SequenceRows {
     table.setFlags(slot, InstanceTable.DIRTY | InstanceTable.REFERENCED);
     table.clearFlags(slot, InstanceTable.EXPENDABLE);
   }
+
+  void releaseEntry() {
+    digest.clear();
+  }
 }

@@ -18,8 +18,8 @@ import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The last applied message of each source in a partition: a hash table in one array, so that a
- * lookup is one cache miss. Pages of slots are stored as rows.
+ * The last applied message of each source in a partition: an open-addressing hash table, so that a
+ * lookup is about one cache miss. Pages of slots are stored as rows.
  *
  * <pre>
  * slot: | stream id u32, checksum u32 | source id | sequence | epoch, or elapsed time of last use |
@@ -42,9 +42,17 @@ public final class SourceMarks implements RowKind {
   private static final int PAGE_BYTES = 64 * SLOT_BYTES;
   private static final int MIN_BYTES = 8 * SLOT_BYTES;
 
+  /**
+   * The table is split into arrays of this size. G1 would round a larger one up to whole regions.
+   */
+  private static final int SEGMENT_BYTES = 64 << 10;
+
+  private static final int MAX_BYTES = 1 << 30;
+
   private final long hashSeed;
   private final BitSet dirtyPages = new BitSet();
-  private byte[] slots = new byte[MIN_BYTES];
+  private byte[][] segments = {new byte[MIN_BYTES]};
+  private int sizeBytes = MIN_BYTES;
   private int size;
 
   /** Where the last search ended. Consecutive messages often have the same source. */
@@ -55,6 +63,27 @@ public final class SourceMarks implements RowKind {
 
   SourceMarks(long hashSeed) {
     this.hashSeed = hashSeed;
+  }
+
+  /** Returns how many marks a table of at most {@code maxBytes} holds. */
+  public static int getCapacity(long maxBytes) {
+    return Integer.highestOneBit(Math.clamp(maxBytes, MIN_BYTES, MAX_BYTES)) / SLOT_BYTES / 4 * 3;
+  }
+
+  public int getCount() {
+    return size;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  private byte[] getSegment(int slot) {
+    return segments[slot / SEGMENT_BYTES];
+  }
+
+  private static int getOffset(int slot) {
+    return slot & (SEGMENT_BYTES - 1);
   }
 
   /** Returns the slot of a source's mark, which is valid until the next record is applied. */
@@ -86,7 +115,7 @@ public final class SourceMarks implements RowKind {
   /** Returns the streams from which a stream that passes {@code isDestination} has marks. */
   public IntHashSet listSendingStreamIds(IntPredicate isDestination) {
     IntHashSet streamIds = new IntHashSet();
-    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+    for (int slot = 0; slot < sizeBytes; slot += SLOT_BYTES) {
       int sendingStreamId = getSendingStreamId(slot);
       if (sendingStreamId != 0
           && !streamIds.contains(sendingStreamId)
@@ -99,7 +128,7 @@ public final class SourceMarks implements RowKind {
 
   /** Returns the id of each named source's mark in the streams that pass {@code isIncluded}. */
   public LongStream listNamedIds(IntPredicate isIncluded) {
-    return IntStream.iterate(0, slot -> slot < slots.length, slot -> slot + SLOT_BYTES)
+    return IntStream.iterate(0, slot -> slot < sizeBytes, slot -> slot + SLOT_BYTES)
         .filter(slot -> getStreamId(slot) > 0 && isIncluded.test(getStreamId(slot)))
         .filter(slot -> Sources.isNamed(getSourceId(slot)) && getEpoch(slot) >= 0)
         .mapToLong(this::getSourceId);
@@ -107,11 +136,11 @@ public final class SourceMarks implements RowKind {
 
   int getHomeSlot(int streamId, long sourceId) {
     return (int) SplitMix.mix(SplitMix.mix(hashSeed + streamId) ^ sourceId)
-        & (slots.length - SLOT_BYTES);
+        & (sizeBytes - SLOT_BYTES);
   }
 
   private int probe(int streamId, long sourceId) {
-    int mask = slots.length - SLOT_BYTES;
+    int mask = sizeBytes - SLOT_BYTES;
     int slot = getHomeSlot(streamId, sourceId);
     while (getStreamId(slot) != 0
         && (getStreamId(slot) != streamId || getSourceId(slot) != sourceId)) {
@@ -122,80 +151,81 @@ public final class SourceMarks implements RowKind {
 
   /** Adds a source that has no mark, and returns its slot. */
   int insert(int streamId, long sourceId) {
-    if ((size + 1L) * SLOT_BYTES > slots.length / 2) {
-      rebuild(slots.length * 2, slot -> true);
+    if (size >= getCapacity(sizeBytes)) {
+      rebuild(sizeBytes * 2, slot -> true);
     }
     size++;
     int slot = probe(streamId, sourceId);
-    Bytes.putInt(slots, slot, streamId);
-    Bytes.putLong(slots, slot + SOURCE_ID_OFFSET, sourceId);
-    Bytes.putLong(slots, slot + SEQUENCE_OFFSET, Sources.NO_SEQUENCE);
+    Bytes.putInt(getSegment(slot), getOffset(slot), streamId);
+    Bytes.putLong(getSegment(slot), getOffset(slot) + SOURCE_ID_OFFSET, sourceId);
+    Bytes.putLong(getSegment(slot), getOffset(slot) + SEQUENCE_OFFSET, Sources.NO_SEQUENCE);
     return slot;
   }
 
   /** Removes a mark, and moves back the later ones whose search would otherwise end at the gap. */
   void remove(int slot) {
-    int mask = slots.length - SLOT_BYTES;
+    int mask = sizeBytes - SLOT_BYTES;
     int gap = slot;
     for (int next = (slot + SLOT_BYTES) & mask;
         getStreamId(next) != 0;
         next = (next + SLOT_BYTES) & mask) {
       int home = getHomeSlot(getStreamId(next), getSourceId(next));
       if (((next - home) & mask) >= ((next - gap) & mask)) {
-        System.arraycopy(slots, next, slots, gap, SLOT_BYTES);
+        System.arraycopy(
+            getSegment(next), getOffset(next), getSegment(gap), getOffset(gap), SLOT_BYTES);
         dirtyPages.set(gap / PAGE_BYTES);
         gap = next;
       }
     }
-    Arrays.fill(slots, gap, gap + SLOT_BYTES, (byte) 0);
+    Arrays.fill(getSegment(gap), getOffset(gap), getOffset(gap) + SLOT_BYTES, (byte) 0);
     dirtyPages.set(gap / PAGE_BYTES);
     size--;
   }
 
   void setMessage(int slot, long sequence, int checksum, long elapsedMillis) {
     if (!Sources.isNamed(getSourceId(slot))) {
-      Bytes.putLong(slots, slot + STAMP_OFFSET, elapsedMillis);
+      Bytes.putLong(getSegment(slot), getOffset(slot) + STAMP_OFFSET, elapsedMillis);
     }
-    Bytes.putLong(slots, slot + SEQUENCE_OFFSET, sequence);
-    Bytes.putInt(slots, slot + CHECKSUM_OFFSET, checksum);
+    Bytes.putLong(getSegment(slot), getOffset(slot) + SEQUENCE_OFFSET, sequence);
+    Bytes.putInt(getSegment(slot), getOffset(slot) + CHECKSUM_OFFSET, checksum);
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
   /** Sets the epoch of a named source. */
   void setEpoch(int slot, long epoch) {
-    Bytes.putLong(slots, slot + STAMP_OFFSET, epoch);
+    Bytes.putLong(getSegment(slot), getOffset(slot) + STAMP_OFFSET, epoch);
     dirtyPages.set(slot / PAGE_BYTES);
   }
 
   public long getEpoch(int slot) {
-    return Bytes.getLong(slots, slot + STAMP_OFFSET);
+    return Bytes.getLong(getSegment(slot), getOffset(slot) + STAMP_OFFSET);
   }
 
   public long getSequence(int slot) {
-    return Bytes.getLong(slots, slot + SEQUENCE_OFFSET);
+    return Bytes.getLong(getSegment(slot), getOffset(slot) + SEQUENCE_OFFSET);
   }
 
   public int getChecksum(int slot) {
-    return Bytes.getInt(slots, slot + CHECKSUM_OFFSET);
+    return Bytes.getInt(getSegment(slot), getOffset(slot) + CHECKSUM_OFFSET);
   }
 
   int getStreamId(int slot) {
-    return Bytes.getInt(slots, slot);
+    return Bytes.getInt(getSegment(slot), getOffset(slot));
   }
 
   private long getSourceId(int slot) {
-    return Bytes.getLong(slots, slot + SOURCE_ID_OFFSET);
+    return Bytes.getLong(getSegment(slot), getOffset(slot) + SOURCE_ID_OFFSET);
   }
 
   /** Returns whether a slot holds an ephemeral source that was last used before an elapsed time. */
   boolean isExpired(int slot, long beforeMillis) {
     return getStreamId(slot) > 0
         && !Sources.isNamed(getSourceId(slot))
-        && Bytes.getLong(slots, slot + STAMP_OFFSET) < beforeMillis;
+        && Bytes.getLong(getSegment(slot), getOffset(slot) + STAMP_OFFSET) < beforeMillis;
   }
 
   public boolean hasExpiredSource(long beforeMillis) {
-    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+    for (int slot = 0; slot < sizeBytes; slot += SLOT_BYTES) {
       if (getStreamId(slot) != 0 && isExpired(slot, beforeMillis)) {
         return true;
       }
@@ -205,12 +235,16 @@ public final class SourceMarks implements RowKind {
 
   /** Keeps only the marks whose slots pass {@code filter}, which sees each once. */
   void retain(IntPredicate filter) {
-    rebuild(Math.max(MIN_BYTES, Integer.highestOneBit(size) * 4 * SLOT_BYTES), filter);
+    rebuild(
+        Math.clamp(Integer.highestOneBit(size) * 4L * SLOT_BYTES, MIN_BYTES, sizeBytes), filter);
   }
 
   private void rebuild(int capacityBytes, IntPredicate filter) {
-    byte[] kept = copyMarks(0, slots.length, filter);
-    slots = new byte[capacityBytes];
+    byte[] kept = copyMarks(0, sizeBytes, filter);
+    segments =
+        new byte[Math.ceilDiv(capacityBytes, SEGMENT_BYTES)]
+            [Math.min(capacityBytes, SEGMENT_BYTES)];
+    sizeBytes = capacityBytes;
     size = 0;
     lastSlot = 0;
     load(kept);
@@ -221,12 +255,12 @@ public final class SourceMarks implements RowKind {
   @Override
   public void dropStream(StreamState stream) {
     // A rebuild for each of many streams took a loop for up to 200 ms.
-    for (int slot = 0; slot < slots.length; slot += SLOT_BYTES) {
+    for (int slot = 0; slot < sizeBytes; slot += SLOT_BYTES) {
       while (Math.abs(getStreamId(slot)) == stream.getId()) {
         remove(slot);
       }
     }
-    if (slots.length > MIN_BYTES && (long) size * SLOT_BYTES < slots.length / 16) {
+    if (sizeBytes > MIN_BYTES && (long) size * SLOT_BYTES < sizeBytes / 16) {
       retain(_ -> true);
     }
     stream.getUsage().add(Resource.SOURCES, -stream.getUsage().get(Resource.SOURCES));
@@ -268,7 +302,7 @@ public final class SourceMarks implements RowKind {
     for (int offset = 0; offset < marks.length; offset += SLOT_BYTES) {
       int slot =
           insert(Bytes.getInt(marks, offset), Bytes.getLong(marks, offset + SOURCE_ID_OFFSET));
-      System.arraycopy(marks, offset, slots, slot, SLOT_BYTES);
+      System.arraycopy(marks, offset, getSegment(slot), getOffset(slot), SLOT_BYTES);
     }
   }
 
@@ -277,11 +311,11 @@ public final class SourceMarks implements RowKind {
     if (!isLayoutStored && !dirtyPages.isEmpty()) {
       batch.deleteRange(Table.MARKS.getRange());
       dirtyPages.clear();
-      dirtyPages.set(0, Math.ceilDiv(slots.length, PAGE_BYTES));
+      dirtyPages.set(0, Math.ceilDiv(sizeBytes, PAGE_BYTES));
       isLayoutStored = true;
     }
     for (int page = dirtyPages.nextSetBit(0); page >= 0; page = dirtyPages.nextSetBit(page + 1)) {
-      int end = Math.min(slots.length, (page + 1) * PAGE_BYTES);
+      int end = Math.min(sizeBytes, (page + 1) * PAGE_BYTES);
       batch.put(Table.MARKS.createKey(page), copyMarks(page * PAGE_BYTES, end, slot -> true));
     }
     dirtyPages.clear();
@@ -291,7 +325,7 @@ public final class SourceMarks implements RowKind {
     WireWriter marks = new WireWriter(end - start);
     for (int slot = start; slot < end; slot += SLOT_BYTES) {
       if (getStreamId(slot) != 0 && filter.test(slot)) {
-        marks.writeRaw(slots, slot, SLOT_BYTES);
+        marks.writeRaw(getSegment(slot), getOffset(slot), SLOT_BYTES);
       }
     }
     return marks.toByteArray();

@@ -29,6 +29,7 @@ public final class SourceNames implements RowKind {
 
   private final SourceMarks marks;
   private final Map<Long, Entry> entriesBySourceId = new LinkedHashMap<>();
+  private long sizeBytes;
   private boolean isDirty;
 
   SourceNames(SourceMarks marks) {
@@ -52,7 +53,9 @@ public final class SourceNames implements RowKind {
   }
 
   void add(int ownerId, String name) {
-    entriesBySourceId.put(Sources.getNamedId(name), new Entry(ownerId, name));
+    if (entriesBySourceId.put(Sources.getNamedId(name), new Entry(ownerId, name)) == null) {
+      sizeBytes += getSizeBytes(name);
+    }
     isDirty = true;
   }
 
@@ -65,6 +68,8 @@ public final class SourceNames implements RowKind {
           .filter(entriesBySourceId::containsKey)
           .forEach(usedIds::add);
       isDirty |= entriesBySourceId.keySet().retainAll(usedIds);
+      sizeBytes =
+          entriesBySourceId.values().stream().mapToLong(entry -> getSizeBytes(entry.name())).sum();
     }
   }
 
@@ -96,6 +101,10 @@ public final class SourceNames implements RowKind {
       add((int) reader.readVarint(), reader.readString());
     }
     isDirty = false;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   private static long getSizeBytes(String name) {

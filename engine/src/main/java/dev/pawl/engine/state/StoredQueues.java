@@ -45,6 +45,14 @@ final class StoredQueues implements RowKind {
     }
   }
 
+  long getHeldBytes() {
+    return unflushedBytes + flushingBytes;
+  }
+
+  boolean hasDeferredLoads() {
+    return !deferredLoads.isEmpty();
+  }
+
   /** Returns whether flushes have fallen behind. If so, one is running or has been requested. */
   boolean awaitsFlush() {
     boolean isExhausted = budget.isExhaustedBy(unflushedBytes + flushingBytes);

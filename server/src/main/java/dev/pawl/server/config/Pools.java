@@ -1,6 +1,5 @@
 package dev.pawl.server.config;
 
-import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Pool;
 import java.util.List;
 
@@ -13,6 +12,8 @@ import java.util.List;
  * @param replies replies that are being built, or that their client has not read
  * @param modules the binaries and compiled code of all versions
  * @param httpOutputs outputs that event streams have read and not yet written
+ * @param httpHeads large request heads, and pipelined requests
+ * @param httpResponses other responses, from before they are built until they are written
  */
 public record Pools(
     Pool connections,
@@ -24,7 +25,9 @@ public record Pools(
     Pool httpRequests,
     Pool httpBodies,
     Pool httpStreams,
-    Pool httpOutputs) {
+    Pool httpOutputs,
+    Pool httpHeads,
+    Pool httpResponses) {
   public static final int MIN_HTTP_REQUESTS = 1536;
   public static final int MAX_HTTP_BODY_BYTES = 8 << 20;
 
@@ -38,10 +41,8 @@ public record Pools(
 
   private static final int MAX_HTTP_STREAMS = 8192;
 
-  /** Two of the largest request fit, so that one tenant cannot hold a whole pool. */
-  private static final long MIN_BYTES = 3L * Limits.MAX_CLIENT_FRAME_BYTES;
-
-  public static Pools divideHeap(long heapBytes, OpenFiles files) {
+  public static Pools divideHeap(HeapPlan plan, OpenFiles files) {
+    long heapBytes = plan.heapBytes();
     long maxRequestCount = files.getMaxHttpRequestCount();
     long streamCount =
         Math.clamp(
@@ -52,18 +53,20 @@ public record Pools(
         new Pool(
             "connections",
             Math.min(Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024), files.getMaxClientCount())),
-        new Pool("frame_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
-        new Pool("call_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
+        new Pool("frame_bytes", plan.getClientPoolBytes()),
+        new Pool("call_bytes", plan.getClientPoolBytes()),
         new Pool("catalog_calls", MAX_CATALOG_CALLS),
-        new Pool("reply_bytes", Math.max(heapBytes / 16, MIN_BYTES)),
-        new Pool("module_bytes", Math.max(heapBytes / 4 - 128 * Resources.MIB, heapBytes / 8)),
+        new Pool("reply_bytes", plan.getClientPoolBytes()),
+        new Pool("module_bytes", plan.getModuleBytes()),
         // A tenant with its share of streams has requests left for sends and commits.
         new Pool(
             "http_requests",
             Math.min(Math.max(streamCount * 3 / 2, MIN_HTTP_REQUESTS), maxRequestCount)),
-        new Pool("http_body_bytes", Math.max(heapBytes / 32, 2L * MAX_HTTP_BODY_BYTES)),
+        new Pool("http_body_bytes", plan.getHttpBodyBytes()),
         new Pool("http_streams", streamCount),
-        new Pool("http_output_bytes", Math.max(heapBytes / 8, MIN_BYTES)));
+        new Pool("http_output_bytes", plan.getHttpOutputBytes()),
+        new Pool("http_head_bytes", plan.getHttpHeadBytes()),
+        new Pool("http_response_bytes", plan.getHttpResponseBytes()));
   }
 
   public List<Pool> toList() {
@@ -77,6 +80,8 @@ public record Pools(
         httpRequests,
         httpBodies,
         httpStreams,
-        httpOutputs);
+        httpOutputs,
+        httpHeads,
+        httpResponses);
   }
 }

@@ -134,12 +134,8 @@ public record Resources(
     return Math.clamp(coreCount / 3, 1, 8);
   }
 
-  /**
-   * Returns how much of the newest log each loop keeps for replicas that lag. Reading it back
-   * instead would burden a disk whose slowness is the usual cause of the lag.
-   */
-  public long getEntryCacheBytes() {
-    return getHeapBytes(memoryBytes) / (isSmallHeap() ? 32 : 8) / loopCount;
+  public HeapPlan getHeapPlan() {
+    return new HeapPlan(getHeapBytes(memoryBytes), loopCount, instanceMemoryBytes);
   }
 
   /** Returns whether replication's windows and cache must be smaller than their defaults. */

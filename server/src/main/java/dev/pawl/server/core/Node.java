@@ -61,7 +61,8 @@ public final class Node {
     ModuleCache modules =
         new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
     id = settings.spec().id();
-    EngineConfig engineConfig = new EngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
+    EngineConfig engineConfig =
+        environment.createEngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));
     IntakeTick tick =
         new IntakeTick(settings.tick(), settings.spec().id(), clock.getMonotonicNanos());
     StageLatencies stageLatencies = new StageLatencies();

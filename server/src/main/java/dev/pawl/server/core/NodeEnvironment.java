@@ -1,6 +1,7 @@
 package dev.pawl.server.core;
 
 import dev.pawl.control.node.PeerDirectory;
+import dev.pawl.engine.EngineConfig;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeRequest.MachineCounters;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
@@ -21,6 +22,13 @@ public interface NodeEnvironment extends PeerDirectory {
   /** Returns the pool of binaries and compiled code. A simulated node has no such bound. */
   default Pool getModulePool() {
     return new Pool("module_bytes", Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates the settings that all partition loops share. A simulated node has no heap to divide.
+   */
+  default EngineConfig createEngineConfig(long loopInstanceBytes) {
+    return new EngineConfig(loopInstanceBytes);
   }
 
   /** Called on loop 0. */

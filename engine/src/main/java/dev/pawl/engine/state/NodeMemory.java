@@ -1,0 +1,75 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.protocol.Pool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/** The memory budgets that all event loops of a node share. Thread-safe. */
+public final class NodeMemory {
+  /**
+   * The sizes of the budgets.
+   *
+   * @param residentBytes for cached instances, and the data that displaces them: replicated tables,
+   *     modules and the store's indexes
+   * @param markBytes the part of {@code residentBytes} past which leaders refuse new source marks
+   * @param outboxBytes the same for the queues of outboxes
+   * @param rebuildBytes for rebuilds and replays
+   * @param permitCount the permits of each {@link PermitQueue}
+   */
+  public record Capacities(
+      long residentBytes, long markBytes, long outboxBytes, long rebuildBytes, int permitCount) {}
+
+  private final Capacities capacities;
+  private final LongSupplier externalBytes;
+  private final Pool rebuildPool;
+  private final PermitQueue applyPermits;
+  private final PermitQueue outputPermits;
+  private final AtomicInteger replicaCount = new AtomicInteger();
+  private final AtomicLong tableBytes = new AtomicLong();
+
+  /** {@code externalBytes} supplies the size of the resident data that is outside the engine. */
+  public NodeMemory(Capacities capacities, LongSupplier externalBytes) {
+    this.capacities = capacities;
+    this.externalBytes = externalBytes;
+    rebuildPool = new Pool("rebuild_bytes", capacities.rebuildBytes());
+    applyPermits = new PermitQueue(capacities.permitCount());
+    outputPermits = new PermitQueue(capacities.permitCount());
+  }
+
+  public Pool getRebuildPool() {
+    return rebuildPool;
+  }
+
+  /** Returns the permits with which followers apply entries that exceed their loop's budgets. */
+  public PermitQueue getApplyPermits() {
+    return applyPermits;
+  }
+
+  /** Returns the permits with which leaders run messages that have large outputs. */
+  public PermitQueue getOutputPermits() {
+    return outputPermits;
+  }
+
+  public void addReplicas(int count) {
+    replicaCount.addAndGet(count);
+  }
+
+  /** Counts a change of some replica's {@link PartitionState#getTableBytes}. */
+  public void addTableBytes(long bytes) {
+    tableBytes.addAndGet(bytes);
+  }
+
+  public long getMarkBytesPerReplica() {
+    return capacities.markBytes() / replicaCount.get();
+  }
+
+  public long getOutboxBytesPerReplica() {
+    return capacities.outboxBytes() / replicaCount.get();
+  }
+
+  /** Returns what the other resident data leaves to the instances of all loops; may be negative. */
+  public long getInstanceBytes() {
+    return capacities.residentBytes() - tableBytes.get() - externalBytes.getAsLong();
+  }
+}

@@ -1,0 +1,227 @@
+package dev.pawl.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.PartitionRequest.DeleteSource;
+import dev.pawl.protocol.PartitionRequest.OpenSource;
+import dev.pawl.protocol.Sources;
+import dev.pawl.replication.StateMachine;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What all partitions of a node hold together, as leaders and as followers. */
+class MemoryBoundsTest {
+  private static final int MIB = 1 << 20;
+  private static final String LARGEST_OUTPUTS = "zeros " + MIB + "; zeros " + MIB;
+  private static final int MARK_BYTES = 256 << 10;
+
+  private final AtomicLong externalBytes = new AtomicLong();
+  private NodeMemory memory;
+
+  /**
+   * A follower that applies the fixture's log on the fixture's loop, and flushes only on demand.
+   */
+  private static final class Follower {
+    final FakeReplica replica = new FakeReplica();
+    final StateMachine partition;
+    final List<byte[]> log;
+
+    Follower(PartitionFixture fixture, int partitionId) {
+      log = List.copyOf(fixture.replica.log);
+      partition = fixture.engine.create(partitionId, replica);
+      replica.runStoreCallbacks();
+    }
+
+    void applyUntilDelayed() {
+      while (!isCaughtUp()
+          && partition.apply(replica.log.size() + 1L, log.get(replica.log.size()))) {
+        replica.log.add(log.get(replica.log.size()));
+      }
+    }
+
+    void flushIfRequested() {
+      if (replica.isFlushRequested) {
+        replica.write(partition, replica.collect(partition));
+      }
+    }
+
+    boolean isCaughtUp() {
+      return replica.log.size() == log.size();
+    }
+  }
+
+  @Test
+  void followersThatCatchUpStayNearTheInstanceBudget() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    createLargeInstances(fixture, 400);
+    List<Follower> followers = createFollowers(fixture, 6);
+
+    for (int turn = 0; turn < 500; turn++) {
+      followers.forEach(Follower::applyUntilDelayed);
+      fixture.engine.endTurn();
+      assertThat(getInstanceBytes(fixture)).isLessThan(18 * MIB);
+      followers.forEach(Follower::flushIfRequested);
+    }
+
+    assertThat(followers).allMatch(Follower::isCaughtUp);
+  }
+
+  @Test
+  void anEntryCreatesABoundedSizeOfInstances() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    createLargeInstances(fixture, 400);
+    Follower follower = new Follower(fixture, 2);
+
+    for (byte[] entry : follower.log) {
+      long previousBytes = getInstanceBytes(fixture);
+      assertThat(follower.partition.apply(follower.replica.propose(entry), entry)).isTrue();
+      fixture.engine.endTurn();
+      assertThat(getInstanceBytes(fixture) - previousBytes).isLessThan(5 * MIB);
+    }
+  }
+
+  @Test
+  void followersDoNotAllApplyLargeOutputsAtOnce() {
+    PartitionFixture fixture = createFixture(MIB, 4 * MIB);
+    fixture.send(1, "k", LARGEST_OUTPUTS);
+    List<Follower> followers = createFollowers(fixture, 20);
+
+    followers.forEach(Follower::applyUntilDelayed);
+
+    assertThat(followers).filteredOn(Follower::isCaughtUp).hasSizeBetween(1, 8);
+    for (int turn = 0; turn < 40; turn++) {
+      followers.forEach(Follower::flushIfRequested);
+      followers.forEach(Follower::applyUntilDelayed);
+    }
+    assertThat(followers).allMatch(Follower::isCaughtUp);
+  }
+
+  @Test
+  void aLeaderWithNoOutputsWaitsWhileItsLoopIsFull() {
+    PartitionFixture fixture = createFixture(MIB, 4 * MIB);
+    fixture.send(1, "k", LARGEST_OUTPUTS);
+    fixture.flush();
+    List<Follower> followers = createFollowers(fixture, 20);
+    followers.forEach(Follower::applyUntilDelayed);
+
+    long requestId = fixture.submit(1, "k", LARGEST_OUTPUTS);
+    fixture.runTurns(50);
+    assertThat(fixture.getOutcome(requestId)).isEqualTo("PENDING");
+
+    followers.forEach(Follower::flushIfRequested);
+    assertThat(fixture.getOutcome(fixture.await(requestId))).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void aMessageWithLargeOutputsHoldsAPermitUntilTheyAreStored() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    fixture.changeCatalog(catalog -> catalog.addModule(1, "second"));
+    fixture.isFlushEnabled = false;
+    Object otherLoop = new Object();
+    assertThat(memory.getOutputPermits().tryAcquire(otherLoop)).isTrue();
+
+    assertThat(fixture.send(1, "k", "emit small")).isEqualTo("APPLIED");
+    long requestId = fixture.submit(1, "k", LARGEST_OUTPUTS);
+    fixture.runTurns(50);
+    assertThat(fixture.getOutcome(requestId)).isEqualTo("PENDING");
+
+    memory.getOutputPermits().release(otherLoop);
+    assertThat(fixture.getOutcome(fixture.await(requestId))).isEqualTo("APPLIED");
+    assertThat(memory.getOutputPermits().tryAcquire(otherLoop)).isFalse();
+    assertThat(fixture.replica.isFlushRequested).isTrue();
+    fixture.flush();
+    assertThat(memory.getOutputPermits().tryAcquire(otherLoop)).isTrue();
+  }
+
+  @Test
+  void aFollowerKeepsNoReferenceToAppliedEntries() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    fixture.send(1, "k", "append a; emit b");
+    fixture.sendSequenced("k", 1, "write 0 c; emit d");
+    fixture.call(new OpenSource(1, Sources.getNamedId("name"), 1, "name"));
+    Follower follower = new Follower(fixture, 2);
+
+    List<WeakReference<byte[]>> references = new ArrayList<>();
+    follower.log.forEach(
+        entry -> {
+          byte[] copy = entry.clone();
+          references.add(new WeakReference<>(copy));
+          assertThat(follower.partition.apply(references.size(), copy)).isTrue();
+        });
+    System.gc();
+
+    assertThat(references).allMatch(reference -> reference.refersTo(null));
+    follower.partition.close();
+  }
+
+  @Test
+  void aTenantGetsHalfOfThePartitionsMarks() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    int expectedCount = MARK_BYTES / 32 * 3 / 4 / 2;
+    IntStream.range(0, expectedCount).forEach(index -> fixture.call(createOpen(1, index)));
+    fixture.flush();
+    fixture.restart();
+
+    assertThat(fixture.getError(createOpen(1, expectedCount))).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+    assertThat(fixture.send(1, "k", "append a"))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("memory-mib");
+    // Existing sources, deletions and other tenants are still served.
+    IntStream.range(0, expectedCount).forEach(index -> fixture.call(createOpen(1, index)));
+    fixture.call(new DeleteSource(1, createOpen(1, 0).sourceId(), 1));
+    fixture.call(createOpen(1, expectedCount));
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void otherResidentDataDisplacesCachedInstances() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    createLargeInstances(fixture, 400);
+    assertThat(getInstanceBytes(fixture)).isGreaterThan(25 * MIB);
+
+    externalBytes.set(memory.getInstanceBytes() - 10 * MIB);
+    fixture.advanceMillis(1_000);
+
+    assertThat(getInstanceBytes(fixture)).isBetween(6L * MIB, 10L * MIB);
+    assertThat(fixture.getUsage().instanceCount()).isEqualTo(400);
+  }
+
+  private PartitionFixture createFixture(int instanceBytes, int queueBytes) {
+    NodeMemory.Capacities capacities =
+        new NodeMemory.Capacities(1 << 30, MARK_BYTES, 1 << 30, 1 << 30, 1);
+    return new PartitionFixture(
+        () -> {
+          memory = new NodeMemory(capacities, externalBytes::get);
+          return new EngineConfig(instanceBytes, queueBytes, 1, memory);
+        });
+  }
+
+  private static OpenSource createOpen(int streamId, int sourceIndex) {
+    return new OpenSource(streamId, Sources.getNamedId("source-" + sourceIndex), 1, null);
+  }
+
+  private static void createLargeInstances(PartitionFixture fixture, int instanceCount) {
+    long requestId = 0;
+    for (int index = 0; index < instanceCount; index++) {
+      requestId = fixture.submit(1, "k" + index, "size " + Limits.MAX_STATE_BYTES);
+    }
+    assertThat(fixture.getOutcome(fixture.await(requestId))).isEqualTo("APPLIED");
+  }
+
+  private static List<Follower> createFollowers(PartitionFixture fixture, int followerCount) {
+    return IntStream.range(0, followerCount)
+        .mapToObj(index -> new Follower(fixture, 2 + index))
+        .toList();
+  }
+
+  private static long getInstanceBytes(PartitionFixture fixture) {
+    return fixture.engine.getMetrics().getInstanceMemoryBytes().get();
+  }
+}

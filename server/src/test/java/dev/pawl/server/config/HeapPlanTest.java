@@ -1,0 +1,72 @@
+package dev.pawl.server.config;
+
+import static dev.pawl.server.config.Resources.MIB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.engine.EngineConfig;
+import dev.pawl.engine.leader.LoopServices;
+import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.state.QueueBudget;
+import dev.pawl.protocol.Pool;
+import org.junit.jupiter.api.Test;
+
+class HeapPlanTest {
+  /** One message with the largest outputs on a leader, and one on a follower. */
+  private static final long LARGE_MESSAGE_BYTES = 288 * MIB;
+
+  @Test
+  void budgetsFitFromTheDocumentedMemoryOn() {
+    for (int loopCount = 2; loopCount <= 64; loopCount++) {
+      for (long memoryMib = 1024 + 768L * loopCount;
+          memoryMib < 1 << 21;
+          memoryMib += memoryMib / 20) {
+        long heapBytes = memoryMib * MIB * 2 / 3;
+        HeapPlan plan = new HeapPlan(heapBytes, loopCount, heapBytes / 2 - 256 * MIB);
+
+        assertThat(sumBudgets(plan)).as("%s", plan).isLessThanOrEqualTo(heapBytes * 9 / 10);
+        assertThat(plan.isOvercommitted()).as("%s", plan).isFalse();
+        // The sizing rule of the manual.
+        assertThat(plan.getInstanceBytes())
+            .as("%s", plan)
+            .isGreaterThan((memoryMib - 512 - 256L * loopCount) * MIB / 4);
+      }
+    }
+  }
+
+  @Test
+  void aLargeInstanceSettingDoesNotRaiseTheSum() {
+    long heapBytes = 8192 * MIB;
+
+    assertThat(sumBudgets(new HeapPlan(heapBytes, 4, heapBytes * 3 / 4)))
+        .isLessThanOrEqualTo(heapBytes * 9 / 10);
+  }
+
+  @Test
+  void aSmallHeapIsReportedAsOvercommitted() {
+    assertThat(new HeapPlan(682 * MIB, 4, 85 * MIB).isOvercommitted()).isTrue();
+  }
+
+  /** Adds up the capacities that a node's components get from {@code plan}. */
+  private static long sumBudgets(HeapPlan plan) {
+    Pools pools = Pools.divideHeap(plan, OpenFiles.readLimit());
+    EngineConfig engine = plan.createEngineConfig(pools.modules()::getCapacity);
+    NodeMemory memory = engine.memory();
+    memory.addReplicas(1);
+    long tableBytes = memory.getMarkBytesPerReplica() + memory.getOutboxBytesPerReplica();
+    memory.addTableBytes(tableBytes);
+    assertThat(memory.getInstanceBytes()).isPositive();
+    long loopBytes =
+        LoopServices.getMaxWorkBytes(engine.memoryBudgetBytes())
+            + QueueBudget.FULL_FACTOR * engine.queueBudgetBytes();
+    return pools.toList().stream()
+            .filter(pool -> pool.getName().endsWith("_bytes"))
+            .mapToLong(Pool::getCapacity)
+            .sum()
+        + tableBytes
+        + memory.getInstanceBytes()
+        + memory.getRebuildPool().getCapacity()
+        + engine.loopCount() * loopBytes
+        + plan.loopCount() * plan.getEntryCacheBytes()
+        + LARGE_MESSAGE_BYTES;
+  }
+}
