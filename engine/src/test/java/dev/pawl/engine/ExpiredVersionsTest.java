@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,21 @@ class ExpiredVersionsTest {
     module.deployBinary("append $previous", true);
 
     assertThat(fixture.getState("k")).isEqualTo("av3");
+  }
+
+  @Test
+  @ExpectedFailure(value = "engine/14", message = "configuration of the conversion")
+  void missedUpgradeSeesTheCurrentConfiguration() {
+    module.deployBinary("append U", true);
+    module.deployBinary("append c", false);
+    module.changeConfig(1);
+    assertThat(fixture.getState("k")).isEqualTo("aU");
+
+    int version = fixture.call(new ReplayInstance(1, "m", "k")).steps().getLast().moduleVersion();
+
+    assertThat(module.getDefinition().getVersion(version).configSha256())
+        .as("configuration of the conversion")
+        .isEqualTo(module.getDefinition().getCurrentVersion().configSha256());
   }
 
   @ParameterizedTest

@@ -176,7 +176,7 @@ class VersionsTest {
   }
 
   @Test
-  void instanceOfLostVersionIsCountedAndKeepsItsMessagesUntilAnUpgradeTakesIt() {
+  void instanceOfLostVersionIsCountedAndKeepsItsMessagesUntilAForcedRollbackTakesIt() {
     deployUpgrade("append b");
     readInstance("hot");
     fixture.changeCatalog(catalog -> catalog.loseCurrentVersion(1));
@@ -187,7 +187,14 @@ class VersionsTest {
 
     fixture.changeCatalog(
         catalog -> catalog.addVersion(1, _ -> createVersion(9, "append $previous", 9)));
-    assertThat(readInstance("hot")).isEqualTo("abv2 on 9");
+    assertThat(readInstance("hot")).isEqualTo("ab on 2");
+    assertThat(countLeftBehind()).isOne();
+
+    rollBack(9, true);
+    assertThat(List.of("hot", "idle"))
+        .map(this::readInstance)
+        .containsExactly("ab on 10", "av1 on 10");
+    assertThat(countLeftBehind()).isZero();
   }
 
   @Test

@@ -34,6 +34,11 @@ public final class CatalogWriter {
     return replica.hasCapacity();
   }
 
+  /** See {@link Replica#isClockTrusted}. */
+  public boolean isClockTrusted() {
+    return replica.isClockTrusted();
+  }
+
   /** See {@link Replica#getHistoryEpoch}. */
   public long getHistoryEpoch() {
     return replica.getHistoryEpoch();

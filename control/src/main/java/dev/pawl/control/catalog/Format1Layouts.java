@@ -10,7 +10,6 @@ import dev.pawl.protocol.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Gives the versions that release 0.1.0 deployed the layouts that {@link VersionRules} would have.
@@ -36,28 +35,32 @@ final class Format1Layouts {
         modules.stream().map(module -> assignLayouts(module, binariesBySha256)).toList());
   }
 
-  /** Format 1 cannot tell a rollback from a deploy, so a return to a binary counts as one. */
+  /**
+   * Format 1 cannot tell a rollback from a deploy, so a return to a binary counts as one. Release
+   * 0.1.0 ran that binary's {@code on_upgrade} again, though. So where a rollback would hand it
+   * another binary's states unconverted, the return starts a layout.
+   */
   private static ModuleDefinition assignLayouts(
       ModuleDefinition module, Map<String, BinaryRow> binariesBySha256) {
     List<Version> versions = new ArrayList<>();
     for (Version stored : module.versions()) {
       String sha256 = stored.sha256();
-      Optional<Version> earlier = VersionRules.findVersion(versions, sha256);
-      boolean isRepeatedDeploy =
-          earlier.isPresent()
-              && versions.getLast().sha256().equals(sha256)
-              && !versions.getLast().isRollback();
-      if (earlier.isPresent() && !isRepeatedDeploy) {
-        versions.add(
-            VersionRules.restoreVersion(
-                earlier.get(), stored.number(), false, stored.deployedAtMillis()));
+      boolean exportsUpgrade =
+          exportsUpgrade(requireNonNull(binariesBySha256.get(sha256), sha256).wasm());
+      var code =
+          new VersionRules.Code(
+              sha256, stored.sizeBytes(), stored.executionLevel(), 0, exportsUpgrade);
+      Version earlier = VersionRules.findVersion(versions, sha256).orElse(null);
+      int number = stored.number();
+      long timeMillis = stored.deployedAtMillis();
+      if (earlier == null || (earlier.equals(versions.getLast()) && !earlier.isRollback())) {
+        versions.add(VersionRules.createDeploy(versions, number, code, timeMillis));
+      } else if (exportsUpgrade
+          && versions.stream()
+              .anyMatch(it -> it.layout() == earlier.layout() && !it.sha256().equals(sha256))) {
+        versions.add(VersionRules.createDeploy(List.of(), number, code, timeMillis));
       } else {
-        byte[] wasm = requireNonNull(binariesBySha256.get(sha256), sha256).wasm();
-        var code =
-            new VersionRules.Code(
-                sha256, stored.sizeBytes(), stored.executionLevel(), 0, exportsUpgrade(wasm));
-        versions.add(
-            VersionRules.createDeploy(versions, stored.number(), code, stored.deployedAtMillis()));
+        versions.add(VersionRules.restoreVersion(earlier, number, false, timeMillis));
       }
     }
     return new ModuleDefinition(module.id(), module.name(), List.copyOf(versions));

@@ -6,8 +6,10 @@ import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -124,11 +126,13 @@ public final class VersionRules {
    * space. Instances run only on the last version of a binary, which is always kept.
    */
   public static List<Version> expireConfigs(List<Version> versions) {
-    Set<CodeId> seenBinaries = new HashSet<>();
+    Set<Map.Entry<CodeId, Integer>> seenBinaries = new HashSet<>();
     Set<CodeId> retained = new HashSet<>();
     for (int age = 0; age < versions.size(); age++) {
-      CodeId code = versions.get(versions.size() - 1 - age).getCodeId();
-      if (seenBinaries.add(code.withoutConfig()) || age < RECENT_VERSION_COUNT) {
+      Version version = versions.get(versions.size() - 1 - age);
+      CodeId code = version.getCodeId();
+      if (seenBinaries.add(Map.entry(code.withoutConfig(), version.layout()))
+          || age < RECENT_VERSION_COUNT) {
         retained.add(code);
       }
     }
@@ -142,21 +146,22 @@ public final class VersionRules {
    */
   static List<Version> expireVersions(List<Version> versions, Predicate<Version> isUnused) {
     List<Version> result = new ArrayList<>();
-    Set<String> seenHashes = new HashSet<>();
+    Map<String, Integer> layoutsBySha256 = new HashMap<>();
     int excessCount = versions.size() - MAX_REMEMBERED_COUNT;
     for (Version version : versions) {
       boolean isExpired = version.isExpired() || isUnused.test(version);
       if (isExpired
           && !result.isEmpty()
           && canMerge(result.getLast(), version)
-          && (excessCount > 0 || seenHashes.contains(version.sha256()))) {
+          && (excessCount > 0
+              || layoutsBySha256.getOrDefault(version.sha256(), 0) == version.layout())) {
         Version first = result.removeLast();
         result.add(first.withExpiredCount(version.getLastNumber() - first.number() + 1));
         excessCount--;
       } else {
         result.add(
             isExpired ? version.withExpiredCount(Math.max(version.expiredCount(), 1)) : version);
-        seenHashes.add(version.sha256());
+        layoutsBySha256.put(version.sha256(), version.layout());
       }
     }
     return List.copyOf(result);
@@ -170,16 +175,9 @@ public final class VersionRules {
         && !next.isForced();
   }
 
-  /**
-   * Finds the first version that has a binary, or else the last expired one. Cluster version 2 gave
-   * an expired binary a second layout.
-   */
+  /** Finds the last version that has a binary. Earlier releases gave some binaries two layouts. */
   static Optional<Version> findVersion(List<Version> versions, String sha256) {
-    List<Version> matches = versions.stream().filter(it -> it.sha256().equals(sha256)).toList();
-    return matches.stream()
-        .filter(version -> !version.isExpired())
-        .findFirst()
-        .or(() -> matches.reversed().stream().findFirst());
+    return versions.reversed().stream().filter(it -> it.sha256().equals(sha256)).findFirst();
   }
 
   /** A rollback that is run again has the same target, so that a script can safely repeat it. */

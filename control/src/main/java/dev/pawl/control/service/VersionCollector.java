@@ -34,6 +34,7 @@ final class VersionCollector {
   private final Clock clock;
   private final Timers timers;
   private final PeerMessenger peers;
+  private final RetentionClock retentionClock = new RetentionClock();
   private final CollectionSchedule schedule =
       new CollectionSchedule(ModuleCommands::computeModuleBytes);
 
@@ -50,7 +51,8 @@ final class VersionCollector {
 
   private void startCollections() {
     for (CollectionSchedule.Job job :
-        schedule.startJobs(writer.getCatalog(), clock.getEpochMillis())) {
+        schedule.startJobs(
+            writer.getCatalog(), retentionClock.readMillis(clock, writer.isClockTrusted()))) {
       new Collection(job).askPartition(Bytes.EMPTY, 0);
     }
   }

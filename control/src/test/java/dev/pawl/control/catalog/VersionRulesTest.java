@@ -61,10 +61,9 @@ class VersionRulesTest {
     assertThatThrownBy(() -> rollBack(2, false)).hasMessageContaining("no version 2");
   }
 
-  @Test
-  void versionsOfFormat1GetTheirLayoutsFromTheirBinaries() throws InvalidModuleException {
+  private List<Version> migrateVersions(String... names) throws InvalidModuleException {
     List<Mutation> mutations = new ArrayList<>();
-    for (String name : List.of("a", "up1", "up1", "b", "up2", "b")) {
+    for (String name : names) {
       String export = name.startsWith("up") ? "on_upgrade" : "on_timer";
       String wat =
           "(module (memory (export \"memory\") 1) (func (export \"%s\") (param i32)))"
@@ -75,8 +74,25 @@ class VersionRulesTest {
     }
     var stream = new StreamDefinition(1, 1, "t", "s", false, List.of(getModule()), List.of());
     mutations.add(new Mutation(new StreamRow(stream), false));
+    return Catalog.EMPTY.apply(mutations).findStreamRow(1).getVersions();
+  }
 
-    List<Version> migrated = Catalog.EMPTY.apply(mutations).findStreamRow(1).getVersions();
+  @Test
+  void converterOfFormat1ThatReturnsAfterAnotherBinaryOfItsLayoutStartsALayout()
+      throws InvalidModuleException {
+    List<Version> migrated = migrateVersions("a", "up1", "b", "up1", "up2", "up1");
+
+    assertThat(migrated).map(Version::layout).containsExactly(1, 2, 2, 4, 5, 4);
+    versions.clear();
+    versions.addAll(migrated);
+    configure("up1", 10);
+    assertThat(versions.getLast().layout()).isEqualTo(4);
+    assertThat(getModule().getVersion(2).isExpired()).isFalse();
+  }
+
+  @Test
+  void versionsOfFormat1GetTheirLayoutsFromTheirBinaries() throws InvalidModuleException {
+    List<Version> migrated = migrateVersions("a", "up1", "up1", "b", "up2", "b");
 
     assertThat(migrated).map(Version::layout).containsExactly(1, 2, 2, 2, 5, 2);
     assertThat(migrated).map(Version::restoredNumber).containsExactly(0, 0, 0, 0, 0, 4);

@@ -120,7 +120,7 @@ public final class CallbackContext implements GuestHost {
       return new Trap(
           "the catalog has lost module version "
               + invocation.getModuleVersion()
-              + "; deploy a version whose on_upgrade accepts the state, or force a rollback");
+              + "; force a rollback to a version that can read the state, or rebuild the instance");
     }
     if (invocation.getCallback() == Callback.TIMER
         && !module.hasCallback(Callback.TIMER)

@@ -241,15 +241,19 @@ final class ReplayRun {
           .runCallback(
               instance,
               invocation,
-              result -> compareStep(history.getCheckpoints().removeFirst(), result));
+              result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
     }
 
-    private void compareStep(RecordedCallback recorded, DetachedInstance.Result result) {
+    private void compareStep(
+        RecordedCallback recorded, DetachedInstance.Result result, ActiveModule module) {
       Invocation invocation = recorded.invocation();
+      // The trap of a lost version has the engine's own text, which differs between releases.
+      boolean isEngineTrap =
+          recorded.isTrapped() && !module.hasVersion(invocation.getModuleVersion());
       boolean isMatch =
           recorded.isTrapped() == (result.trap() != null)
               && comparison.addCallback(
-                  result.effects(),
+                  isEngineTrap ? recorded.effects() : result.effects(),
                   instance.getState(),
                   recorded.isMergedWithNext() ? null : recorded.effects());
       doAllStepsMatch &= isMatch;

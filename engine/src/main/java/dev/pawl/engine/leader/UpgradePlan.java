@@ -108,6 +108,9 @@ final class UpgradePlan {
     if (adopter.isPresent() && adopter.get().getLastNumber() != origin.version()) {
       return new Adopt(adopter.get().getLastNumber());
     }
+    if (isLost(origin.version())) {
+      return new Stay();
+    }
     NavigableSet<Integer> attemptedLayouts = listLineage(getLayout(origin.attemptedVersion()));
     for (int next : lineage.tailSet(layout, false)) {
       if (!attemptedLayouts.contains(next)) {
@@ -146,7 +149,18 @@ final class UpgradePlan {
     return module.findVersion(version).map(Version::layout).orElse(version);
   }
 
-  /** Finds the first forced rollback to an older layout since {@code layout} was last withdrawn. */
+  /**
+   * Returns whether an accepted loss has undone the deploy of {@code version}. Its binary is
+   * unknown, so any later {@code on_upgrade} may be the one that has converted its states already.
+   */
+  private boolean isLost(int version) {
+    return version > module.versions().getFirst().number() && module.findVersion(version).isEmpty();
+  }
+
+  /**
+   * Finds the first forced rollback to an older layout since {@code layout} was last withdrawn. A
+   * lost version takes one to any layout.
+   */
   private Optional<Version> findForcedRollback(int layout) {
     IntHashSet descendants = new IntHashSet();
     Optional<Version> forced = Optional.empty();
@@ -157,7 +171,7 @@ final class UpgradePlan {
         forced = Optional.empty();
       } else if (forced.isEmpty()
           && version.isForced()
-          && version.layout() < layout
+          && (version.layout() < layout || isLost(layout))
           && layout < version.number()) {
         forced = Optional.of(version);
       }
