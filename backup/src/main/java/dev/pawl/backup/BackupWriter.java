@@ -4,15 +4,10 @@ import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.GetBinary;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.StreamDefinition;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Copies one cut of a cluster to a target. */
@@ -22,7 +17,6 @@ final class BackupWriter {
   private final Repository.Upload upload;
   private final Workers workers;
   private final BackupProgress progress;
-  private final Set<String> existingNames;
 
   /** Both start as those of the previous backup, and keep the work of a failed attempt. */
   private final Map<String, StoredObject> binariesBySha256 = new ConcurrentHashMap<>();
@@ -35,14 +29,17 @@ final class BackupWriter {
     workers = context.workers();
     progress = context.progress();
     upload = repository.startUpload(nonce);
-    existingNames = Collections.synchronizedSet(repository.listDataNames());
   }
 
-  /** Lets this backup share the objects of {@code previous}. */
+  /** Lets this backup share the intact objects of {@code previous}. */
   void reuseBackup(Manifest previous) {
-    previous.binaries().stream()
-        .filter(binary -> existingNames.contains(binary.name()))
-        .forEach(binary -> binariesBySha256.put(binary.sha256(), binary));
+    workers.runAll(
+        previous.binaries(),
+        binary -> {
+          if (repository.isIntact(binary)) {
+            binariesBySha256.put(binary.sha256(), binary);
+          }
+        });
     for (StoredObject index : previous.indexes()) {
       indexesByPartition.put(indexesByPartition.size() + 1, index);
     }
@@ -51,19 +48,18 @@ final class BackupWriter {
   /** Returns the backup's id. After a failure, it may be called again with another cut id. */
   String writeBackup(long cutId) {
     progress.startPhase("taking a cut", 0);
+    // Most copying precedes the export before the cut, so that few changes lie between the two.
+    copyBinaries(cluster.callCatalog(new ExportCatalog()));
     CatalogBackup earlierCatalog = cluster.callCatalog(new ExportCatalog());
+    copyBinaries(earlierCatalog);
     long createdAtMillis = cluster.getEpochMillis();
     try (ClusterCut cut = ClusterCut.take(cluster, cutId)) {
-      CatalogBackup catalog = cluster.callCatalog(new ExportCatalog());
-      requireCoverage(earlierCatalog, catalog);
+      CatalogBackup catalog =
+          CutCatalog.joinCatalogs(
+              earlierCatalog, cluster.callCatalog(new ExportCatalog()), binariesBySha256.keySet());
       progress.startPhase("copying", 0);
-      List<StoredObject> binaries =
-          workers.mapAll(
-              catalog.streams().stream()
-                  .flatMap(stream -> stream.listBinaryHashes().stream())
-                  .distinct()
-                  .toList(),
-              this::copyBinary);
+      List<StoredObject> binaries = workers.mapAll(listBinaryHashes(catalog), this::copyBinary);
+      binaries.forEach(binary -> progress.addBytes(binary.sizeBytes()));
       List<StoredObject> indexes =
           workers.mapAll(cluster.listPartitions(), partition -> copyPartition(cut, partition));
       return upload.writeManifest(
@@ -78,64 +74,47 @@ final class BackupWriter {
     }
   }
 
-  /**
-   * A cut may have instances of any version that was retained before it, unless its module is gone.
-   */
-  private static void requireCoverage(CatalogBackup before, CatalogBackup after) {
-    Map<String, ModuleDefinition> laterModulesByName = indexModules(after);
-    indexModules(before)
-        .forEach(
-            (name, module) -> {
-              ModuleDefinition later = laterModulesByName.get(name);
-              if (later != null
-                  && (later.id() != module.id()
-                      || !listRetainedNumbers(later).containsAll(listRetainedNumbers(module)))) {
-                throw new PawlException(
-                    ErrorCode.NOT_FOUND,
-                    "module " + name + " was reset or lost a version during the cut");
-              }
-            });
-  }
-
-  private static List<Integer> listRetainedNumbers(ModuleDefinition module) {
-    return module.versions().stream()
-        .filter(version -> !version.isExpired())
-        .map(ModuleDefinition.Version::number)
+  private static List<String> listBinaryHashes(CatalogBackup catalog) {
+    return catalog.streams().stream()
+        .flatMap(stream -> stream.listBinaryHashes().stream())
+        .distinct()
         .toList();
   }
 
-  private static Map<String, ModuleDefinition> indexModules(CatalogBackup catalog) {
-    Map<String, ModuleDefinition> modulesByName = new HashMap<>();
-    for (StreamDefinition stream : catalog.streams()) {
-      stream
-          .modules()
-          .forEach(
-              module ->
-                  modulesByName.put(
-                      String.join("/", stream.tenant(), stream.name(), module.name()), module));
-    }
-    return modulesByName;
+  /** Copies the binaries that the cluster still has. It may drop them right after the cut. */
+  private void copyBinaries(CatalogBackup catalog) {
+    workers.runAll(
+        listBinaryHashes(catalog),
+        sha256 -> {
+          try {
+            copyBinary(sha256);
+          } catch (PawlException e) {
+            if (e.getCode() != ErrorCode.NOT_FOUND) {
+              throw e;
+            }
+          }
+        });
   }
 
   private StoredObject copyBinary(String sha256) {
     StoredObject binary = binariesBySha256.get(sha256);
     if (binary == null) {
-      binary = writeObject(cluster.callCatalog(new GetBinary(sha256)).bytes());
+      binary = upload.writeObject(cluster.callCatalog(new GetBinary(sha256)).bytes());
       binariesBySha256.put(sha256, binary);
     }
-    progress.addBytes(binary.sizeBytes());
     return binary;
   }
 
   private StoredObject copyPartition(ClusterCut cut, int partition) {
-    PackWriter packs = new PackWriter(readReusableIndex(partition), this::writeObject);
+    PackWriter packs = new PackWriter(readReusableIndex(partition), upload::writeObject);
     cut.readPartition(
         partition,
         items -> {
           packs.addBytes(items);
           progress.addBytes(items.length);
         });
-    StoredObject index = writeObject(RecordCodec.encode(ChunkIndex.class, packs.finishIndex()));
+    StoredObject index =
+        upload.writeObject(RecordCodec.encode(ChunkIndex.class, packs.finishIndex()));
     indexesByPartition.put(partition, index);
     return index;
   }
@@ -145,17 +124,11 @@ final class BackupWriter {
     StoredObject object = indexesByPartition.get(partition);
     try {
       ChunkIndex index = object == null ? ChunkIndex.EMPTY : repository.readIndex(object);
-      return index.packs().stream().allMatch(pack -> existingNames.contains(pack.object().name()))
+      return index.packs().stream().allMatch(pack -> repository.isIntact(pack.object()))
           ? index
           : ChunkIndex.EMPTY;
     } catch (DamagedBackupException _) {
       return ChunkIndex.EMPTY;
     }
-  }
-
-  private StoredObject writeObject(byte[] content) {
-    StoredObject object = upload.writeObject(content);
-    existingNames.add(object.name());
-    return object;
   }
 }

@@ -1,7 +1,8 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
-import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.PawlException;
@@ -64,12 +65,14 @@ public final class Backups {
    * @param isFull whether to share no object with earlier backups
    */
   public Summary createBackup(ClusterAccess cluster, boolean isFull) {
+    Optional<Manifest> previous = findLastManifest();
     BackupWriter writer = new BackupWriter(cluster, context, random.nextInt());
     if (!isFull) {
-      findLastManifest().ifPresent(writer::reuseBackup);
+      previous.ifPresent(writer::reuseBackup);
     }
     for (int attempt = 1; ; attempt++) {
       try {
+        previous.ifPresent(manifest -> requireRestored(manifest.catalog(), cluster));
         return describeBackup(writer.writeBackup(random.nextLong(1, Long.MAX_VALUE)));
       } catch (PawlException e) {
         if (!INTERRUPTIONS.contains(e.getCode())) {
@@ -80,6 +83,24 @@ public final class Backups {
               "no backup was made in %d attempts: %s".formatted(attempt, e.getMessage()));
         }
         waitFor(cluster, FIRST_RETRY_DELAY.multipliedBy(1L << (attempt - 1)));
+      }
+    }
+  }
+
+  /** A new cluster's scheduled backup must not become the latest before the restore has run. */
+  private static void requireRestored(CatalogBackup previous, ClusterAccess cluster) {
+    CatalogBackup current = cluster.callCatalog(new ExportCatalog());
+    if (current.partitioner().hashKey0() == previous.partitioner().hashKey0()) {
+      return;
+    }
+    Set<String> names =
+        current.tenants().stream().map(SavedTenant::name).collect(Collectors.toSet());
+    for (SavedTenant tenant : previous.tenants()) {
+      if (!names.contains(tenant.name())) {
+        throw new PawlException(
+            ErrorCode.CLUSTER_MISMATCH,
+            "the target's latest backup is of another cluster, and has tenant %s, which this one lacks; restore it first, or use another target"
+                .formatted(tenant.name()));
       }
     }
   }
@@ -132,6 +153,14 @@ public final class Backups {
 
   /** Deletes all but the last {@code keptCount} backups, and returns the deleted ids. */
   public List<String> deleteOldBackups(int keptCount) {
+    List<String> restoringTenants =
+        findLastManifest().map(manifest -> manifest.catalog().restoringTenants()).orElse(List.of());
+    if (!restoringTenants.isEmpty() && listIds().size() > keptCount) {
+      throw new PawlException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the latest backup is complete, but no older one was deleted: it lacks tenant %s, whose restore is unfinished"
+              .formatted(restoringTenants.getFirst()));
+    }
     return repository.deleteOldBackups(keptCount);
   }
 
@@ -154,10 +183,11 @@ public final class Backups {
     }
     BackupScan scan = new BackupScan(context, manifest);
     CatalogRestore catalog = new CatalogRestore(cluster, context, manifest, tenants);
-    boolean includesSettings = tenant == null && !hasOtherTenants(cluster, tenants);
+    catalog.prepareCluster(/* isWholeBackup= */ tenant == null);
     List<StreamOrigin> origins = catalog.createTenants(scan);
+    Runnable stopRenewals = catalog.startRenewals();
     try {
-      ItemTranslator translator = catalog.createObjects(scan, origins, includesSettings);
+      ItemTranslator translator = catalog.createObjects(scan, origins);
       cluster.callPartitions(new SkipCounters(manifest.unusedEpoch()));
       context.progress().startPhase("restoring", manifest.sizeBytes());
       context
@@ -170,14 +200,10 @@ public final class Backups {
       throw new PawlException(
           ErrorCode.OUTCOME_UNKNOWN,
           "the restore was interrupted, so run it again: " + e.getMessage());
+    } finally {
+      stopRenewals.run();
     }
     return tenants.size();
-  }
-
-  private static boolean hasOtherTenants(ClusterAccess cluster, List<SavedTenant> tenants) {
-    Set<String> names = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
-    return cluster.callCatalog(new ListTenants()).tenants().stream()
-        .anyMatch(tenant -> !names.contains(tenant.name()));
   }
 
   private void restorePartition(

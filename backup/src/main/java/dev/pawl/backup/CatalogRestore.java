@@ -4,35 +4,42 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.pawl.protocol.CatalogBackup;
-import dev.pawl.protocol.CatalogBackup.SavedSubscription;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
-import dev.pawl.protocol.CatalogRequest.CreateSubscription;
+import dev.pawl.protocol.CatalogRequest.ClusterSettings;
+import dev.pawl.protocol.CatalogRequest.DiscardRestore;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
-import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
-import dev.pawl.protocol.CatalogRequest.SetDefaultQuotas;
-import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the tenants of a backup, with their tokens, streams and modules, and releases them. */
 final class CatalogRestore {
   private static final int MAX_REQUEST_BYTES = 2 << 20;
   private static final int MAX_OBJECTS_PER_REQUEST = 128;
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
   /** The ids between two streams of an origin are reserved too, unless there are more. */
   private static final int MAX_ID_GAP = 4096;
@@ -45,6 +52,12 @@ final class CatalogRestore {
   private final Set<String> tenantNames;
   private final IdMapping ids = new IdMapping(new HashMap<>(), new HashMap<>(), new HashMap<>());
   private int firstTenantId;
+  private Quotas clusterDefaults = Quotas.DEFAULT;
+
+  /** Whether to restore default quotas, and cluster-wide subscriptions and tokens. */
+  private boolean includesSettings;
+
+  private boolean lacksClusterSubscription;
 
   CatalogRestore(
       ClusterAccess cluster, BackupContext context, Manifest manifest, List<SavedTenant> tenants) {
@@ -56,27 +69,46 @@ final class CatalogRestore {
     tenantNames = tenants.stream().map(SavedTenant::name).collect(Collectors.toSet());
   }
 
-  /**
-   * Creates the tenants' objects, and returns the translator of their items.
-   *
-   * @param includesSettings whether to restore default quotas, and cluster-wide subscriptions and
-   *     tokens
-   */
-  ItemTranslator createObjects(
-      BackupScan scan, List<StreamOrigin> origins, boolean includesSettings) {
-    context.progress().startPhase("restoring modules", 0);
-    if (includesSettings) {
-      restoreSettings();
+  /** Decides which settings to restore, and discards an unfinished restore. */
+  void prepareCluster(boolean isWholeBackup) {
+    CatalogBackup current = cluster.callCatalog(new ExportCatalog());
+    clusterDefaults = current.defaultQuotas();
+    includesSettings = isWholeBackup && current.tenants().isEmpty();
+    lacksClusterSubscription =
+        !includesSettings
+            && !catalog.clusterSubscriptions().isEmpty()
+            && current.clusterSubscriptions().isEmpty();
+    // A cluster that would ignore the settings refuses this request.
+    boolean hasMore =
+        includesSettings || current.clusterVersion() >= ClusterFeature.ATOMIC_RESTORE.getVersion();
+    while (hasMore) {
+      hasMore = cluster.callCatalog(new DiscardRestore()).hasMore();
     }
-    List<SavedToken> tokens =
-        catalog.tokens().stream()
-            .filter(
-                saved ->
-                    saved.token().tenant() == null
-                        ? includesSettings
-                        : tenantNames.contains(saved.token().tenant()))
-            .toList();
-    splitList(tokens).forEach(part -> restoreObjects(List.of(), List.of(), part));
+  }
+
+  /** Keeps the cluster from discarding this restore, until the returned action is run. */
+  Runnable startRenewals() {
+    RestoreObjects renewal = new RestoreObjects(firstTenantId, List.of(), List.of(), List.of());
+    return cluster.repeatTask(
+        RENEWAL_INTERVAL,
+        () -> {
+          var _ = cluster.call(Frames.CATALOG_GROUP, renewal);
+        });
+  }
+
+  private List<SavedToken> listTokens(Predicate<@Nullable String> isOfTenant) {
+    return catalog.tokens().stream()
+        .filter(saved -> isOfTenant.test(saved.token().tenant()))
+        .toList();
+  }
+
+  /** Creates the tenants' objects, and returns the translator of their items. */
+  ItemTranslator createObjects(BackupScan scan, List<StreamOrigin> origins) {
+    context.progress().startPhase("restoring modules", 0);
+    splitList(
+            listTokens(name -> name != null && tenantNames.contains(name)),
+            token -> RecordCodec.encode(SavedToken.class, token).length)
+        .forEach(part -> restoreObjects(List.of(), List.of(), part));
     List<StreamDefinition> streams =
         catalog.streams().stream().filter(stream -> tenantNames.contains(stream.tenant())).toList();
     restoreBinaries(streams);
@@ -91,7 +123,10 @@ final class CatalogRestore {
   }
 
   void releaseTenants() {
-    cluster.callCatalog(new FinishRestore(firstTenantId));
+    ClusterSettings settings =
+        new ClusterSettings(
+            catalog.defaultQuotas(), catalog.clusterSubscriptions(), listTokens(Objects::isNull));
+    cluster.callCatalog(new FinishRestore(firstTenantId, includesSettings ? settings : null));
   }
 
   /** Creates the tenants, which nothing else can use yet, and returns their streams' origins. */
@@ -99,7 +134,9 @@ final class CatalogRestore {
     List<Integer> streamIds =
         scan.listStreamIds(tenants.stream().map(SavedTenant::id).collect(Collectors.toSet()));
     List<StreamOrigin> origins = planOrigins(streamIds);
-    RestoreIds reserved = cluster.callCatalog(new BeginRestore(tenants, origins));
+    RestoreIds reserved =
+        cluster.callCatalog(
+            new BeginRestore(tenants.stream().map(this::applyClusterDefaults).toList(), origins));
     firstTenantId = reserved.firstTenantId();
     tenants.forEach(
         tenant -> ids.tenantIds().put(tenant.id(), firstTenantId + ids.tenantIds().size()));
@@ -145,13 +182,15 @@ final class CatalogRestore {
     return origins;
   }
 
-  private void restoreSettings() {
-    cluster.callCatalog(new SetDefaultQuotas(catalog.defaultQuotas().toLimits()));
-    for (SavedSubscription saved : catalog.clusterSubscriptions()) {
-      cluster.callCatalog(
-          new CreateSubscription(
-              PartitionRequest.ALL_STREAMS, saved.name(), saved.replacesDefault()));
-    }
+  /** A quota that followed the backup's default follows this cluster's. */
+  private SavedTenant applyClusterDefaults(SavedTenant tenant) {
+    List<Quotas.Kind> pinnedKinds =
+        tenant.quotas().listPinnedKinds(tenant.pinnedKinds(), catalog.defaultQuotas());
+    return new SavedTenant(
+        tenant.id(),
+        tenant.name(),
+        tenant.quotas().withDefaults(clusterDefaults, pinnedKinds),
+        pinnedKinds);
   }
 
   private void restoreBinaries(List<StreamDefinition> streams) {
@@ -159,19 +198,9 @@ final class CatalogRestore {
         streams.stream()
             .flatMap(stream -> stream.listBinaryHashes().stream())
             .collect(Collectors.toSet());
-    List<List<StoredObject>> parts = new ArrayList<>();
-    int partBytes = 0;
-    for (StoredObject binary : manifest.binaries()) {
-      if (!hashes.contains(binary.sha256())) {
-        continue;
-      } else if (parts.isEmpty() || partBytes + binary.sizeBytes() > MAX_REQUEST_BYTES) {
-        parts.add(new ArrayList<>());
-        partBytes = 0;
-      }
-      parts.getLast().add(binary);
-      partBytes += binary.sizeBytes();
-    }
-    for (List<StoredObject> part : parts) {
+    List<StoredObject> binaries =
+        manifest.binaries().stream().filter(binary -> hashes.contains(binary.sha256())).toList();
+    for (List<StoredObject> part : splitList(binaries, StoredObject::sizeBytes)) {
       restoreObjects(
           context.workers().mapAll(part, context.repository()::readObject), List.of(), List.of());
       part.forEach(binary -> context.progress().addBytes(binary.sizeBytes()));
@@ -179,15 +208,9 @@ final class CatalogRestore {
   }
 
   private void restoreStreams(List<StreamDefinition> streams) {
-    boolean lacksClusterSubscription =
-        !catalog.clusterSubscriptions().isEmpty()
-            && cluster
-                .callCatalog(new ListSubscriptions(PartitionRequest.ALL_STREAMS))
-                .subscriptions()
-                .isEmpty();
-    for (List<StreamDefinition> part : splitList(streams)) {
-      List<StreamDefinition> moved =
-          part.stream().map(stream -> moveStream(stream, lacksClusterSubscription)).toList();
+    for (List<StreamDefinition> part :
+        splitList(streams, stream -> RecordCodec.encode(StreamDefinition.class, stream).length)) {
+      List<StreamDefinition> moved = part.stream().map(this::moveStream).toList();
       Iterator<Integer> moduleIds = restoreObjects(List.of(), moved, List.of()).ids().iterator();
       part.forEach(
           stream ->
@@ -198,7 +221,7 @@ final class CatalogRestore {
   }
 
   /** A stream whose outputs only a cluster-wide subscription retained may need one of its own. */
-  private StreamDefinition moveStream(StreamDefinition stream, boolean lacksClusterSubscription) {
+  private StreamDefinition moveStream(StreamDefinition stream) {
     return new StreamDefinition(
         requireNonNull(ids.streamIds().get(stream.id())),
         requireNonNull(ids.tenantIds().get(stream.tenantId())),
@@ -216,7 +239,21 @@ final class CatalogRestore {
     return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens));
   }
 
-  private static <T> List<List<T>> splitList(List<T> objects) {
-    return objects.stream().gather(Gatherers.windowFixed(MAX_OBJECTS_PER_REQUEST)).toList();
+  /** Divides {@code objects} into the contents of requests. */
+  private static <T> List<List<T>> splitList(List<T> objects, ToIntFunction<T> measureBytes) {
+    List<List<T>> parts = new ArrayList<>();
+    int partBytes = 0;
+    for (T object : objects) {
+      int sizeBytes = measureBytes.applyAsInt(object);
+      if (parts.isEmpty()
+          || partBytes + sizeBytes > MAX_REQUEST_BYTES
+          || parts.getLast().size() == MAX_OBJECTS_PER_REQUEST) {
+        parts.add(new ArrayList<>());
+        partBytes = 0;
+      }
+      parts.getLast().add(object);
+      partBytes += sizeBytes;
+    }
+    return parts;
   }
 }

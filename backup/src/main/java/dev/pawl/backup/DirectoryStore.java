@@ -88,7 +88,10 @@ final class DirectoryStore implements ObjectStore {
   @Override
   public void deleteObject(String name) {
     try {
-      Files.deleteIfExists(root.resolve(name));
+      Path file = root.resolve(name);
+      if (Files.deleteIfExists(file)) {
+        syncFile(requireNonNull(file.getParent()));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,7 +19,7 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the names of all objects in {@code directory}, which ends with {@code /}. */
   List<String> listNames(String directory);
 
-  /** Deletes an object, if it exists. */
+  /** Deletes an object durably, with all its versions, if it exists. */
   void deleteObject(String name);
 
   @Override

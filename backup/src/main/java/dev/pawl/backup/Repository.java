@@ -59,9 +59,13 @@ final class Repository {
     /** Completes the backup, and returns its id. */
     String writeManifest(Manifest manifest) {
       if (!listDataNames().containsAll(listReferencedNames(manifest))) {
-        throw new DamagedBackupException("its objects were deleted while it was written");
+        throw createDeletionError();
       }
       store.writeObject(MANIFESTS + id, manifest.encode());
+      if (store.readObject(getMarkerName(id)) == null) {
+        store.deleteObject(MANIFESTS + id);
+        throw createDeletionError();
+      }
       return id;
     }
   }
@@ -70,6 +74,15 @@ final class Repository {
 
   Repository(ObjectStore store) {
     this.store = store;
+  }
+
+  private static DamagedBackupException createDeletionError() {
+    return new DamagedBackupException("its objects were deleted while it was written");
+  }
+
+  /** Names a backup's first object, which is empty. */
+  private static String getMarkerName(String id) {
+    return DATA + id + ".0";
   }
 
   /** Announces a new backup, so that {@link #deleteOldBackups} keeps what it may reuse. */
@@ -115,6 +128,15 @@ final class Repository {
     return content;
   }
 
+  boolean isIntact(StoredObject object) {
+    try {
+      readObject(object);
+      return true;
+    } catch (DamagedBackupException _) {
+      return false;
+    }
+  }
+
   private byte[] readExistingObject(String name) {
     byte[] content = store.readObject(name);
     if (content == null) {
@@ -148,13 +170,29 @@ final class Repository {
     Set<String> unusedNames = listDataNames();
     for (String id : ids.subList(oldIds.size(), ids.size())) {
       listReferencedNames(readManifest(id)).forEach(unusedNames::remove);
+      unusedNames.remove(getMarkerName(id));
     }
     oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
     if (!ids.isEmpty()
         && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0)) {
-      unusedNames.forEach(store::deleteObject);
+      deleteUnusedObjects(unusedNames, ids);
     }
     return oldIds;
+  }
+
+  /**
+   * A backup writes its manifest and then reads its marker, and this does the opposite. So one that
+   * completes meanwhile either withdraws, or is seen here.
+   */
+  private void deleteUnusedObjects(Set<String> names, List<String> knownIds) {
+    extractIds(names, DATA_NAME)
+        .distinct()
+        .map(Repository::getMarkerName)
+        .filter(names::contains)
+        .forEach(store::deleteObject);
+    if (knownIds.containsAll(listIds())) {
+      names.forEach(store::deleteObject);
+    }
   }
 
   private List<String> listReferencedNames(Manifest manifest) {

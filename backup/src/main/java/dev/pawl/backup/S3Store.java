@@ -6,12 +6,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Objects in a bucket. The AWS SDK finds the credentials, the region and the endpoint. */
@@ -81,7 +85,30 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String name) {
-    callSdk(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+    String key = prefix + name;
+    try {
+      if (Boolean.TRUE.equals(
+          client.deleteObject(request -> request.bucket(bucket).key(key)).deleteMarker())) {
+        deleteVersions(key);
+      }
+    } catch (SdkException e) {
+      throw convertError(e);
+    }
+  }
+
+  /** The delete markers go last, since they hide the versions. */
+  private void deleteVersions(String key) {
+    ListObjectVersionsResponse listing =
+        client.listObjectVersions(request -> request.bucket(bucket).prefix(key));
+    Stream.concat(
+            listing.versions().stream()
+                .filter(version -> version.key().equals(key))
+                .map(ObjectVersion::versionId),
+            listing.deleteMarkers().stream()
+                .filter(marker -> marker.key().equals(key))
+                .map(DeleteMarkerEntry::versionId))
+        .forEach(
+            id -> client.deleteObject(request -> request.bucket(bucket).key(key).versionId(id)));
   }
 
   @Override

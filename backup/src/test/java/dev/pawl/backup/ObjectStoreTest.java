@@ -47,6 +47,7 @@ class ObjectStoreTest {
       createBucket("bucket");
 
       checkStore("s3://bucket/some/prefix", OBJECT_COUNT);
+      checkVersionedBucket();
       try (ObjectStore store = ObjectStore.open("s3://missing/prefix")) {
         assertThatThrownBy(() -> store.listNames("data/"))
             .hasMessageContaining("s3://missing/prefix");
@@ -54,6 +55,26 @@ class ObjectStoreTest {
     } finally {
       server.destroyForcibly().waitFor();
       System.setProperties(savedProperties);
+    }
+  }
+
+  private static void checkVersionedBucket() throws InterruptedException {
+    createBucket("versioned");
+    try (S3Client client = S3Client.builder().forcePathStyle(true).build();
+        ObjectStore store = ObjectStore.open("s3://versioned")) {
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket("versioned")
+                  .versioningConfiguration(configuration -> configuration.status("Enabled")));
+      store.writeObject("data/1", new byte[1]);
+      store.writeObject("data/10", new byte[1]);
+
+      store.deleteObject("data/1");
+
+      assertThat(client.listObjectVersions(request -> request.bucket("versioned")).versions())
+          .extracting(version -> version.key())
+          .containsExactly("data/10");
     }
   }
 

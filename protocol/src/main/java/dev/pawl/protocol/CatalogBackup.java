@@ -2,14 +2,33 @@ package dev.pawl.protocol;
 
 import java.util.List;
 
-/** What a backup keeps of the catalog, apart from binaries and configurations. */
+/**
+ * What a backup keeps of the catalog, apart from binaries and configurations.
+ *
+ * @param restoringTenants those of an unfinished restore, which the other components omit
+ * @param clusterVersion 0 from a node that supports at most version 2
+ */
 public record CatalogBackup(
     Partitioner partitioner,
     Quotas defaultQuotas,
     List<SavedTenant> tenants,
     List<StreamDefinition> streams,
     List<SavedToken> tokens,
-    List<SavedSubscription> clusterSubscriptions) {
+    List<SavedSubscription> clusterSubscriptions,
+    List<String> restoringTenants,
+    int clusterVersion) {
+  public CatalogBackup withStreams(List<StreamDefinition> newStreams) {
+    return new CatalogBackup(
+        partitioner,
+        defaultQuotas,
+        tenants,
+        newStreams,
+        tokens,
+        clusterSubscriptions,
+        restoringTenants,
+        clusterVersion);
+  }
+
   /** {@code pinnedKinds} are the quotas that follow no default. */
   public record SavedTenant(int id, String name, Quotas quotas, List<Quotas.Kind> pinnedKinds) {}
 

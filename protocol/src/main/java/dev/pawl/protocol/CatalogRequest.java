@@ -354,6 +354,20 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
 
   record ModuleIds(List<Integer> ids) {}
 
+  /** Releases the tenants of a restore, and applies its {@code settings} unless they are null. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
-  record FinishRestore(int firstTenantId) implements CatalogRequest<Done> {}
+  record FinishRestore(int firstTenantId, @Nullable ClusterSettings settings)
+      implements CatalogRequest<Done> {}
+
+  /** What a backup has of no single tenant. */
+  record ClusterSettings(
+      Quotas defaultQuotas,
+      List<CatalogBackup.SavedSubscription> subscriptions,
+      List<CatalogBackup.SavedToken> tokens) {}
+
+  /** Removes the next part of an unfinished restore, which can then no longer finish. */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
+  record DiscardRestore() implements CatalogRequest<DiscardProgress> {}
+
+  record DiscardProgress(boolean hasMore) {}
 }

@@ -19,6 +19,8 @@ public enum ClusterFeature {
   DISK_MARKS(2),
   /** The catalog and the partitions take restored streams. */
   RESTORE(2),
+  /** A restore applies its settings at its end, until which its outputs need no subscription. */
+  ATOMIC_RESTORE(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3);
 

@@ -68,6 +68,23 @@ public record Quotas(
         .toList();
   }
 
+  /**
+   * Returns the quotas that follow no default. Release 0.1.0 did not record which were set, so one
+   * that differs from {@code defaults} counts too.
+   */
+  public List<Kind> listPinnedKinds(List<Kind> recordedKinds, Quotas defaults) {
+    List<Limit> defaultLimits = defaults.toLimits();
+    return toLimits().stream()
+        .filter(limit -> recordedKinds.contains(limit.kind()) || !defaultLimits.contains(limit))
+        .map(Limit::kind)
+        .toList();
+  }
+
+  public Quotas withDefaults(Quotas defaults, List<Kind> pinnedKinds) {
+    return withLimits(
+        defaults.toLimits().stream().filter(limit -> !pinnedKinds.contains(limit.kind())).toList());
+  }
+
   /** Returns these quotas, with those that {@code changed} names replaced. */
   @SuppressWarnings("EnumOrdinal")
   public Quotas withLimits(List<Limit> changed) {

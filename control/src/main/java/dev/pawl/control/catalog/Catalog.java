@@ -59,7 +59,7 @@ public final class Catalog implements Definitions {
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
   private ReplacedDefaultsRow replacedDefaults = new ReplacedDefaultsRow(0);
   private DefaultQuotasRow defaultQuotas = new DefaultQuotasRow(Quotas.DEFAULT);
-  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0);
+  private RestoresRow restores = new RestoresRow(List.of(), 0, 0, 0, 0, false);
   private Partitioner partitioner = cluster.partitioner();
   private EnforcementRow enforcement = new EnforcementRow(0, 0);
   private RecentChanges recentChanges = RecentChanges.EMPTY;

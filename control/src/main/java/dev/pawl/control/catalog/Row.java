@@ -168,7 +168,8 @@ public sealed interface Row
       int finishedStreamId,
       long epoch,
       int firstTenantId,
-      int lastTenantId)
+      int lastTenantId,
+      boolean isPartlyDiscarded)
       implements Row {
     public boolean isRestoringTenant(int tenantId) {
       return firstTenantId != 0 && tenantId >= firstTenantId && tenantId <= lastTenantId;

@@ -4,6 +4,7 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
 import dev.pawl.control.catalog.Row.StreamRow;
+import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.control.catalog.Row.TokenRow;
 import dev.pawl.control.catalog.Secrets;
@@ -14,6 +15,9 @@ import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogBackup.SavedToken;
 import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.Binary;
+import dev.pawl.protocol.CatalogRequest.ClusterSettings;
+import dev.pawl.protocol.CatalogRequest.DiscardProgress;
+import dev.pawl.protocol.CatalogRequest.FinishRestore;
 import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
@@ -60,7 +64,9 @@ final class BackupCommands {
             .toList(),
         catalog.getSubscriptionRows().stream()
             .map(row -> new SavedSubscription(row.subscription().name(), row.replacesDefault()))
-            .toList());
+            .toList(),
+        UnfinishedRestore.listTenants(catalog).stream().map(TenantRow::name).toList(),
+        catalog.getCluster().clusterVersion());
   }
 
   Binary getBinary(String sha256) {
@@ -73,10 +79,8 @@ final class BackupCommands {
 
   /** Removes what an unfinished restore has left, creates the tenants, and reserves stream ids. */
   RestoreIds beginRestore(BeginRestore request) {
-    if (!catalog.isEnabled(ClusterFeature.RESTORE)) {
-      throw new PawlException(ErrorCode.UNAVAILABLE, "a restore needs every node to be upgraded");
-    }
-    removeUnfinishedRestore();
+    requireFeature(ClusterFeature.RESTORE);
+    UnfinishedRestore.discardAll(transaction);
     int firstTenantId = catalog.getCounters().lastObjectId() + 1;
     int lastTenantId = firstTenantId - 1;
     for (SavedTenant tenant : request.tenants()) {
@@ -106,24 +110,23 @@ final class BackupCommands {
             restores.finishedStreamId(),
             restores.epoch(),
             firstTenantId,
-            lastTenantId));
+            lastTenantId,
+            false));
     return new RestoreIds(firstTenantId, firstStreamIds);
   }
 
-  private void removeUnfinishedRestore() {
-    for (TenantRow tenant : catalog.getTenants()) {
-      if (catalog.getRestores().isRestoringTenant(tenant.id())) {
-        new TenantCommands(transaction, Principal.OPERATOR).removeTenant(tenant.name());
-      }
-    }
-    removeUnreferencedBinaries();
+  DiscardProgress discardRestore() {
+    requireFeature(ClusterFeature.ATOMIC_RESTORE);
+    return new DiscardProgress(!UnfinishedRestore.discardPart(transaction));
   }
 
-  private void removeUnreferencedBinaries() {
-    Catalog current = transaction.getCatalog();
-    current.getBinaries().stream()
-        .filter(binary -> !current.isBinaryReferenced(binary.sha256()))
-        .forEach(transaction::delete);
+  private void requireFeature(ClusterFeature feature) {
+    if (!catalog.isEnabled(feature)) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "this restore needs cluster version %d; upgrade every node, and check max-cluster-version"
+              .formatted(feature.getVersion()));
+    }
   }
 
   private static Set<StreamOrigin> listUsedOrigins(Catalog current) {
@@ -210,17 +213,42 @@ final class BackupCommands {
   }
 
   /** Releases the restored streams, and makes Kafka sources read again what they lack. */
-  Done finishRestore(int firstTenantId, long nowMillis) {
-    requireCurrentRestore(firstTenantId);
+  Done finishRestore(FinishRestore request, long nowMillis) {
+    requireCurrentRestore(request.firstTenantId());
+    if (request.settings() != null) {
+      restoreSettings(request.settings());
+    }
     RestoresRow restores = catalog.getRestores();
     long epoch = Math.max(restores.epoch() + 1, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
-    transaction.put(new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0));
+    transaction.put(
+        new RestoresRow(restores.origins(), catalog.getLastStreamId(), epoch, 0, 0, false));
     return new Done();
   }
 
+  private void restoreSettings(ClusterSettings settings) {
+    new TenantCommands(transaction, Principal.OPERATOR)
+        .setDefaultQuotas(settings.defaultQuotas().toLimits());
+    settings.tokens().forEach(this::restoreToken);
+    for (SavedSubscription saved : settings.subscriptions()) {
+      SubscriptionRow existing = catalog.findSubscriptionRow(saved.name());
+      if (existing == null || saved.replacesDefault()) {
+        Subscription subscription =
+            existing == null
+                ? new Subscription(transaction.allocateObjectId(), saved.name())
+                : existing.subscription();
+        transaction.put(new SubscriptionRow(subscription, saved.replacesDefault()));
+      }
+    }
+  }
+
   private void requireCurrentRestore(int firstTenantId) {
-    if (!catalog.getRestores().isRestoringTenant(firstTenantId)) {
-      throw new PawlException(ErrorCode.NOT_FOUND, "a later restore has replaced this one");
+    RestoresRow restores = catalog.getRestores();
+    if (!restores.isRestoringTenant(firstTenantId) || restores.isPartlyDiscarded()) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND, "the restore was discarded, after a silence or by a later one");
+    } else if (UnfinishedRestore.listTenants(catalog).size()
+        <= restores.lastTenantId() - firstTenantId) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "a tenant was removed during the restore");
     }
   }
 

@@ -25,6 +25,7 @@ import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
+import dev.pawl.protocol.CatalogRequest.DiscardRestore;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.CatalogRequest.FinishRestore;
@@ -90,6 +91,7 @@ public final class CatalogService {
   private final Enforcer enforcer;
   private final ChangeExecutor changes;
   private final ChangeLimiter limiter;
+  private final UnfinishedRestore unfinishedRestore;
 
   public CatalogService(
       CatalogWriter writer,
@@ -112,6 +114,7 @@ public final class CatalogService {
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
     limiter = new ChangeLimiter(clock);
+    unfinishedRestore = new UnfinishedRestore(writer, timers);
     new VersionCollector(writer, clock, timers, peers).start();
     new RolloutMonitor(writer, clock, timers, poller, rounds).start();
     new QuotaLender(writer, timers, poller, random.nextLong()).scheduleRound();
@@ -156,6 +159,10 @@ public final class CatalogService {
       case AbortRollout abort -> changeModule(attempt, abort, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
+      case BeginRestore _, RestoreObjects _ -> {
+        unfinishedRestore.onRequest();
+        changes.execute(attempt, command);
+      }
       default -> changes.execute(attempt, command);
     }
   }
@@ -203,8 +210,8 @@ public final class CatalogService {
       case GetBinary(String sha256) -> backups.getBinary(sha256);
       case BeginRestore begin -> backups.beginRestore(begin);
       case RestoreObjects restore -> backups.restoreObjects(restore);
-      case FinishRestore(int firstTenantId) ->
-          backups.finishRestore(firstTenantId, clock.getEpochMillis());
+      case DiscardRestore _ -> backups.discardRestore();
+      case FinishRestore finish -> backups.finishRestore(finish, clock.getEpochMillis());
       case GetCatalogVersion _ -> new CatalogVersion(transaction.getCatalog().getVersion());
     };
   }

@@ -56,6 +56,9 @@ final class TenantCommands {
     catalog.getStreams(tenant).forEach(transaction::delete);
     getTokens(tenant.id()).forEach(transaction::delete);
     transaction.delete(tenant);
+    if (catalog.getRestores().isRestoringTenant(tenant.id())) {
+      UnfinishedRestore.removeUnreferencedBinaries(transaction);
+    }
     return new Done();
   }
 
@@ -92,28 +95,15 @@ final class TenantCommands {
     }
     transaction.put(new DefaultQuotasRow(defaults));
     for (TenantRow tenant : catalog.getTenants()) {
-      List<Quotas.Kind> pinnedKinds = findPinnedKinds(tenant, previous);
-      Quotas quotas =
-          tenant
-              .quotas()
-              .withLimits(
-                  limits.stream().filter(limit -> !pinnedKinds.contains(limit.kind())).toList());
+      List<Quotas.Kind> pinnedKinds =
+          tenant.quotas().listPinnedKinds(tenant.pinnedKinds(), previous);
+      Quotas quotas = tenant.quotas().withDefaults(defaults, pinnedKinds);
       TenantRow changed = new TenantRow(tenant.id(), tenant.name(), quotas, pinnedKinds);
       if (!changed.equals(tenant)) {
         transaction.put(changed);
       }
     }
     return defaults;
-  }
-
-  /** Release 0.1.0 did not record which quotas were set, so one that differs counts too. */
-  private static List<Quotas.Kind> findPinnedKinds(TenantRow tenant, Quotas defaults) {
-    List<Quotas.Limit> defaultLimits = defaults.toLimits();
-    return tenant.quotas().toLimits().stream()
-        .filter(
-            limit -> tenant.pinnedKinds().contains(limit.kind()) || !defaultLimits.contains(limit))
-        .map(Quotas.Limit::kind)
-        .toList();
   }
 
   private static void requireNotNegative(List<Quotas.Limit> limits) {

@@ -16,7 +16,9 @@ import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,11 +41,14 @@ final class OutputReads {
   /** Polls expire on a coarse grid, so that many of them cost one wake-up of the loop. */
   private static final long EXPIRY_GRID_NANOS = 100_000_000;
 
+  private static final long WITHHELD_REPLY_DELAY_NANOS = 500_000_000;
+
   private final LeaderContext leader;
   private final Subscriptions subscriptions;
   private final PartitionState state;
   private final RetainedLog retained;
   private final Int2ObjectHashMap<List<Poll>> pollsByStreamId = new Int2ObjectHashMap<>();
+  private final Deque<Poll> delayedReplies = new ArrayDeque<>();
   private long notifiedSequence;
   private long nextExpiryNanos = Long.MAX_VALUE;
 
@@ -173,11 +178,17 @@ final class OutputReads {
       answer(call, request, startCursor);
       return;
     }
+    RetainedLog.Page selected = listed.select(startCursor, MAX_PAGE_BYTES);
+    RetainedLog.Page page = endBeforeUnfinishedRestore(selected);
+    boolean isWithheld = page.entries().size() < selected.entries().size();
     Consumer<OutputPage> reply =
-        isLinearizable(request) ? call::replyAfterConfirmation : call::replyAfterCommit;
-    RetainedLog.Page page = listed.select(startCursor, MAX_PAGE_BYTES);
+        isLinearizable(request)
+            ? call::replyAfterConfirmation
+            : isWithheld && page.entries().isEmpty()
+                ? empty -> delayReply(call, empty)
+                : call::replyAfterCommit;
     call.reserveReply(page.getSizeBytes());
-    long lastSequence = retained.getLastSequence();
+    long lastSequence = isWithheld ? page.throughSequence() : retained.getLastSequence();
     long checkedPosition =
         startCursor < getLastTrimmedSequence(request.streamId()) ? state.getPosition() : 0;
     Definitions definitions = leader.loop().directory().getDefinitions();
@@ -192,6 +203,25 @@ final class OutputReads {
                     lastSequence,
                     startCursor,
                     checkedPosition)));
+  }
+
+  /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */
+  private RetainedLog.Page endBeforeUnfinishedRestore(RetainedLog.Page page) {
+    Definitions definitions = leader.loop().directory().getDefinitions();
+    for (int index = 0; index < page.entries().size(); index++) {
+      Retained entry = page.entries().get(index);
+      if (definitions.isRestoring(entry.getStreamId())) {
+        return new RetainedLog.Page(page.entries().subList(0, index), entry.getSequence() - 1);
+      }
+    }
+    return page;
+  }
+
+  /** The reader would ask again at once. */
+  private void delayReply(Call call, OutputPage page) {
+    long deadlineNanos = leader.loop().scheduler().getNowNanos() + WITHHELD_REPLY_DELAY_NANOS;
+    delayedReplies.add(new Poll(() -> call.replyAfterCommit(page), deadlineNanos));
+    nextExpiryNanos = Math.min(nextExpiryNanos, deadlineNanos);
   }
 
   /** Omits the outputs of removed streams and erased keys. */
@@ -261,6 +291,12 @@ final class OutputReads {
       polls.forEach(poll -> nextExpiryNanos = Math.min(nextExpiryNanos, poll.deadlineNanos()));
     }
     pollsByStreamId.values().removeIf(List::isEmpty);
+    while (!delayedReplies.isEmpty() && delayedReplies.element().deadlineNanos() <= nowNanos) {
+      answerPoll(delayedReplies.remove());
+    }
+    if (!delayedReplies.isEmpty()) {
+      nextExpiryNanos = Math.min(nextExpiryNanos, delayedReplies.element().deadlineNanos());
+    }
   }
 
   long getNextExpiryNanos() {

@@ -175,7 +175,10 @@ final class Subscriptions {
   private boolean trimLoadedOutputs(int streamId) {
     StreamState held = streams.find(streamId);
     StreamDefinition definition = directory.getDefinitions().findStream(streamId);
-    if (held == null || definition == null || held.getUsage().get(Resource.BACKLOG_BYTES) == 0) {
+    if (held == null
+        || definition == null
+        || directory.getDefinitions().isRestoring(streamId)
+        || held.getUsage().get(Resource.BACKLOG_BYTES) == 0) {
       return true;
     }
     long bound = Long.MAX_VALUE;

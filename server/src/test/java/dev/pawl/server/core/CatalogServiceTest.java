@@ -4,6 +4,8 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static dev.pawl.server.core.TestCluster.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -160,6 +162,29 @@ class CatalogServiceTest {
 
     assertThat(getStream(followerId).modules().getFirst().versions()).hasSize(1);
     assertThat(cluster.callCatalog(replacement).module().versions()).hasSize(2);
+  }
+
+  @Test
+  void restoreIsDiscardedOnceItsCommandIsSilent() {
+    var tenant = new CatalogBackup.SavedTenant(1, "restored", Quotas.DEFAULT, List.of());
+    int id =
+        cluster
+            .callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of()))
+            .firstTenantId();
+    var renewal = new CatalogRequest.RestoreObjects(id, List.of(), List.of(), List.of());
+    for (int count = 0; count < 3; count++) {
+      cluster.events.runFor(40_000);
+      cluster.callCatalog(renewal);
+    }
+
+    cluster.events.runFor(62_000);
+
+    assertThat(cluster.callCatalog(new CatalogRequest.ExportCatalog()).restoringTenants())
+        .isEmpty();
+    assertFails(
+        ErrorCode.NOT_FOUND,
+        "discarded",
+        () -> cluster.callCatalog(new CatalogRequest.FinishRestore(id, null)));
   }
 
   @Test

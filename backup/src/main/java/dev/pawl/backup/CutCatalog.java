@@ -1,0 +1,132 @@
+package dev.pawl.backup;
+
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.StreamDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Joins the catalogs from before and after a cut into one under which all of the cut can run. */
+final class CutCatalog {
+  private CutCatalog() {}
+
+  /**
+   * Returns {@code after} with the versions that it has expired since {@code before}, or throws
+   * {@link ErrorCode#NOT_FOUND} if the backup needs another cut.
+   *
+   * @param copiedHashes a binary of {@code before} that is not among them was gone before the cut
+   */
+  static CatalogBackup joinCatalogs(
+      CatalogBackup before, CatalogBackup after, Set<String> copiedHashes) {
+    Map<Integer, StreamDefinition> earlierStreamsById = new HashMap<>();
+    before.streams().forEach(stream -> earlierStreamsById.put(stream.id(), stream));
+    Set<Integer> tenantIds = new HashSet<>();
+    List<StreamDefinition> streams = new ArrayList<>();
+    for (StreamDefinition stream : after.streams()) {
+      tenantIds.add(stream.tenantId());
+      StreamDefinition earlier = earlierStreamsById.remove(stream.id());
+      if (earlier == null && stream.isRestored()) {
+        throw createInterruption(stream, "was restored");
+      }
+      streams.add(earlier == null ? stream : joinStreams(earlier, stream, copiedHashes));
+    }
+    for (StreamDefinition removed : earlierStreamsById.values()) {
+      // The cut may have messages in its outbox that the tenant's other streams have received
+      // since.
+      if (tenantIds.contains(removed.tenantId())) {
+        throw createInterruption(removed, "was removed");
+      }
+    }
+    return after.withStreams(streams);
+  }
+
+  private static StreamDefinition joinStreams(
+      StreamDefinition earlier, StreamDefinition later, Set<String> copiedHashes) {
+    List<ModuleDefinition> modules = new ArrayList<>();
+    for (ModuleDefinition module : later.modules()) {
+      ModuleDefinition namesake =
+          earlier.modules().stream()
+              .filter(other -> other.name().equals(module.name()))
+              .findAny()
+              .orElse(null);
+      if (namesake != null && namesake.id() != module.id()) {
+        throw createInterruption(later, "had module " + module.name() + " reset");
+      }
+      List<Version> earlierVersions = namesake == null ? List.of() : namesake.versions();
+      modules.add(
+          module.withVersions(
+              joinVersions(later, earlierVersions, module.versions(), copiedHashes)));
+    }
+    return new StreamDefinition(
+        later.id(),
+        later.tenantId(),
+        later.tenant(),
+        later.name(),
+        later.isHeld(),
+        modules,
+        later.subscriptions(),
+        later.isRestored());
+  }
+
+  private static List<Version> joinVersions(
+      StreamDefinition stream,
+      List<Version> earlier,
+      List<Version> later,
+      Set<String> copiedHashes) {
+    List<Version> versions = new ArrayList<>();
+    for (Version version : earlier) {
+      versions.add(
+          copiedHashes.containsAll(version.listBinaryHashes())
+              ? version
+              : version.withExpiredCount(1));
+    }
+    int firstNewNumber = earlier.isEmpty() ? 0 : earlier.getLast().number() + 1;
+    for (Version version : later) {
+      if (version.getLastNumber() < firstNewNumber) {
+        continue;
+      } else if (version.isExpired()
+          && later.stream().noneMatch(other -> canReplace(other, version))) {
+        throw createInterruption(stream, "gained and lost a version");
+      }
+      versions.add(
+          version.number() < firstNewNumber ? skipToNumber(version, firstNewNumber) : version);
+    }
+    return versions;
+  }
+
+  /** Instances need the last version of their layout, and the binary that converts to it. */
+  private static boolean canReplace(Version other, Version expired) {
+    return !other.isExpired()
+        && other.number() > expired.number()
+        && other.layout() == expired.layout()
+        && (!expired.startsLayout() || other.sha256().equals(expired.sha256()));
+  }
+
+  /** Returns the part of a run of expired versions that starts at {@code number}. */
+  private static Version skipToNumber(Version run, int number) {
+    return new Version(
+            number,
+            run.sha256(),
+            run.sizeBytes(),
+            run.deployedAtMillis(),
+            run.layout(),
+            run.executionLevel(),
+            0,
+            0,
+            false)
+        .withExpiredCount(run.getLastNumber() - number + 1);
+  }
+
+  private static PawlException createInterruption(StreamDefinition stream, String event) {
+    return new PawlException(
+        ErrorCode.NOT_FOUND,
+        "stream %s/%s %s during the cut".formatted(stream.tenant(), stream.name(), event));
+  }
+}

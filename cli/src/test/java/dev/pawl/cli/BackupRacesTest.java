@@ -1,0 +1,476 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.ObjectStore;
+import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.FinishRestore;
+import dev.pawl.protocol.CatalogRequest.GetBinary;
+import dev.pawl.protocol.CatalogRequest.RestoreIds;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.RestoreItems;
+import dev.pawl.protocol.PartitionRequest.ResumeForwarding;
+import dev.pawl.protocol.PartitionRequest.SkipCounters;
+import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.server.local.LocalCluster;
+import dev.pawl.server.local.LocalClusterSpec;
+import dev.pawl.server.local.Polling;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups and restores that are interrupted, or beside which something else happens. */
+@Timeout(120)
+class BackupRacesTest {
+  private static final String COUNTER =
+      "export function onMessage(m, c) { c.state.count = (c.state.count ?? 0) + 1; c.emit('alert'); }";
+
+  /** Ends a command as a signal would, with no cleanup. */
+  private static final class Interruption extends RuntimeException {}
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private PawlClient client;
+  private ClusterAccess access;
+  private ObjectStore store;
+  private Backups backups;
+
+  @BeforeEach
+  void createTenant() throws IOException {
+    startCluster();
+    store = ObjectStore.open(directory.resolve("target").toString());
+    backups = new Backups(store);
+    run("tenant", "create", "acme");
+    deploy("acme/gps/counter", COUNTER);
+    send("acme/gps");
+  }
+
+  private void startCluster() throws IOException {
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(1).withSmallFootprint().withPartitionCount(1));
+    client = cluster.connect();
+    access = ClusterAccess.of(client);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void tenantWhoseRestoreEndsAfterTheCutIsBackedUpWhole() throws Exception {
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    Executable finishRestore = startPausedRestore(id, RestoreItems.class);
+
+    String laterId = backups.createBackup(interceptAfterCut(finishRestore), false).id();
+
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, laterId, null);
+    assertThat(countInstances("acme/gps/counter")).isOne();
+  }
+
+  @Test
+  void keepsTheForwardedMessagesOfAStreamThatDrainsAndIsRemovedAfterTheCut() throws IOException {
+    deploy("acme/depots/counter", COUNTER);
+    run("module", "remove", "acme/depots/counter");
+    deploy("acme/router/m", "export function onMessage(m, c) { c.send('depots', 'd', 'x'); }");
+    send("acme/router");
+    Executable drainAndRemove =
+        () -> {
+          deploy("acme/depots/counter", COUNTER);
+          assertThat(
+                  Polling.waitUntil(
+                      Duration.ofMinutes(1),
+                      () ->
+                          countInstances("acme/depots/counter") == 1
+                              && tryRun("stream", "remove", "acme/router").exitStatus() == 0))
+              .isTrue();
+        };
+
+    String id = backups.createBackup(interceptAfterCut(drainAndRemove), false).id();
+
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+    assertThat(countInstances("acme/depots/counter")).isOne();
+  }
+
+  @Test
+  void versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut() throws IOException {
+    setConfigs(0, 1);
+    AtomicInteger cutCount = new AtomicInteger();
+    ClusterAccess counting =
+        intercept(
+            ClusterAccess.class,
+            interceptAfterCut(() -> setConfigs(1, 10)),
+            request -> request instanceof ResumeForwarding && cutCount.incrementAndGet() < 0,
+            () -> {});
+
+    String id = backups.createBackup(counting, false).id();
+
+    assertThat(cutCount).hasValue(1);
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+    assertThat(exportCatalog().streams().getFirst().modules().getFirst().versions())
+        .hasSize(11)
+        .noneMatch(version -> version.isExpired());
+  }
+
+  @Test
+  void sharesNoDamagedObjectWithTheBackupBefore() throws IOException {
+    backups.createBackup(access, false);
+    try (Stream<Path> files = Files.list(directory.resolve("target/data"))) {
+      // The marker comes first, then the binary and the pack, and last the index.
+      for (Path file : files.sorted().toList().subList(1, 3)) {
+        Files.writeString(file, "damaged");
+      }
+    }
+
+    backups.verifyBackup(backups.createBackup(access, false).id());
+
+    assertThatThrownBy(() -> backups.verifyBackup(backups.listIds().getFirst()))
+        .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void backupWhoseObjectsALaterOneHasDeletedIsNotListed() {
+    ObjectStore slowStore =
+        intercept(
+            ObjectStore.class,
+            store,
+            name -> name.toString().matches("manifests/.+"),
+            () -> {
+              backups.createBackup(access, false);
+              backups.deleteOldBackups(7);
+            });
+
+    Throwable failure = catchThrowable(() -> new Backups(slowStore).createBackup(access, false));
+
+    assertThat(backups.listIds()).singleElement().satisfies(backups::verifyBackup);
+    assertThat(failure).hasMessageContaining("deleted");
+  }
+
+  @Test
+  void scheduledBackupDoesNotDisplaceWhatIsStillToBeRestored() throws Throwable {
+    String id = backups.createBackup(access, false).id();
+    String[] scheduledBackup = {
+      "backup", "create", "--keep=1", "--target=" + directory.resolve("target")
+    };
+    run("tenant", "remove", "acme");
+    Executable finishRestore = startPausedRestore(id, SkipCounters.class);
+    tryRun(scheduledBackup).assertFailure("acme", "restore");
+    finishRestore.execute();
+    run(scheduledBackup);
+
+    stopCluster();
+    startCluster();
+    tryRun(scheduledBackup).assertFailure("acme", "another cluster");
+    backups.restoreBackup(access, backups.resolveId(null), null);
+    run(scheduledBackup);
+
+    assertThat(countInstances("acme/gps/counter")).isOne();
+  }
+
+  @Test
+  void restoreThatStopsAtAnyStepLeavesNoSettingAndCanBeRepeated() throws IOException {
+    run("tenant", "quota", "--default", "--timer-count=10");
+    run("subscription", "create", "--all-tenants", "workers", "--replace-default");
+    run("token", "create", "--all-tenants", "--role=admin");
+    CatalogBackup original = exportCatalog();
+    String id = backups.createBackup(access, false).id();
+    stopCluster();
+    startCluster();
+    CatalogBackup empty = exportCatalog();
+
+    for (int step = 0; ; step++) {
+      AtomicInteger remainingCount = new AtomicInteger(step);
+      if (!isRestoreInterrupted(
+          id, request -> request instanceof Record && remainingCount.getAndDecrement() == 0)) {
+        break;
+      }
+      assertThat(listSettings(exportCatalog())).isEqualTo(listSettings(empty));
+    }
+
+    assertThat(listSettings(exportCatalog())).isEqualTo(listSettings(original));
+    assertThat(run("outputs", "--all-tenants", "--subscription=workers", "--json").parseRows())
+        .hasSize(1);
+    assertThat(countInstances("acme/gps/counter")).isOne();
+  }
+
+  @Test
+  void restoredTenantFollowsTheDefaultQuotas() throws IOException {
+    run("tenant", "quota", "--default", "--timer-count=10");
+    run("tenant", "quota", "acme", "--instance-count=77");
+    String id = backups.createBackup(access, false).id();
+    for (String tenant : Arrays.asList(null, "acme")) {
+      run("tenant", "remove", "acme");
+      run("tenant", "quota", "--default", "--timer-count=20");
+      backups.restoreBackup(access, id, tenant);
+
+      run("tenant", "quota", "--default", "--timer-count=30", "--instance-count=99");
+
+      assertThat(exportCatalog().tenants().getFirst().quotas())
+          .extracting(quotas -> quotas.timerCount(), quotas -> quotas.instanceCount())
+          .containsExactly(30L, 77L);
+    }
+  }
+
+  @Test
+  void removingTheTenantOfAnInterruptedRestoreRemovesItsBinaries() {
+    GetBinary binary =
+        new GetBinary(exportCatalog().streams().getFirst().listBinaryHashes().getFirst());
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    assertThat(
+            isRestoreInterrupted(
+                id,
+                request ->
+                    request instanceof RestoreObjects objects && !objects.streams().isEmpty()))
+        .isTrue();
+
+    run("tenant", "remove", "acme");
+
+    assertThatThrownBy(() -> access.callCatalog(binary)).hasMessageContaining("removed");
+  }
+
+  @Test
+  void readerOfAllTenantsGetsRestoredOutputsOnlyAfterTheRestore() throws Throwable {
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    run("subscription", "create", "--all-tenants", "workers");
+    String[] read = {"outputs", "--all-tenants", "--subscription=workers", "--json"};
+    Executable finishRestore = startPausedRestore(id, FinishRestore.class);
+
+    List<?> early = run(read).parseRows();
+    finishRestore.execute();
+
+    assertThat(early).isEmpty();
+    assertThat(run(read).parseRows()).hasSize(1);
+  }
+
+  @Test
+  void restoresStreamsWhoseVersionsExceedOneRequest() {
+    CatalogBackup catalog = exportCatalog();
+    Version deployed = catalog.streams().getFirst().modules().getFirst().getCurrentVersion();
+    List<Version> versions =
+        IntStream.rangeClosed(1, 800)
+            .mapToObj(
+                number ->
+                    new Version(
+                            number,
+                            deployed.sha256(),
+                            deployed.sizeBytes(),
+                            deployed.deployedAtMillis(),
+                            number,
+                            deployed.executionLevel(),
+                            0,
+                            0,
+                            false)
+                        .withExpiredCount(number < 800 ? 1 : 0))
+            .toList();
+    List<ModuleDefinition> modules =
+        IntStream.range(0, 8)
+            .mapToObj(index -> new ModuleDefinition(0, "m" + index, versions))
+            .toList();
+    RestoreIds ids = beginRestore("large", 16);
+    for (int index = 0; index < 16; index++) {
+      StreamDefinition stream =
+          new StreamDefinition(
+              ids.firstStreamIds().getFirst() + index,
+              0,
+              "large",
+              "s" + index,
+              false,
+              modules,
+              List.of());
+      access.callCatalog(
+          new RestoreObjects(ids.firstTenantId(), List.of(), List.of(stream), List.of()));
+    }
+    access.callCatalog(new FinishRestore(ids.firstTenantId(), null));
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "large");
+
+    backups.restoreBackup(access, id, "large");
+
+    assertThat(exportCatalog().streams()).hasSize(17);
+  }
+
+  @Test
+  void discardsAnUnfinishedRestoreThatExceedsOneChange() {
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    int firstTenantId = beginRestore("acme", 1).firstTenantId();
+    for (int start = 0; start < 220_000; start += 10_000) {
+      List<byte[]> binaries =
+          IntStream.range(start, start + 10_000)
+              .mapToObj(value -> new WireWriter().writeInt(value).toByteArray())
+              .toList();
+      access.callCatalog(new RestoreObjects(firstTenantId, binaries, List.of(), List.of()));
+    }
+
+    assertThat(backups.restoreBackup(access, id, "acme")).isOne();
+  }
+
+  private RestoreIds beginRestore(String tenant, int streamCount) {
+    return access.callCatalog(
+        new BeginRestore(
+            List.of(new SavedTenant(1, tenant, Quotas.DEFAULT, List.of())),
+            List.of(new StreamOrigin(1, streamCount, 0, 1, 2, List.of()))));
+  }
+
+  private static List<Object> listSettings(CatalogBackup catalog) {
+    return List.of(
+        catalog.defaultQuotas(),
+        catalog.tokens(),
+        catalog.clusterSubscriptions(),
+        catalog.tenants().size());
+  }
+
+  private boolean isRestoreInterrupted(String id, Predicate<Object> isLastRequest) {
+    Executable interrupt =
+        () -> {
+          throw new Interruption();
+        };
+    try {
+      backups.restoreBackup(
+          intercept(ClusterAccess.class, access, isLastRequest, interrupt), id, null);
+      return false;
+    } catch (Interruption _) {
+      return true;
+    }
+  }
+
+  /** Runs a restore up to its first request of {@code type}, and returns what finishes it. */
+  private Executable startPausedRestore(String id, Class<?> type) throws InterruptedException {
+    CountDownLatch paused = new CountDownLatch(1);
+    CountDownLatch resumed = new CountDownLatch(1);
+    ClusterAccess pausing =
+        intercept(
+            ClusterAccess.class,
+            access,
+            type::isInstance,
+            () -> {
+              paused.countDown();
+              resumed.await();
+            });
+    CompletableFuture<?> restore =
+        CompletableFuture.runAsync(
+            () -> new Backups(store).restoreBackup(pausing, id, "acme"),
+            Thread::startVirtualThread);
+    paused.await();
+    return () -> {
+      resumed.countDown();
+      restore.join();
+    };
+  }
+
+  private ClusterAccess interceptAfterCut(Executable action) {
+    AtomicBoolean isCutTaken = new AtomicBoolean();
+    return intercept(
+        ClusterAccess.class,
+        access,
+        request -> {
+          isCutTaken.compareAndSet(false, request instanceof ResumeForwarding);
+          return isCutTaken.get() && request instanceof ExportCatalog;
+        },
+        action);
+  }
+
+  /** Runs {@code action} before the first call of {@code target} that has a matching argument. */
+  private static <T> T intercept(
+      Class<T> type, T target, Predicate<Object> matches, Executable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              } else if (arguments != null
+                  && Stream.of(arguments).anyMatch(matches)
+                  && !hasRun.getAndSet(true)) {
+                action.execute();
+              }
+              try {
+                return method.invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+
+  private CatalogBackup exportCatalog() {
+    return access.callCatalog(new ExportCatalog());
+  }
+
+  private void setConfigs(int firstValue, int endValue) throws IOException {
+    for (int value = firstValue; value < endValue; value++) {
+      run(
+          "module",
+          "config",
+          "set",
+          "acme/gps/counter",
+          writeFile("config", Integer.toString(value)));
+    }
+  }
+
+  private int countInstances(String module) throws IOException {
+    return run("instance", "list", module, "--json").parseRows().size();
+  }
+
+  private void deploy(String module, String script) throws IOException {
+    run("module", "deploy", module, writeFile("module.js", script));
+  }
+
+  private void send(String stream) throws IOException {
+    run("send", stream, "--file", writeFile("input", "{\"key\": \"k\", \"payload\": 1}"));
+  }
+
+  private String writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content).toString();
+  }
+
+  private CommandResult run(String... arguments) {
+    return tryRun(arguments).assertSuccess();
+  }
+
+  private CommandResult tryRun(String... arguments) {
+    return CommandResult.execute(
+        ClientCommandsTestBase.concatenate(arguments, "--data-dir=" + cluster.getDirectory()));
+  }
+}
