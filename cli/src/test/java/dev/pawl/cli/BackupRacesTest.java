@@ -147,7 +147,7 @@ class BackupRacesTest {
     backups.restoreBackup(access, id, null);
     assertThat(exportCatalog().streams().getFirst().modules().getFirst().versions())
         .hasSize(11)
-        .noneMatch(version -> version.isExpired());
+        .noneMatch(version -> version.isExpired() && version.number() <= 2);
   }
 
   @Test

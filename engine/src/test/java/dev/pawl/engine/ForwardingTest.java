@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pawl.engine.guest.SendTraps;
+import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.state.Outboxes;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
@@ -19,6 +21,7 @@ import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +179,38 @@ class ForwardingTest {
     fixture.runFor(10_000);
 
     assertThat(retryCount).hasValueBetween(3_000, 12_000);
+  }
+
+  @Test
+  void queuesStayWithinTheirMemoryWhileOtherMessagesApply() {
+    PartitionFixture small =
+        new PartitionFixture(
+            () ->
+                new EngineConfig(
+                    1 << 20,
+                    1 << 18,
+                    1,
+                    new NodeMemory(
+                        new NodeMemory.Capacities(
+                            1L << 30, 1L << 30, 300L * Outboxes.QUEUE_BYTES, 1L << 30, 1),
+                        () -> 0)));
+    small.catalog.resetModule(NEXT_STREAM_ID);
+    small.changeCatalog(catalog -> catalog.addStreamsWithoutModules(200));
+    small.isForwardFrameLost = _ -> true;
+    small.send(1, "k", "send next d send s last append x");
+
+    List<String> outcomes =
+        IntStream.range(0, 200)
+            .mapToObj(index -> small.send(1, "k", "send empty-" + index + " d append x"))
+            .toList();
+    small.isForwardFrameLost = _ -> false;
+    small.runFor(3_000);
+
+    assertThat(outcomes.lastIndexOf("APPLIED")).isBetween(10, 100);
+    assertThat(outcomes.getLast()).startsWith("UNAVAILABLE").contains("queues");
+    assertThat(small.getState("last")).isEqualTo("x");
+    assertThat(small.send(1, "k", "append a")).isEqualTo("APPLIED");
+    assertThat(small.send(2, "k", "send s d append a")).isEqualTo("APPLIED");
   }
 
   @Test

@@ -78,7 +78,7 @@ final class Callbacks {
       case UpgradePlan.Convert(int next, int previous) -> {
         if (quotas.checkConversion(stream.tenant()) != null) {
           return awaitCode(module, version);
-        } else if (module.findCode(next) == null) {
+        } else if (module.findCode(next) == null || quotas.areQueuesExhausted(stream.tenant())) {
           return Task.Progress.BLOCKED;
         }
         run(

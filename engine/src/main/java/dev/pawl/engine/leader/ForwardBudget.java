@@ -1,5 +1,7 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.state.Outboxes;
+import dev.pawl.protocol.Limits;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -11,12 +13,20 @@ public final class ForwardBudget {
   private static final long MIN_LIMIT_BYTES = 4 << 20;
   private static final long MAX_LIMIT_BYTES = 16 << 20;
 
+  /** Work of a higher priority may add queues when that of a lower one may not. */
+  static final int MAX_PRIORITY = Limits.MAX_HOP_COUNT + 4;
+
+  private static final int REPLICA_COUNT = 3;
+
+  private final long maxQueueCount;
   private final long limitBytes;
   private final InFlightBytes inFlight = new InFlightBytes();
   private final Int2IntCounterMap queueCountsByTenantId = new Int2IntCounterMap(0);
   private int queueCount;
 
-  ForwardBudget(long instanceBudgetBytes) {
+  /** {@code outboxBytes} is the loop's part of the memory for the queues of all its replicas. */
+  ForwardBudget(long instanceBudgetBytes, long outboxBytes) {
+    maxQueueCount = outboxBytes / REPLICA_COUNT / Outboxes.QUEUE_BYTES;
     limitBytes = getLimitBytes(instanceBudgetBytes);
   }
 
@@ -37,8 +47,10 @@ public final class ForwardBudget {
     return queueCountsByTenantId.get(tenantId);
   }
 
-  int getTotalQueueCount() {
-    return queueCount;
+  /** Priority 0 has half of the queues, and {@link #MAX_PRIORITY} all. */
+  boolean hasRoomForQueues(int tenantId, int priority) {
+    long limit = maxQueueCount * (MAX_PRIORITY + priority) / (2 * MAX_PRIORITY);
+    return getQueueCount(tenantId) < Math.max(1, limit - queueCount);
   }
 
   void add(int tenantId, long bytes) {

@@ -44,6 +44,11 @@ final class Intake {
           ErrorCode.UNAVAILABLE,
           "a volume that the partition needs is full; 'pawl cluster status' names the node");
 
+  private static final Failure TOO_MANY_QUEUES =
+      Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the tenant's forwarded messages wait in more queues than memory-mib permits; retry, and check that the streams which it forwards to have modules and room in their quotas");
+
   private final LeaderContext leader;
   private final Callbacks callbacks;
   private final StorageQuotas quotas;
@@ -389,6 +394,13 @@ final class Intake {
       int ordinal,
       byte @Nullable [] sequenceRow,
       Execution execution) {
+    if (execution.hasSent()
+        && !quotas.hasRoomForQueues(
+            stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {
+      outages.updateOutage(stream);
+      reject(stream.tenant(), batch, ordinal, TOO_MANY_QUEUES);
+      return;
+    }
     stream.tenant().chargeMessage(scheduler.getNowNanos());
     if (batch.isForwarded()) {
       leader.log().appendForwardedMessage(stream, message, execution);

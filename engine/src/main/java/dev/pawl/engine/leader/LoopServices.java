@@ -46,7 +46,7 @@ public record LoopServices(
         directory,
         new MemoryBudget(memoryBudgetBytes),
         new QueueBudget(config.queueBudgetBytes()),
-        new ForwardBudget(memoryBudgetBytes),
+        new ForwardBudget(memoryBudgetBytes, config.memory().getOutboxBytes() / config.loopCount()),
         config.memory(),
         metrics,
         transport);

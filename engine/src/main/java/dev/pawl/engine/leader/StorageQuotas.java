@@ -12,6 +12,7 @@ import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.RolloutCounts;
@@ -181,6 +182,29 @@ final class StorageQuotas {
         >= stream.tenant().getQuotas().backlogBytes();
   }
 
+  /**
+   * Returns whether a message may add to its stream's outbox, which may create queues. A later
+   * stage has more room than an earlier one, so that it can empty the earlier one's queues.
+   */
+  boolean hasRoomForQueues(ActiveStream stream, int hopCount) {
+    int reserve =
+        hopCount > 0 && getAmount(stream, Resource.OUTBOX_BYTES) == 0
+            ? ForwardBudget.MAX_PRIORITY - Limits.MAX_HOP_COUNT
+            : 0;
+    return leader
+        .loop()
+        .forwardBudget()
+        .hasRoomForQueues(stream.tenant().getId(), hopCount + reserve);
+  }
+
+  /** Returns whether even callbacks that messages wait for may not run, since they might send. */
+  boolean areQueuesExhausted(Tenant tenant) {
+    return !leader
+        .loop()
+        .forwardBudget()
+        .hasRoomForQueues(tenant.getId(), ForwardBudget.MAX_PRIORITY);
+  }
+
   /** Returns why a stream may not take the first message from another outbox, or null. */
   @Nullable Failure checkNewForwardMark(Tenant tenant) {
     long limit =
@@ -211,8 +235,9 @@ final class StorageQuotas {
   @Nullable Failure checkResubmission(
       ActiveStream stream, ActiveModule module, Slice key, boolean isTimer) {
     Tenant tenant = stream.tenant();
-    if ((isTimer ? doesOutboxBlockTimers(stream) : isOutboxFull(stream))
-        && !doDeadLettersBlockForwarding(stream)) {
+    if (areQueuesExhausted(tenant)
+        || ((isTimer ? doesOutboxBlockTimers(stream) : isOutboxFull(stream))
+            && !doDeadLettersBlockForwarding(stream))) {
       return describeFullOutboxes(tenant);
     }
     return isTimer
@@ -295,12 +320,14 @@ final class StorageQuotas {
 
   boolean areTimersPaused(ActiveStream stream) {
     Tenant tenant = stream.tenant();
-    if (checkConversion(tenant) != null) {
+    if (checkConversion(tenant) != null || areQueuesExhausted(tenant)) {
       return true;
     }
     return isInputWaiting(tenant)
         ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES) || doesOutboxBlockTimers(stream)
-        : areDeadLettersFull(tenant, 0) || areOutboxesBacklogged(tenant);
+        : areDeadLettersFull(tenant, 0)
+            || areOutboxesBacklogged(tenant)
+            || !hasRoomForQueues(stream, ExecutionRouter.NO_HOPS);
   }
 
   /**

@@ -64,8 +64,8 @@ public final class NodeMemory {
     return capacities.markBytes() / replicaCount.get();
   }
 
-  public long getOutboxBytesPerReplica() {
-    return capacities.outboxBytes() / replicaCount.get();
+  public long getOutboxBytes() {
+    return capacities.outboxBytes();
   }
 
   /** Returns what the other resident data leaves to the instances of all loops; may be negative. */

@@ -193,7 +193,9 @@ public final class PartitionState {
 
   /** Returns the memory of the tables that are loaded whole, which displaces cached instances. */
   public long getTableBytes() {
-    return marks.getSizeBytes() + sourceNames.getSizeBytes();
+    return marks.getSizeBytes()
+        + sourceNames.getSizeBytes()
+        + (long) outboxes.getQueues().size() * Outboxes.QUEUE_BYTES;
   }
 
   /** Adds a consistent cut of all changes since the last one to {@code batch}. */

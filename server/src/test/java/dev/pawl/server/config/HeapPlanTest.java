@@ -52,7 +52,7 @@ class HeapPlanTest {
     EngineConfig engine = plan.createEngineConfig(pools.modules()::getCapacity);
     NodeMemory memory = engine.memory();
     memory.addReplicas(1);
-    long tableBytes = memory.getMarkBytesPerReplica() + memory.getOutboxBytesPerReplica();
+    long tableBytes = memory.getMarkBytesPerReplica() + memory.getOutboxBytes();
     memory.addTableBytes(tableBytes);
     assertThat(memory.getInstanceBytes()).isPositive();
     long loopBytes =
