@@ -205,7 +205,7 @@ final class FakeCluster implements AutoCloseable {
       } else if (Frames.getType(frame) == Frames.SEND) {
         handleSend(session, frame);
       } else {
-        Frames.Call call = Frames.decodeRequest(frame);
+        Frames.Call call = Frames.decodeRequest(frame, Principal.OPERATOR);
         if (call.changeId() != null) {
           receivedChangeIds.add(call.changeId());
         }

@@ -95,10 +95,27 @@ public final class Frames {
     return RecordCodec.read(readBody(frame), Request.class);
   }
 
-  /** Decodes a CALL or CHANGE frame, and checks that its type is the one that its request needs. */
-  public static Call decodeRequest(byte[] frame) {
+  /**
+   * Decodes a CALL or CHANGE frame if {@code principal} may send its kind of request, and checks
+   * that its type is the one that the request needs.
+   */
+  public static Call decodeRequest(byte[] frame, Principal principal) {
     WireReader reader = readBody(frame);
-    Request<?> request = RecordCodec.read(reader, Request.class);
+    int maxElementCount =
+        principal.equals(Principal.OPERATOR)
+            ? Limits.MAX_OPERATOR_REQUEST_ELEMENTS
+            : Limits.MAX_REQUEST_ELEMENTS;
+    Request<?> request =
+        RecordCodec.read(
+            reader,
+            Request.class,
+            maxElementCount,
+            type -> {
+              Operation operation = type.getAnnotation(Operation.class);
+              if (operation != null) {
+                Request.authorizeOperation(operation, principal);
+              }
+            });
     if (getType(frame) != (request.isChange() ? CHANGE : CALL)) {
       throw new MalformedDataException(
           "a frame of type %d cannot carry %s"

@@ -16,5 +16,11 @@ public final class Limits {
   public static final int MAX_MODULES_PER_STREAM = 16;
   public static final int MAX_CLIENT_FRAME_BYTES = 8 << 20;
 
+  /** Of all lists in one request together. */
+  public static final int MAX_REQUEST_ELEMENTS = 1 << 14;
+
+  /** The same for a cluster-wide administrator, whose requests may list every stream. */
+  public static final int MAX_OPERATOR_REQUEST_ELEMENTS = 1 << 20;
+
   private Limits() {}
 }

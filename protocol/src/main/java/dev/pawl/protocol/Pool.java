@@ -1,7 +1,9 @@
 package dev.pawl.protocol;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ public final class Pool {
   private final long capacity;
   private final Map<Integer, Long> amountsByTenantId = new HashMap<>();
   private long freeAmount;
+  private int waiterCount;
 
   /** {@code name} appears in metrics and refusals, and ends with the unit. */
   public Pool(String name, long capacity) {
@@ -68,11 +71,33 @@ public final class Pool {
     }
   }
 
+  /** Like {@link #acquire(int, long)}, but blocks for up to {@code timeout} before it throws. */
+  public synchronized void acquire(int tenantId, long amount, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!tryAcquire(tenantId, amount)) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        acquire(tenantId, amount);
+        return;
+      }
+      waiterCount++;
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } finally {
+        waiterCount--;
+      }
+    }
+  }
+
   /** Charges an amount that cannot be refused, and so may exceed the capacity. */
   public synchronized void charge(int tenantId, long amount) {
     freeAmount -= amount;
     amountsByTenantId.merge(tenantId, amount, Long::sum);
     amountsByTenantId.remove(tenantId, 0L);
+    if (amount < 0 && waiterCount > 0) {
+      notifyAll();
+    }
   }
 
   public void release(int tenantId, long amount) {

@@ -15,7 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,29 @@ public final class RecordCodec {
 
   /** Writes and reads one value, without its tag. */
   private record Codec(
-      int wireType, BiConsumer<WireWriter, Object> writer, Function<WireReader, Object> reader) {}
+      int wireType,
+      BiConsumer<WireWriter, Object> writer,
+      BiFunction<WireReader, Decoding, Object> reader) {}
+
+  /** The limits of one call of {@link #read}. */
+  private static final class Decoding {
+    final int maxElementCount;
+    final Consumer<Class<?>> typeCheck;
+    int elementCount;
+
+    Decoding(int maxElementCount, Consumer<Class<?>> typeCheck) {
+      this.maxElementCount = maxElementCount;
+      this.typeCheck = typeCheck;
+    }
+
+    void countElement() {
+      if (++elementCount > maxElementCount) {
+        throw new PawlException(
+            ErrorCode.TOO_LARGE,
+            "the request's lists have more than " + maxElementCount + " elements");
+      }
+    }
+  }
 
   private enum Cardinality {
     SINGLE,
@@ -58,7 +81,8 @@ public final class RecordCodec {
       List.of(
           new Field(createCodec(String.class), Cardinality.SINGLE),
           new Field(
-              new Codec(DELIMITED, RecordCodec::writeActualType, RecordCodec::readDelimited),
+              new Codec(
+                  DELIMITED, RecordCodec::writeActualType, (in, decoding) -> readDelimited(in)),
               Cardinality.SINGLE));
 
   private static final ClassValue<Codec> CODECS =
@@ -78,7 +102,19 @@ public final class RecordCodec {
 
   /** Reads what {@link #write} wrote, or throws {@link MalformedDataException}. */
   public static <T> T read(WireReader reader, Class<T> type) {
-    return type.cast(CODECS.get(type).reader().apply(reader));
+    return read(reader, type, Integer.MAX_VALUE, actualType -> {});
+  }
+
+  /**
+   * Reads untrusted input, in which an element of 2 bytes can take 100 in memory.
+   *
+   * @param maxElementCount the limit on the elements of all lists together
+   * @param typeCheck gets the record class of each sealed value before it is read, and may throw
+   */
+  static <T> T read(
+      WireReader reader, Class<T> type, int maxElementCount, Consumer<Class<?>> typeCheck) {
+    return type.cast(
+        CODECS.get(type).reader().apply(reader, new Decoding(maxElementCount, typeCheck)));
   }
 
   public static <T> byte[] encode(Class<T> type, T value) {
@@ -94,19 +130,27 @@ public final class RecordCodec {
   private static Codec createCodec(Class<?> type) {
     if (type == int.class || type == Integer.class) {
       return new Codec(
-          VARINT, (out, value) -> out.writeVarint((Integer) value), in -> (int) in.readVarint());
+          VARINT,
+          (out, value) -> out.writeVarint((Integer) value),
+          (in, decoding) -> (int) in.readVarint());
     } else if (type == long.class || type == Long.class) {
       return new Codec(
-          VARINT, (out, value) -> out.writeVarint((Long) value), WireReader::readVarint);
+          VARINT, (out, value) -> out.writeVarint((Long) value), (in, decoding) -> in.readVarint());
     } else if (type == boolean.class || type == Boolean.class) {
       return new Codec(
-          VARINT, (out, value) -> out.writeBoolean((Boolean) value), in -> in.readVarint() != 0);
+          VARINT,
+          (out, value) -> out.writeBoolean((Boolean) value),
+          (in, decoding) -> in.readVarint() != 0);
     } else if (type == String.class) {
       return new Codec(
-          DELIMITED, (out, value) -> out.writeString((String) value), WireReader::readString);
+          DELIMITED,
+          (out, value) -> out.writeString((String) value),
+          (in, decoding) -> in.readString());
     } else if (type == byte[].class) {
       return new Codec(
-          DELIMITED, (out, value) -> out.writeSized((byte[]) value), WireReader::readSized);
+          DELIMITED,
+          (out, value) -> out.writeSized((byte[]) value),
+          (in, decoding) -> in.readSized());
     } else if (type.isEnum()) {
       return createEnumCodec(type);
     } else if (type.isRecord()) {
@@ -142,7 +186,7 @@ public final class RecordCodec {
     return new Codec(
         DELIMITED,
         (out, value) -> writeMessage(out, fields, new Object[] {value}),
-        in -> requireNonNull(readMessage(in, fields)[0]));
+        (in, decoding) -> requireNonNull(readMessage(in, fields, decoding)[0]));
   }
 
   private static Codec createEnumCodec(Class<?> type) {
@@ -150,7 +194,7 @@ public final class RecordCodec {
     return new Codec(
         VARINT,
         (out, value) -> out.writeVarint(((Enum<?>) value).ordinal()),
-        in -> {
+        (in, decoding) -> {
           int ordinal = in.readCount();
           if (ordinal >= constants.length) {
             throw new MalformedDataException("unknown " + type.getSimpleName() + " " + ordinal);
@@ -167,13 +211,17 @@ public final class RecordCodec {
         (out, value) ->
             writeMessage(
                 out, SEALED_FIELDS, new Object[] {value.getClass().getSimpleName(), value}),
-        in -> {
-          @Nullable Object[] values = readMessage(in, SEALED_FIELDS);
+        (in, decoding) -> {
+          @Nullable Object[] values = readMessage(in, SEALED_FIELDS, decoding);
           Class<?> actualType = recordsByName.get((String) values[0]);
           if (actualType == null) {
             throw new MalformedDataException("unknown kind of " + type.getSimpleName());
           }
-          return read((WireReader) requireNonNull(values[1]), actualType);
+          decoding.typeCheck.accept(actualType);
+          return CODECS
+              .get(actualType)
+              .reader()
+              .apply((WireReader) requireNonNull(values[1]), decoding);
         });
   }
 
@@ -215,7 +263,7 @@ public final class RecordCodec {
       return new Codec(
           DELIMITED,
           (out, value) -> writeMessage(out, fields, getComponents(value, accessors)),
-          in -> construct(constructor, readMessage(in, fields)));
+          (in, decoding) -> construct(constructor, readMessage(in, fields, decoding)));
     } catch (NoSuchMethodException e) {
       throw new IllegalStateException("every record has a canonical constructor", e);
     }
@@ -266,7 +314,8 @@ public final class RecordCodec {
   }
 
   @SuppressWarnings("unchecked")
-  private static @Nullable Object[] readMessage(WireReader outer, List<Field> fields) {
+  private static @Nullable Object[] readMessage(
+      WireReader outer, List<Field> fields, Decoding decoding) {
     int start = outer.skip(outer.readCount());
     WireReader reader = new WireReader(outer.getArray(), start, outer.getPosition());
     @Nullable Object[] values = new Object[fields.size()];
@@ -280,7 +329,10 @@ public final class RecordCodec {
       } else if (index < 0 || wireType != fields.get(index).codec().wireType()) {
         throw new MalformedDataException("field " + (index + 1) + " has wire type " + wireType);
       }
-      Object value = fields.get(index).codec().reader().apply(reader);
+      if (fields.get(index).cardinality() == Cardinality.REPEATED) {
+        decoding.countElement();
+      }
+      Object value = fields.get(index).codec().reader().apply(reader, decoding);
       if (fields.get(index).cardinality() != Cardinality.REPEATED) {
         values[index] = value;
       } else if (values[index] instanceof List<?> elements) {
@@ -290,18 +342,21 @@ public final class RecordCodec {
       }
     }
     for (int index = 0; index < values.length; index++) {
-      values[index] = completeValue(fields.get(index), values[index]);
+      values[index] = completeValue(fields.get(index), values[index], decoding);
     }
     return values;
   }
 
-  private static @Nullable Object completeValue(Field field, @Nullable Object value) {
+  private static @Nullable Object completeValue(
+      Field field, @Nullable Object value, Decoding decoding) {
     return switch (field.cardinality()) {
       case NULLABLE -> value;
       case REPEATED -> value == null ? List.of() : Collections.unmodifiableList((List<?>) value);
       // One zero byte is the default of every type: the number 0, or a length of 0.
       case SINGLE ->
-          value == null ? field.codec().reader().apply(new WireReader(new byte[1])) : value;
+          value == null
+              ? field.codec().reader().apply(new WireReader(new byte[1]), decoding)
+              : value;
     };
   }
 

@@ -32,7 +32,11 @@ public sealed interface Request<R extends Record>
 
   /** Throws {@link ErrorCode#PERMISSION_DENIED} unless the operation admits {@code principal}. */
   default void authorize(Principal principal) {
-    Operation operation = getOperation();
+    authorizeOperation(getOperation(), principal);
+  }
+
+  /** Like {@link #authorize}, for a request that is not decoded yet. */
+  static void authorizeOperation(Operation operation, Principal principal) {
     Role[] roles = operation.roles();
     principal.require(
         Arrays.stream(roles).filter(principal::hasRole).findAny().orElse(roles[0]),

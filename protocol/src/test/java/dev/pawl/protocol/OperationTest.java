@@ -23,17 +23,22 @@ class OperationTest {
   @Test
   void changeFrameCarriesItsId() {
     RemoveStream request = new RemoveStream("acme", "gps");
-    assertThat(Frames.decodeRequest(Frames.encodeChange(1, 0, request, CHANGE_ID)))
+    assertThat(
+            Frames.decodeRequest(Frames.encodeChange(1, 0, request, CHANGE_ID), Principal.OPERATOR))
         .isEqualTo(new Frames.Call(request, CHANGE_ID));
   }
 
   @Test
   void frameOfTheWrongTypeIsRefused() {
     assertThatThrownBy(
-            () -> Frames.decodeRequest(Frames.encodeCall(1, 0, new RemoveStream("acme", "gps"))))
+            () ->
+                Frames.decodeRequest(
+                    Frames.encodeCall(1, 0, new RemoveStream("acme", "gps")), Principal.OPERATOR))
         .isInstanceOf(MalformedDataException.class);
     assertThatThrownBy(
-            () -> Frames.decodeRequest(Frames.encodeChange(1, 0, new ListTenants(), CHANGE_ID)))
+            () ->
+                Frames.decodeRequest(
+                    Frames.encodeChange(1, 0, new ListTenants(), CHANGE_ID), Principal.OPERATOR))
         .isInstanceOf(MalformedDataException.class);
   }
 }

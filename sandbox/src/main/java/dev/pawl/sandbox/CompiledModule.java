@@ -40,6 +40,9 @@ record CompiledModule(
   /** The header of an array, and the reference to it. */
   private static final long ARRAY_BYTES = 24;
 
+  /** The objects of the smallest module, and its entries in a node's cache and catalog. */
+  private static final long FIXED_BYTES = 1 << 10;
+
   @Override
   public boolean hasCallback(Callback callback) {
     return getEntry(callback) != ABSENT;
@@ -58,11 +61,12 @@ record CompiledModule(
   @Override
   public long getLoadedBytes() {
     if (isCodeShared) {
-      return (long) Long.BYTES * globals.length + getImageBytes();
+      return (long) Long.BYTES * globals.length + image.getLoadedBytes() + FIXED_BYTES;
     }
     return (long) Long.BYTES * (code.length + globals.length)
         + (long) Integer.BYTES * functionTypeIds.length
-        + getImageBytes()
+        + image.getLoadedBytes()
+        + FIXED_BYTES
         + Arrays.stream(tables)
             .mapToLong(table -> ARRAY_BYTES + (long) Integer.BYTES * table.length)
             .sum()

@@ -78,6 +78,11 @@ final class MemoryImage {
     return contents.length;
   }
 
+  /** Returns the memory of the runs and their index, without the base. */
+  long getLoadedBytes() {
+    return contents.length + (long) Integer.BYTES * (addresses.length + offsets.length);
+  }
+
   int getEndAddress() {
     return endAddress;
   }

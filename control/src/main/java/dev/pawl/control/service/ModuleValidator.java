@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,12 @@ public final class ModuleValidator {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleValidator.class);
   private static final long MAX_UNANSWERED_BYTES_PER_TENANT = 64 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  /** The modules that the node has loaded, and charged to the pool. Thread-safe. */
+  public interface LoadedModules {
+    /** Returns null unless the tenant itself has used {@code code}. */
+    @Nullable GuestModule findTenantModule(int tenantId, CodeId code);
+  }
 
   /** What a version is loaded from. */
   record Source(byte[] wasm, ExecutionLevel level, byte[] config) {
@@ -51,13 +58,19 @@ public final class ModuleValidator {
 
   private final GuestRuntime runtime;
   private final Pool pool;
-  private final Executor backgroundExecutor;
+  private final LoadedModules loadedModules;
+  private final TenantExecutor backgroundExecutor;
   private final Executor loopExecutor;
   private final Map<Integer, Backlog> backlogsByTenant = new HashMap<>();
 
   /** Every node loads every module, so a deploy must fit in {@code pool}. */
   public ModuleValidator(
-      GuestRuntime runtime, Pool pool, Executor backgroundExecutor, Executor loopExecutor) {
+      GuestRuntime runtime,
+      Pool pool,
+      LoadedModules loadedModules,
+      TenantExecutor backgroundExecutor,
+      Executor loopExecutor) {
+    this.loadedModules = loadedModules;
     this.runtime = runtime;
     this.pool = pool;
     this.backgroundExecutor = backgroundExecutor;
@@ -112,6 +125,7 @@ public final class ModuleValidator {
   private void validateFirst(Queue<Upload> uploads) {
     Upload upload = uploads.element();
     backgroundExecutor.execute(
+        upload.tenantId(),
         () -> {
           Runnable outcome = load(upload);
           loopExecutor.execute(
@@ -130,19 +144,26 @@ public final class ModuleValidator {
     Responder responder = upload.responder();
     try {
       Source source = upload.source();
-      GuestModule module = runtime.load(source.wasm(), source.level(), source.config());
+      CodeId codeId =
+          new CodeId(
+              Secrets.computeSha256(source.wasm()),
+              source.level().ordinal(),
+              source.config().length == 0
+                  ? CodeId.NO_CONFIG
+                  : Secrets.computeSha256(source.config()));
+      GuestModule loaded = loadedModules.findTenantModule(upload.tenantId(), codeId);
+      GuestModule module =
+          loaded != null ? loaded : runtime.load(source.wasm(), source.level(), source.config());
       var code =
           new VersionRules.Code(
-              new CodeId(
-                  Secrets.computeSha256(source.wasm()),
-                  source.level().ordinal(),
-                  source.config().length == 0
-                      ? CodeId.NO_CONFIG
-                      : Secrets.computeSha256(source.config())),
+              codeId,
               source.wasm().length,
               source.config().length,
               module.getImageBytes(),
               module.hasCallback(Callback.UPGRADE));
+      if (loaded != null) {
+        return () -> upload.onValid().accept(new ValidModule(source, code), responder);
+      }
       long sizeBytes = source.getSizeBytes() + module.getLoadedBytes();
       Failure refusal = pool.acquireOrRefuse(upload.tenantId(), sizeBytes);
       if (refusal != null) {

@@ -72,12 +72,11 @@ public final class BackupCut {
     if (snapshot == null || Frames.getType(frame) != Frames.CALL) {
       return false;
     }
-    Request<?> request = Frames.decodeRequest(frame).request();
+    Request<?> request = Frames.decodeRequest(frame, session.getPrincipal()).request();
     long requestId = Frames.getRequestId(frame);
     Consumer<Record> reply =
         result -> session.send(Frames.encodeReply(requestId, partitionId, result));
     if (request instanceof ReadCut read && read.backupId() == backupId) {
-      request.authorize(session.getPrincipal());
       Failure refusal = session.reserveReply(requestId, MAX_PAGE_BYTES);
       if (refusal != null) {
         throw refusal.toException();
@@ -85,7 +84,6 @@ public final class BackupCut {
       BackupReader rows = requireNonNull(reader);
       snapshot.read(view -> rows.readPage(view, read.pageToken()), reply::accept);
     } else if (request instanceof HoldCut hold && hold.backupId() == backupId) {
-      request.authorize(session.getPrincipal());
       if (!hold.isNeeded()) {
         close();
       }

@@ -85,7 +85,7 @@ public final class Leader {
       return;
     }
     intake.runChunk(); // A request follows the messages that arrived before it.
-    Frames.Call call = Frames.decodeRequest(frame);
+    Frames.Call call = Frames.decodeRequest(frame, session.getPrincipal());
     if (call.request() instanceof PartitionRequest<?> request) {
       requests.onCall(session, Frames.getRequestId(frame), request, call.changeId());
     } else {

@@ -188,7 +188,8 @@ final class ControlLoop implements NodeLoop {
         new ModuleValidator(
             environment.getGuestRuntime(),
             environment.getModulePool(),
-            environment.getBackgroundExecutor(),
+            modules,
+            modules.getExecutor(),
             resources.executor());
   }
 
@@ -255,8 +256,8 @@ final class ControlLoop implements NodeLoop {
       return;
     }
     try {
-      Frames.Call call = Frames.decodeRequest(frame);
-      call.request().authorize(session.getPrincipal());
+      Frames.Call call = Frames.decodeRequest(frame, session.getPrincipal());
+
       switch (call.request()) {
         case NodeRequest<?> request -> nodeRequests.onRequest(responder, request);
         case CatalogRequest<?> request -> onCatalogRequest(responder, request, call.changeId());

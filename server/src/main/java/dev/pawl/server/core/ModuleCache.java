@@ -6,6 +6,8 @@ import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.rpc.Timers;
+import dev.pawl.control.service.ModuleValidator;
+import dev.pawl.control.service.TenantExecutor;
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.protocol.CodeId;
 import dev.pawl.protocol.ErrorCode;
@@ -20,9 +22,9 @@ import dev.pawl.sandbox.InvalidModuleException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Loads each {@link CodeId} of the catalog once, in the background. Any thread may call {@link
  * #findModule}, and only the control loop the other methods.
  */
-final class ModuleCache implements ModuleProvider {
+final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules {
   private static final Logger LOG = LoggerFactory.getLogger(ModuleCache.class);
   private static final long PRELOAD_RETENTION_MILLIS = 30_000;
   private static final ExecutionLevel[] LEVELS = ExecutionLevel.values();
@@ -41,6 +43,7 @@ final class ModuleCache implements ModuleProvider {
   private final class Slot {
     final int tenantId;
     final CompletableFuture<@Nullable Void> loadEnd = new CompletableFuture<>();
+    final Set<Integer> userTenantIds = ConcurrentHashMap.newKeySet();
     int referenceCount;
     volatile @Nullable GuestModule module;
     private long chargedBytes;
@@ -56,6 +59,10 @@ final class ModuleCache implements ModuleProvider {
       pool.charge(tenantId, chargedBytes);
     }
 
+    synchronized boolean isRemoved() {
+      return isRemoved;
+    }
+
     synchronized void release() {
       isRemoved = true;
       pool.release(tenantId, chargedBytes);
@@ -64,13 +71,13 @@ final class ModuleCache implements ModuleProvider {
 
   private final GuestRuntime runtime;
   private final Pool pool;
-  private final Executor backgroundExecutor;
+  private final TenantExecutor backgroundExecutor;
   private final Map<CodeId, Slot> slotsByCode = new ConcurrentHashMap<>();
   private final Map<Integer, List<CodeId>> codesByStreamId = new HashMap<>();
   private final Map<Integer, CodeId> preloadsByTenantId = new HashMap<>();
   private final AtomicInteger loadingCount = new AtomicInteger();
 
-  ModuleCache(GuestRuntime runtime, Pool pool, Executor backgroundExecutor) {
+  ModuleCache(GuestRuntime runtime, Pool pool, TenantExecutor backgroundExecutor) {
     this.pool = pool;
     this.runtime = runtime;
     this.backgroundExecutor = backgroundExecutor;
@@ -80,6 +87,16 @@ final class ModuleCache implements ModuleProvider {
   public @Nullable GuestModule findModule(CodeId code) {
     Slot slot = slotsByCode.get(code);
     return slot == null ? null : slot.module;
+  }
+
+  @Override
+  public @Nullable GuestModule findTenantModule(int tenantId, CodeId code) {
+    Slot slot = slotsByCode.get(code);
+    return slot == null || !slot.userTenantIds.contains(tenantId) ? null : slot.module;
+  }
+
+  TenantExecutor getExecutor() {
+    return backgroundExecutor;
   }
 
   @Override
@@ -138,9 +155,10 @@ final class ModuleCache implements ModuleProvider {
 
   private Slot retain(int tenantId, CodeId code, BinaryRow binary, byte[] config) {
     Slot slot = slotsByCode.computeIfAbsent(code, _ -> new Slot(tenantId));
+    slot.userTenantIds.add(tenantId);
     if (slot.referenceCount++ == 0) {
       loadingCount.incrementAndGet();
-      backgroundExecutor.execute(() -> load(code, binary.wasm(), config, slot));
+      backgroundExecutor.execute(tenantId, () -> load(code, binary.wasm(), config, slot));
     }
     return slot;
   }
@@ -155,8 +173,10 @@ final class ModuleCache implements ModuleProvider {
 
   private void load(CodeId code, byte[] wasm, byte[] config, Slot slot) {
     try {
-      slot.setModule(
-          runtime.load(wasm, LEVELS[code.executionLevel()], config), wasm.length + config.length);
+      if (!slot.isRemoved()) {
+        slot.setModule(
+            runtime.load(wasm, LEVELS[code.executionLevel()], config), wasm.length + config.length);
+      }
     } catch (InvalidModuleException e) {
       LOG.error("This build refuses deployed module {}, so its messages wait", code, e);
     }

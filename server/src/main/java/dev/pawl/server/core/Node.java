@@ -5,6 +5,7 @@ import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.control.service.Checks;
+import dev.pawl.control.service.TenantExecutor;
 import dev.pawl.engine.Engine;
 import dev.pawl.engine.EngineConfig;
 import dev.pawl.engine.ForwardFrames;
@@ -59,7 +60,10 @@ public final class Node {
     Clock clock = environment.getClock();
     GuestRuntime runtime = environment.getGuestRuntime();
     ModuleCache modules =
-        new ModuleCache(runtime, environment.getModulePool(), environment.getBackgroundExecutor());
+        new ModuleCache(
+            runtime,
+            environment.getModulePool(),
+            new TenantExecutor(environment.getBackgroundExecutor(), clock));
     id = settings.spec().id();
     EngineConfig engineConfig =
         environment.createEngineConfig(settings.memoryBudgetBytes() / (loops.size() - 1));

@@ -1,5 +1,8 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
+import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
+import static dev.pawl.server.http.ResponseMemory.REPORT_BYTES;
 import static dev.pawl.server.http.Route.Input.BODY;
 import static dev.pawl.server.http.Route.Input.IDEMPOTENCY_KEY;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -58,6 +61,7 @@ final class Api {
   private final GatewayClient gateway;
   private final ReplicaSampler sampler;
   private final Metrics metrics;
+  private final ResponseMemory responses;
   private final List<Route> routes;
 
   Api(Node node, GatewayClient gateway, ReplicaSampler sampler, Metrics metrics, Pools pools) {
@@ -65,6 +69,7 @@ final class Api {
     this.gateway = gateway;
     this.sampler = sampler;
     this.metrics = metrics;
+    responses = new ResponseMemory(pools);
     OutputEndpoints outputs = new OutputEndpoints(pools);
     routes =
         List.of(
@@ -135,14 +140,14 @@ final class Api {
             Route.of(
                 "GET",
                 MODULE + "/instances",
-                bindAdmin(InstanceEndpoints::listInstances),
+                bindAdmin(InstanceEndpoints::listInstances, PAGE_BYTES),
                 "page_token"),
             Route.of("POST", MODULE + "/instances", bindAdmin(InstanceEndpoints::importInstances))
                 .withInputs(BODY),
             Route.of("PUT", INSTANCE, bindAdmin(InstanceEndpoints::putInstance), "if_generation")
                 .withInputs(BODY)
                 .allowRepeatIf(hasParameter("if_generation")),
-            Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance)),
+            Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance, OBJECT_BYTES)),
             Route.of(
                     "DELETE",
                     INSTANCE,
@@ -158,21 +163,23 @@ final class Api {
             Route.of(
                 "GET",
                 STREAM + "/dead-letters",
-                bindAdmin(DiagnosticEndpoints::listDeadLetters),
+                bindAdmin(DiagnosticEndpoints::listDeadLetters, PAGE_BYTES),
                 "page_token"),
-            Route.of("GET", STREAM + "/sources", bindAdmin(SourceEndpoints::listSources)),
+            Route.of(
+                "GET", STREAM + "/sources", bindAdmin(SourceEndpoints::listSources, PAGE_BYTES)),
             Route.of(
                 "DELETE",
                 STREAM + "/sources/{source}",
                 bindAdmin(SourceEndpoints::deleteSource),
                 "by_id"),
             Route.of("DELETE", STREAM + "/keys/{key}", bindAdmin(InstanceEndpoints::eraseKey)),
-            Route.of("GET", STREAM + "/logs", bindAdmin(DiagnosticEndpoints::readLogs)),
+            Route.of(
+                "GET", STREAM + "/logs", bindAdmin(DiagnosticEndpoints::readLogs, REPORT_BYTES)),
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
-            Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants)),
-            Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant)),
+            Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, PAGE_BYTES)),
+            Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
             Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant)),
             Route.of("GET", TENANT + "/quotas", bindAdmin(QuotaEndpoints::getQuotas)),
@@ -187,8 +194,9 @@ final class Api {
                 "expires_in_seconds"),
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
                 .allowRepeat(),
-            Route.of("GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams)),
-            Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule)),
+            Route.of(
+                "GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams, PAGE_BYTES)),
+            Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule, OBJECT_BYTES)),
             Route.of(
                     "PUT",
                     MODULE,
@@ -214,19 +222,29 @@ final class Api {
                 .allowRepeat(),
             Route.of("POST", MODULE + "/abort", bindAdmin(CatalogEndpoints::abortRollout), "force")
                 .allowRepeat(),
-            Route.of("GET", MODULE + "/stats", bindAdmin(CatalogEndpoints::getModuleStats)),
-            Route.of("GET", MODULE + "/config", bindAdmin(CatalogEndpoints::getModuleConfig)),
+            Route.of(
+                "GET",
+                MODULE + "/stats",
+                bindAdmin(CatalogEndpoints::getModuleStats, OBJECT_BYTES)),
+            Route.of(
+                "GET",
+                MODULE + "/config",
+                bindAdmin(CatalogEndpoints::getModuleConfig, PAGE_BYTES)),
             Route.of("PUT", MODULE + "/config", bindAdmin(CatalogEndpoints::setModuleConfig))
                 .withInputs(BODY)
                 .allowRepeat(),
             Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
             Route.of("DELETE", STREAM, bindAdmin(CatalogEndpoints::removeStream)),
-            Route.of("GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions)),
-            Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage)),
             Route.of(
-                "GET", "/v1/usage", bindAdmin((_, admin) -> CatalogEndpoints.getAllUsage(admin))),
-            Route.of("GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens)),
-            Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens)),
+                "GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions, PAGE_BYTES)),
+            Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage, PAGE_BYTES)),
+            Route.of(
+                "GET",
+                "/v1/usage",
+                bindAdmin((_, admin) -> CatalogEndpoints.getAllUsage(admin), PAGE_BYTES)),
+            Route.of(
+                "GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens, PAGE_BYTES)),
+            Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens, PAGE_BYTES)),
             Route.of(
                 "POST",
                 "/v1/tokens",
@@ -253,7 +271,10 @@ final class Api {
                     bindAdmin(InstanceEndpoints::rebuildInstance),
                     "dry_run")
                 .allowRepeat(),
-            Route.of("GET", INSTANCE + "/replay", bindAdmin(InstanceEndpoints::replayInstance)),
+            Route.of(
+                "GET",
+                INSTANCE + "/replay",
+                bindAdmin(InstanceEndpoints::replayInstance, REPORT_BYTES)),
             Route.of(
                     "POST",
                     DEAD_LETTER + "/resubmit",
@@ -286,7 +307,9 @@ final class Api {
             Route.of(
                 "GET",
                 "/metrics/usage",
-                bindAdmin((_, admin) -> createMetricsResponse(UsageMetrics.fetchSample(admin)))),
+                bindAdmin(
+                    (_, admin) -> createMetricsResponse(UsageMetrics.fetchSample(admin)),
+                    PAGE_BYTES)),
             Route.of("GET", "/openapi.yaml", Api::getSpecification),
             Route.of("GET", "/", exchange -> getConsoleFile(exchange, "index.html")),
             Route.of(
@@ -388,9 +411,17 @@ final class Api {
   }
 
   private Route.Handler bindAdmin(AdminHandler handler) {
+    return bindAdmin(handler, 0);
+  }
+
+  /** {@code reservedBytes} is the memory that the largest response needs while it is built. */
+  private Route.Handler bindAdmin(AdminHandler handler, long reservedBytes) {
     return bindClient(
         (exchange, client) ->
-            exchange.respond(handler.handle(exchange, client.getClient().getAdmin())));
+            responses.respond(
+                exchange,
+                reservedBytes,
+                () -> handler.handle(exchange, client.getClient().getAdmin())));
   }
 
   /** Checks the request's token, and admits the request within its tenant's share. */

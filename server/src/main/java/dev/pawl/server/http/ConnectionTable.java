@@ -2,14 +2,18 @@ package dev.pawl.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Pool;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the open connections so that no client can lock out another. Thread-safe.
@@ -24,11 +28,19 @@ final class ConnectionTable {
 
   private static final int ANONYMOUS = -1;
 
+  private record HeadCharge(int ownerId, long sizeBytes) {}
+
   private final Pool requests;
+  private final Pool heads;
+
+  /** Oldest first. */
+  private final Map<HttpConnection, HeadCharge> headCharges = new LinkedHashMap<>();
+
   private final Map<HttpConnection, Integer> ownerIds = new HashMap<>();
   private final Map<Integer, SequencedSet<HttpConnection>> idleByOwnerId = new HashMap<>();
 
-  ConnectionTable(Pool requests) {
+  ConnectionTable(Pool requests, Pool heads) {
+    this.heads = heads;
     this.requests = requests;
   }
 
@@ -38,16 +50,63 @@ final class ConnectionTable {
       HttpConnection evicted =
           Collections.max(idleByOwnerId.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();
-      remove(evicted);
-      evicted.close();
+      evict(evicted);
     }
     addIdle(connection, ANONYMOUS);
+  }
+
+  /** Raises what a connection holds of the pool for heads to {@code sizeBytes}, until it closes. */
+  synchronized boolean tryChargeHeads(HttpConnection connection, long sizeBytes) {
+    Integer ownerId = ownerIds.get(connection);
+    return ownerId != null
+        && replaceHeadCharge(connection, new HeadCharge(ownerId, sizeBytes)) == null;
+  }
+
+  /** Closes the owner's idle connections with large heads to make room, or returns the refusal. */
+  private @Nullable Failure replaceHeadCharge(HttpConnection connection, HeadCharge charge) {
+    while (true) {
+      Failure refusal = heads.acquireOrRefuse(charge.ownerId(), charge.sizeBytes());
+      if (refusal == null) {
+        releaseHeadCharge(connection);
+        headCharges.put(connection, charge);
+        return null;
+      }
+      SequencedSet<HttpConnection> idle =
+          idleByOwnerId.getOrDefault(charge.ownerId(), new LinkedHashSet<>());
+      Optional<HttpConnection> oldest =
+          headCharges.keySet().stream()
+              .filter(other -> !other.equals(connection) && idle.contains(other))
+              .findFirst();
+      if (oldest.isEmpty()) {
+        return refusal;
+      }
+      evict(oldest.get());
+    }
+  }
+
+  private void releaseHeadCharge(HttpConnection connection) {
+    HeadCharge charge = headCharges.remove(connection);
+    if (charge != null) {
+      heads.release(charge.ownerId(), charge.sizeBytes());
+    }
+  }
+
+  private void evict(HttpConnection connection) {
+    remove(connection);
+    connection.close();
   }
 
   /** Makes an idle connection active, or throws if the tenant has its share. */
   synchronized void startRequest(HttpConnection connection, int tenantId) throws IOException {
     if (!ownerIds.containsKey(connection)) {
       throw new IOException("the connection was evicted");
+    }
+    HeadCharge charge = headCharges.get(connection);
+    if (charge != null && charge.ownerId() != tenantId) {
+      Failure refusal = replaceHeadCharge(connection, new HeadCharge(tenantId, charge.sizeBytes()));
+      if (refusal != null) {
+        throw refusal.toException();
+      }
     }
     requests.acquire(tenantId, 1);
     removeIdle(connection);
@@ -64,6 +123,7 @@ final class ConnectionTable {
     if (ownerIds.containsKey(connection)) {
       removeIdle(connection);
       ownerIds.remove(connection);
+      releaseHeadCharge(connection);
     }
   }
 

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class Exchange implements AutoCloseable {
 
   /** Each write has its own timeout, so a slow reader only has to make progress. */
   private static final int MAX_WRITE_BYTES = 64 << 10;
+
+  /** The scheme and authority of a target, which a server must accept (RFC 9112, section 3.2.2). */
+  private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i)https?://[^/?#]+/?");
 
   private final HttpConnection connection;
   private final ConnectionTable connections;
@@ -77,7 +81,9 @@ final class Exchange implements AutoCloseable {
     this.connections = connections;
     this.bodyBytes = bodyBytes;
     request = connection.readHead(System.nanoTime() + READ_TIMEOUT_NANOS);
-    uri = new QueryStringDecoder(request.uri(), ISO_8859_1);
+    uri =
+        new QueryStringDecoder(
+            ABSOLUTE_FORM_PREFIX.matcher(request.uri()).replaceFirst("/"), ISO_8859_1);
     isAwaitingContinue = HttpUtil.is100ContinueExpected(request);
     isReusable = HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
   }

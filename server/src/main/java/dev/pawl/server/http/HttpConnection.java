@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,7 +23,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +36,22 @@ import org.jspecify.annotations.Nullable;
  * for its response to be written, nor sets a timer of its own.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  /** What a connection may hold without a charge. It covers the heads of ordinary requests. */
+  private static final int UNCHARGED_BYTES = 16 << 10;
+
+  /** The decoder gets its input in slices of this size, between which its memory is checked. */
+  private static final int SLICE_BYTES = 4 << 10;
+
+  /** A head's text is held once as strings, and in a line buffer that doubles and never shrinks. */
+  private static final int TEXT_COPY_COUNT = 3;
+
+  private static final int HEAD_OVERHEAD_BYTES = 512;
+  private static final int HEADER_OVERHEAD_BYTES = 128;
+  private static final int CHUNK_OVERHEAD_BYTES = 64;
+
   sealed interface Event {}
 
-  private record Head(HttpRequest request) implements Event {}
+  private record Head(HttpRequest request, long sizeBytes) implements Event {}
 
   /** A part of a request's body. */
   record Chunk(byte[] bytes, boolean isLast) implements Event {}
@@ -54,6 +70,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** Closes the connection if what the decoder makes of its input exceeds the owner's share. */
+  private final class InputMeter extends SimpleChannelInboundHandler<ByteBuf> {
+    private long peakBytes = UNCHARGED_BYTES;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+      while (input.isReadable() && isOpen()) {
+        int sliceBytes = Math.min(input.readableBytes(), SLICE_BYTES);
+        undecodedBytes += sliceBytes;
+        context.fireChannelRead(input.readRetainedSlice(sliceBytes));
+        long sizeBytes = queuedBytes.get() + TEXT_COPY_COUNT * undecodedBytes;
+        if (sizeBytes > peakBytes) {
+          peakBytes = sizeBytes;
+          if (!memoryCheck.test(peakBytes - UNCHARGED_BYTES)) {
+            close();
+          }
+        }
+      }
+    }
+  }
+
   private final Channel channel;
   private final Duration writeTimeout;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -63,16 +100,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable ChannelFuture lastWrite;
 
+  /** The memory of {@link #events}, without the bytes of bodies. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  // Only the channel's thread uses these two.
+  private long undecodedBytes;
+  private LongPredicate memoryCheck = _ -> true;
+
   HttpConnection(Channel channel, Duration writeTimeout) {
     this.channel = channel;
     this.writeTimeout = writeTimeout;
     // A client that shuts its output down after a request still reads the response.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    channel.pipeline().addFirst(new ReadGuard());
+    channel.pipeline().addFirst(new ReadGuard(), new InputMeter());
+  }
+
+  /** {@code memoryCheck} gets each new peak of the memory for heads, and may refuse it. */
+  void setMemoryCheck(LongPredicate memoryCheck) {
+    this.memoryCheck = memoryCheck;
   }
 
   HttpRequest readHead(long deadlineNanos) throws IOException {
-    if (takeEvent(deadlineNanos) instanceof Head(HttpRequest request)) {
+    if (takeEvent(deadlineNanos) instanceof Head(HttpRequest request, _)) {
       awaitWrite(() -> false);
       return request;
     }
@@ -149,13 +198,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    undecodedBytes = 0;
     if (message instanceof HttpRequest request) {
-      events.add(new Head(request));
+      addEvent(new Head(request, estimateBytes(request)));
     }
     if (message.decoderResult().isFailure()) {
       events.add(new EndOfInput());
     } else if (message instanceof HttpContent content) {
-      events.add(
+      addEvent(
           new Chunk(ByteBufUtil.getBytes(content.content()), content instanceof LastHttpContent));
     }
   }
@@ -177,6 +227,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     close();
   }
 
+  private void addEvent(Event event) {
+    queuedBytes.addAndGet(getSizeBytes(event));
+    events.add(event);
+  }
+
+  private static long getSizeBytes(Event event) {
+    return switch (event) {
+      case Head head -> head.sizeBytes();
+      case Chunk _ -> CHUNK_OVERHEAD_BYTES;
+      default -> 0;
+    };
+  }
+
+  private static long estimateBytes(HttpRequest request) {
+    long textBytes = request.uri().length();
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      textBytes += header.getKey().length() + header.getValue().length();
+    }
+    return HEAD_OVERHEAD_BYTES
+        + (long) HEADER_OVERHEAD_BYTES * request.headers().size()
+        + TEXT_COPY_COUNT * textBytes;
+  }
+
   private Event takeEvent(long deadlineNanos) throws IOException {
     if (events.isEmpty()) {
       channel.read();
@@ -193,6 +267,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                       TimeUnit.NANOSECONDS);
         }
         Event event = events.take();
+        queuedBytes.addAndGet(-getSizeBytes(event));
         if (!(event instanceof TimerExpiry)) {
           return event;
         }

@@ -10,6 +10,7 @@ import dev.pawl.server.core.Node;
 import dev.pawl.server.transport.Sockets;
 import dev.pawl.storage.NodeStorage;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class HttpServer {
       NodeStorage storage,
       Pools pools,
       @Nullable CertificateValidity certificate) {
-    connections = new ConnectionTable(pools.httpRequests());
+    connections = new ConnectionTable(pools.httpRequests(), pools.httpHeads());
     bodyBytes = pools.httpBodies();
     ReplicaSampler sampler = new ReplicaSampler(node, loops);
     api =
@@ -68,9 +69,14 @@ public final class HttpServer {
   private void accept(Channel channel) {
     HttpConnection connection = new HttpConnection(channel, WRITE_TIMEOUT);
     connections.add(connection);
+    connection.setMemoryCheck(sizeBytes -> connections.tryChargeHeads(connection, sizeBytes));
     channel.config().setAutoRead(false);
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
+            .setHeadersFactory(
+                new LimitedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(
+                new LimitedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()))
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxInitialLineLength(MAX_HEADER_BYTES);
     channel.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,7 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.io.OutputStreamWriter;
 
 /** Creates complete responses. */
 final class Responses {
@@ -32,11 +33,12 @@ final class Responses {
   }
 
   static FullHttpResponse createJson(Row body) throws IOException {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = JSON.createGenerator(text)) {
+    ByteArrayBuilder bytes = new ByteArrayBuilder();
+    try (JsonGenerator generator = JSON.createGenerator(new OutputStreamWriter(bytes, UTF_8))) {
       body.writeJson(generator);
+      generator.writeRaw('\n');
     }
-    return createText(HttpResponseStatus.OK, "application/json", text + "\n");
+    return createResponse(HttpResponseStatus.OK, "application/json", bytes.toByteArray());
   }
 
   static FullHttpResponse createEmpty() {

@@ -51,6 +51,10 @@ final class TestCluster {
   private final Set<List<Integer>> cutLinks = new HashSet<>();
   private final TreeMap<Integer, TestProcess> processesByNode = new TreeMap<>();
   final Map<Integer, Integer> maxClusterVersionsByNode = new HashMap<>();
+
+  /** How long each task takes on a node's one background thread. */
+  long backgroundTaskNanos;
+
   private int lastBinaryIndex;
 
   /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */

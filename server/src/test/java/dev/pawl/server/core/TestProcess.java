@@ -3,6 +3,7 @@ package dev.pawl.server.core;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus.ProcessUsage;
+import dev.pawl.protocol.Pool;
 import dev.pawl.replication.PeerTransport;
 import dev.pawl.replication.ReplicationConfig;
 import dev.pawl.sandbox.GuestRuntime;
@@ -26,6 +27,7 @@ final class TestProcess implements NodeEnvironment {
 
   final Node node;
   final Set<Integer> contactedPeerIds = new TreeSet<>();
+  final Pool modulePool = new Pool("module_bytes", 1L << 40);
   int revocationCount;
   boolean hasQuarantinedData;
   boolean hasRecovered;
@@ -35,6 +37,7 @@ final class TestProcess implements NodeEnvironment {
   private final Map<Integer, String> addressesByPeer = new HashMap<>();
   private final int loopCount;
   private boolean isRunning = true;
+  private long backgroundEndNanos;
 
   TestProcess(TestCluster cluster, NodeSpec spec, int loopCount, SimulatedDisk disk) {
     this.cluster = cluster;
@@ -81,7 +84,16 @@ final class TestProcess implements NodeEnvironment {
 
   @Override
   public Executor getBackgroundExecutor() {
-    return task -> cluster.events.schedule(TURN_DELAY_NANOS, task);
+    return task -> {
+      long nowNanos = cluster.events.getMonotonicNanos();
+      backgroundEndNanos = Math.max(backgroundEndNanos, nowNanos) + cluster.backgroundTaskNanos;
+      cluster.events.schedule(backgroundEndNanos - nowNanos + TURN_DELAY_NANOS, task);
+    };
+  }
+
+  @Override
+  public Pool getModulePool() {
+    return modulePool;
   }
 
   @Override

@@ -54,6 +54,27 @@ class HttpWireTest extends HttpTestBase {
     assertThat(readEventFields(caller, "data", "")).hasSize(1);
   }
 
+  @Test
+  void aTargetInAbsoluteFormIsServed() throws Exception {
+    Caller caller = createTenant("absolute");
+    Caller proxy = caller.withPrefix(caller.getNodeUrl() + caller.prefix());
+
+    assertThat(exchange(proxy, "GET", "/modules/echo", "\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(exchange(proxy, "GET", "/modules/echo?x=1", "\r\n"))
+        .contains("no query parameter 'x'");
+  }
+
+  @Test
+  void theCountOfHeadersIsLimited() throws Exception {
+    // The request has one more header, for its token.
+    String headers = "a: b\r\n".repeat(LimitedHeadersFactory.MAX_HEADER_COUNT - 1) + "\r\n";
+
+    assertThat(exchange(operator, "GET", "/v1/caller", headers)).startsWith("HTTP/1.1 200");
+    assertThat(exchange(operator, "GET", "/v1/caller", "a: b\r\n" + headers))
+        .startsWith("HTTP/1.1 400")
+        .contains("more than 100 headers");
+  }
+
   /** Sends a request, shuts the output down, and returns all that the node sends. */
   private static String exchange(Caller caller, String method, String path, String rest)
       throws IOException {

@@ -81,7 +81,9 @@ class RepeatedRequestTest {
 
     Api.handle(
         new Exchange(
-            connection, new ConnectionTable(new Pool("requests", 1)), new Pool("bytes", 1)),
+            connection,
+            new ConnectionTable(new Pool("requests", 1), new Pool("heads", 1)),
+            new Pool("bytes", 1)),
         createFailingRoutes(code));
 
     FullHttpResponse response = channel.readOutbound();

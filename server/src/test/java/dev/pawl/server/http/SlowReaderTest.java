@@ -72,7 +72,9 @@ class SlowReaderTest {
     connection = accepted.join();
     exchange =
         new Exchange(
-            connection, new ConnectionTable(new Pool("requests", 1)), new Pool("bytes", 1));
+            connection,
+            new ConnectionTable(new Pool("requests", 1), new Pool("heads", 1)),
+            new Pool("bytes", 1));
   }
 
   @AfterEach

@@ -104,6 +104,42 @@ class TenantShareTest extends HttpTestBase {
     other.callSuccessfully("POST", "/messages", MESSAGE + " ".repeat(1 << 20));
   }
 
+  @Test
+  void unfinishedLargeHeadsDisplaceEachOther() throws Exception {
+    Caller caller = createTenant("heads");
+    String header = "X-Padding: " + "x".repeat(60_000) + "\r\n";
+    for (int count = 0; count < 100; count++) {
+      connect(caller).getOutputStream().write(("GET / HTTP/1.1\r\n" + header).getBytes(UTF_8));
+      // The node reads each head before the next connection has one.
+      caller.callSuccessfully("GET", "/modules/echo", "");
+    }
+
+    assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    assertThat(sendHead(connect(caller), caller, "GET", "/modules/echo", header)).isEqualTo(200);
+  }
+
+  @Test
+  void aTenantGetsAShareOfTheMemoryForUnreadResponses() throws Exception {
+    Caller caller = createTenant("responses");
+    Caller other = createTenant("responses-other");
+    for (int count = 0; count < 60; count++) {
+      caller.callSuccessfully(
+          "POST",
+          "/messages",
+          "{\"key\":\"k\",\"payload\":\"%d%s\"}".formatted(count, "x".repeat(60_000)));
+    }
+
+    int status = 200;
+    for (int count = 0; count < 20 && status == 200; count++) {
+      status = sendHead(connect(caller), caller, "GET", "/modules/echo/instances/k/replay", "");
+    }
+
+    assertThat(status).isEqualTo(TOO_MANY_REQUESTS);
+    other.callSuccessfully("GET", "/modules/echo/instances", "");
+    closeSockets();
+    caller.callSuccessfully("GET", "/modules/echo/instances/k/replay", "");
+  }
+
   /** Starts a send whose body stays incomplete, and returns the first status. */
   private int startUpload(Caller caller, int sizeBytes) throws IOException {
     String headers = "Expect: 100-continue\r\nContent-Length: " + sizeBytes + "\r\n";

@@ -1,0 +1,90 @@
+package dev.pawl.control.service;
+
+import dev.pawl.protocol.Clock;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/**
+ * Shares an executor's time among tenants by fair queuing. Each tenant's tasks run in order and one
+ * at a time, and the next task is that of the tenant that has used the least time. Thread-safe.
+ */
+public final class TenantExecutor {
+  /** The unfinished tasks of one tenant. */
+  private static final class TaskQueue {
+    final int tenantId;
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    long usedNanos;
+
+    /** Orders queues that have used the same time. */
+    long sequence;
+
+    TaskQueue(int tenantId, long usedNanos) {
+      this.tenantId = tenantId;
+      this.usedNanos = usedNanos;
+    }
+  }
+
+  private final Executor executor;
+  private final Clock clock;
+  private final Map<Integer, TaskQueue> queuesByTenantId = new HashMap<>();
+  private final Queue<TaskQueue> readyQueues =
+      new PriorityQueue<>(
+          Comparator.<TaskQueue>comparingLong(queue -> queue.usedNanos)
+              .thenComparingLong(queue -> queue.sequence));
+
+  /** The used time of the last queue that was served, at which a new queue starts. */
+  private long virtualNanos;
+
+  private long lastSequence;
+
+  public TenantExecutor(Executor executor, Clock clock) {
+    this.executor = executor;
+    this.clock = clock;
+  }
+
+  public synchronized void execute(int tenantId, Runnable task) {
+    TaskQueue queue =
+        queuesByTenantId.computeIfAbsent(tenantId, _ -> new TaskQueue(tenantId, virtualNanos));
+    queue.tasks.add(task);
+    if (queue.tasks.size() == 1) {
+      scheduleQueue(queue);
+    }
+  }
+
+  private void scheduleQueue(TaskQueue queue) {
+    queue.sequence = ++lastSequence;
+    readyQueues.add(queue);
+    executor.execute(this::runNextTask);
+  }
+
+  private void runNextTask() {
+    TaskQueue queue;
+    Runnable task;
+    synchronized (this) {
+      queue = readyQueues.remove();
+      task = queue.tasks.element();
+      virtualNanos = Math.max(virtualNanos, queue.usedNanos);
+    }
+    long startNanos = clock.getMonotonicNanos();
+    try {
+      task.run();
+    } finally {
+      finishTask(queue, clock.getMonotonicNanos() - startNanos);
+    }
+  }
+
+  private synchronized void finishTask(TaskQueue queue, long durationNanos) {
+    queue.tasks.remove();
+    queue.usedNanos += durationNanos;
+    if (queue.tasks.isEmpty()) {
+      queuesByTenantId.remove(queue.tenantId);
+    } else {
+      scheduleQueue(queue);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.pawl.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.pawl.protocol.CatalogRequest.CheckedStreams;
+import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.Principal.Role;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class RequestDecodingTest {
+  private static final Principal TENANT_ADMIN = new Principal(1, Role.ADMIN);
+
+  @Test
+  void aRequestIsAuthorizedBeforeItsFieldsAreRead() {
+    Request<?> request =
+        new RemoveNodes(Collections.nCopies(Limits.MAX_OPERATOR_REQUEST_ELEMENTS + 1, 1));
+
+    assertThat(getErrorCode(request, TENANT_ADMIN)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(getErrorCode(request, Principal.OPERATOR)).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void aPermittedRequestHasALimitOnItsElements() {
+    Request<?> largest = createDeletion(Limits.MAX_REQUEST_ELEMENTS);
+
+    assertThat(decodeRequest(largest, TENANT_ADMIN)).isEqualTo(largest);
+    assertThat(getErrorCode(createDeletion(Limits.MAX_REQUEST_ELEMENTS + 1), TENANT_ADMIN))
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  private static Request<?> createDeletion(int elementCount) {
+    return new DeleteSubscription(1, "s", new CheckedStreams(Collections.nCopies(elementCount, 1)));
+  }
+
+  private static Request<?> decodeRequest(Request<?> request, Principal principal) {
+    return Frames.decodeRequest(
+            Frames.encodeChange(1, 0, request, new ChangeId(1, 2, 3, 4)), principal)
+        .request();
+  }
+
+  private static ErrorCode getErrorCode(Request<?> request, Principal principal) {
+    return assertThrows(PawlException.class, () -> decodeRequest(request, principal)).getCode();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.pawl.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LoadedBytesTest {
+  @Test
+  void aSparseImageIsChargedForTheIndexOfItsRuns() throws InvalidModuleException {
+    String wat =
+        """
+        (module
+          (memory (export "memory") 256)
+          (func (export "on_message"))
+          (func (export "_initialize") (local $address i32)
+            (loop $next
+              (i32.store8 (local.get $address) (i32.const 1))
+              (local.set $address (i32.add (local.get $address) (i32.const 512)))
+              (br_if $next (i32.lt_u (local.get $address) (i32.const 0x1000000))))))
+        """;
+    int runCount = (16 << 20) / 512;
+
+    GuestModule module =
+        new WasmRuntime().load(WatCompiler.compile(wat), ExecutionLevel.CURRENT, new byte[0]);
+
+    assertThat(module.getLoadedBytes()).isBetween(9L * runCount, 10L * runCount);
+    // The catalog stores this figure, so it must not change.
+    assertThat(module.getImageBytes()).isEqualTo(runCount);
+  }
+}
