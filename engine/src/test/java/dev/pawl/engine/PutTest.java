@@ -125,6 +125,25 @@ class PutTest {
   }
 
   @Test
+  void emptyInstanceStaysWhileTheNextModuleHandlesTheSameMessages() {
+    fixture.changeCatalog(catalog -> catalog.replaceModule(1, "log ignored"));
+    fixture.changeCatalog(catalog -> catalog.addModule(1, "next"));
+    fixture.send(1, "k", "append a");
+    fixture.call(createPut(null, "k", ""));
+
+    fixture.submit(1, "k", "$version");
+    fixture.submit(1, "k", "trap invalid");
+    fixture.send(1, "k", "$version; burn 5000000");
+    fixture.restart();
+
+    assertThat(fixture.getState("k")).isEmpty();
+    assertThat(fixture.readOutputs()).containsExactly("upgraded", "upgraded");
+    assertThat(fixture.call(new ReplayInstance(1, "next", "k")))
+        .extracting(Replay::isMatch, Replay::stepCount)
+        .containsExactly(true, 4L);
+  }
+
+  @Test
   void repeatAfterAFailoverDoesNotUndoALaterMessage() {
     ChangeId changeId = fixture.call(new BeginPartitionChange());
     assertThat(fixture.awaitFailure(fixture.submitChange(createPut(null, "k", "a"), changeId)))
