@@ -37,6 +37,21 @@ class TenantIsolationTest {
   private final PartitionFixture fixture = new PartitionFixture(1 << 20);
 
   @Test
+  void tenantOverItsFuelWaitsWhileAnotherGoesOn() {
+    Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.FUEL_PER_SECOND, 1_000_000);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    assertThat(fixture.send(1, "k", "burn 100000")).isEqualTo("APPLIED");
+    long throttled = fixture.submit(1, "k", "append a");
+    long other = fixture.submit(2, "k", "append a");
+    fixture.runTurns(100);
+
+    assertThat(fixture.getOutcome(other)).isEqualTo("APPLIED");
+    assertThat(fixture.getOutcome(throttled)).isEqualTo("PENDING");
+    fixture.advanceMillis(200);
+    assertThat(fixture.getOutcome(throttled)).isEqualTo("APPLIED");
+  }
+
+  @Test
   void largeCheckpointsAreThrottledOnlyWhileTheLoopIsShared() {
     String script = "emit x;".repeat(200);
     for (int count = 0; count < 10; count++) {

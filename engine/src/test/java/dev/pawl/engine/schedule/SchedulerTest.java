@@ -46,6 +46,23 @@ class SchedulerTest implements Clock {
   }
 
   @Test
+  void tenantStartsWithinOneLongCallbackWhileAllSuspensionSlotsAreTaken() {
+    List<Tenant> tenants = IntStream.rangeClosed(1, 5).mapToObj(this::createTenant).toList();
+    tenants.forEach(
+        tenant -> new WorkQueue(scheduler, tenant, _ -> {}).add(new EndlessTask(tenant)));
+    Tenant waiting = tenants.getLast();
+
+    scheduler.runQueuedWork();
+    assertThat(waiting.getMetrics().fuel().get()).as("fuel while all 4 slots are taken").isZero();
+    for (int turn = 0; turn < SLICES_PER_CALLBACK; turn++) {
+      scheduler.readClock();
+      scheduler.runQueuedWork();
+    }
+
+    assertThat(waiting.getMetrics().fuel().get()).isPositive();
+  }
+
+  @Test
   void fuelQuotaLimitsGuestsButNotSmallCheckpoints() {
     Tenant tenant = createTenant(1);
     Quotas.Limit limit = new Quotas.Limit(Quotas.Kind.FUEL_PER_SECOND, 100_000_000);

@@ -24,6 +24,10 @@ enum Fault {
     return EnumSet.complementOf(EnumSet.of(PAUSE_OWNER));
   }
 
+  boolean replacesDisk() {
+    return this == WIPE_DISK || this == RESTORE_OLD_DISK;
+  }
+
   boolean damagesFiles() {
     return this == TEAR_WAL_TAIL || this == FLIP_WAL_BITS || this == FLIP_STATE_BITS;
   }

@@ -7,6 +7,7 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.sandbox.InvalidModuleException;
@@ -15,12 +16,13 @@ import dev.pawl.server.local.LocalCluster;
 import dev.pawl.verify.faults.Violations.Guarantee;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,13 +112,15 @@ final class FaultRun {
       tasks.add(() -> injector.injectUntil(options.faults(), loadDeadline));
     }
     try {
+      List<Set<Integer>> firstReplicaIds = fetchReplicaIdsByGroup(workload);
       runTasks(tasks);
       reader.readToEnd();
-      checkInstances(workload, cluster == null ? EnumSet.allOf(Fault.class) : options.faults());
+      boolean hasMovedReplicas = !firstReplicaIds.equals(fetchReplicaIdsByGroup(workload));
+      checkInstances(workload, getExcusedReplayCodes(cluster, hasMovedReplicas));
       if (violations.getCount() == 0) {
         workload.client().getAdmin().removeTenant(workload.tenant());
       }
-    } catch (ExecutionException | TimeoutException | PawlException e) {
+    } catch (ExecutionException | TimeoutException | IOException | PawlException e) {
       violations.add(Guarantee.PROGRESS, "the run could not finish: " + e.getMessage());
     }
     return new RunResult(
@@ -160,16 +165,47 @@ final class FaultRun {
     }
   }
 
-  /** A replica that was rebuilt has no earlier history, and damaged history is not repaired. */
-  private static boolean explainsLostHistory(Set<Fault> faults, ErrorCode code) {
-    return switch (code) {
-      case HISTORY_EXPIRED -> !faults.isEmpty();
-      case HISTORY_DAMAGED -> faults.stream().anyMatch(Fault::damagesFiles);
-      default -> false;
-    };
+  /**
+   * Returns the codes with which a replay may fail. A replica that was rebuilt or moved has no
+   * earlier history, and damaged history is not repaired. Kills and pauses alone lose none.
+   *
+   * @param cluster null for an existing cluster, whose faults and budgets are unknown
+   */
+  private Set<ErrorCode> getExcusedReplayCodes(
+      @Nullable LocalCluster cluster, boolean hasMovedReplicas) throws IOException {
+    if (cluster == null || options.faults().stream().anyMatch(Fault::damagesFiles)) {
+      return Set.of(ErrorCode.HISTORY_EXPIRED, ErrorCode.HISTORY_DAMAGED);
+    }
+    boolean mayLoseHistory =
+        hasMovedReplicas
+            || options.faults().stream().anyMatch(Fault::replacesDisk)
+            || hasFilledHistoryBudget(cluster);
+    return mayLoseHistory && !options.faults().isEmpty()
+        ? Set.of(ErrorCode.HISTORY_EXPIRED)
+        : Set.of();
   }
 
-  private void checkInstances(Workload workload, Set<Fault> possibleFaults) {
+  /** A WAL that has reached its budget stays within a segment of it, which is at most a tenth. */
+  private static boolean hasFilledHistoryBudget(LocalCluster cluster) throws IOException {
+    for (int nodeId : cluster.getNodeIds()) {
+      long budgetBytes = cluster.getConfig(nodeId).resources().historyBytes().orElseThrow();
+      try (Stream<Path> files = Files.list(cluster.getDataDirectory(nodeId).resolve("data/wal"))) {
+        if (files.mapToLong(file -> file.toFile().length()).sum() >= budgetBytes * 9 / 10) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static List<Set<Integer>> fetchReplicaIdsByGroup(Workload workload)
+      throws InterruptedException, ExecutionException {
+    return workload.client().callAnyNode(new GetRouting()).get().replicaIdsByGroup().stream()
+        .map(Set::copyOf)
+        .toList();
+  }
+
+  private void checkInstances(Workload workload, Set<ErrorCode> excusedCodes) {
     Admin admin = workload.client().getAdmin();
     String tenant = workload.tenant();
     Map<String, GuestState> statesByKey = new HashMap<>();
@@ -187,14 +223,13 @@ final class FaultRun {
       try {
         replay = admin.replayInstance(tenant, STREAM, MODULE, key);
       } catch (PawlException e) {
-        if (explainsLostHistory(possibleFaults, e.getCode())) {
+        if (excusedCodes.contains(e.getCode())) {
           continue;
         }
         throw e;
       }
       replayedStepCount += replay.stepCount();
-      if (replay.skippedCount() > 0
-          && !explainsLostHistory(possibleFaults, ErrorCode.HISTORY_EXPIRED)) {
+      if (replay.skippedCount() > 0 && !excusedCodes.contains(ErrorCode.HISTORY_EXPIRED)) {
         violations.add(
             Guarantee.P2,
             "%s: a replay skipped %d callbacks for lack of inputs"

@@ -1,12 +1,8 @@
 package dev.pawl.verify.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.PartitionRequest.ReplayInstance;
-import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Request;
 import java.util.ArrayList;
@@ -156,23 +152,6 @@ final class Client {
     callUntilSuccess(groupId, request, replies::add);
     waiter.waitUntil(() -> !replies.isEmpty(), () -> "no answer to " + request);
     return replies.getFirst();
-  }
-
-  /** Runs the simulation until a replay has matched, or has found no history. */
-  void checkReplay(ReplayInstance request, Partitioner partitioner, DataLossRun.Waiter waiter) {
-    List<Object> answers = new ArrayList<>();
-    callWithRetries(
-        partitioner.getPartition(request.streamId(), request.key().getBytes(UTF_8)),
-        request,
-        replay -> {
-          Invariant.REPLAY_MATCHES.require(replay.isMatch(), "%s does not match", request);
-          answers.add(replay);
-        },
-        failure -> {
-          requireExpected(request, failure, ErrorCode.HISTORY_EXPIRED, ErrorCode.HISTORY_DAMAGED);
-          answers.add(failure);
-        });
-    waiter.waitUntil(() -> !answers.isEmpty(), () -> "no answer to " + request);
   }
 
   /** One call keeps one change id, so its timeout outlasts every fault. */

@@ -91,6 +91,14 @@ final class Environment {
         .reduce(0, Math::max);
   }
 
+  /** Returns how far a corrected jump had put all clocks behind at some time in an interval. */
+  long getMaxClockLagMillis(long startNanos, long endNanos) {
+    return correctedClockErrors.stream()
+        .filter(error -> error.startNanos() <= endNanos && error.endNanos() >= startNanos)
+        .mapToLong(error -> -error.millis())
+        .reduce(0, Math::max);
+  }
+
   void setCommonClockErrorMillis(long errorMillis) {
     correctedClockErrors.add(
         new ClockError(commonClockErrorMillis, commonClockErrorStartNanos, nowNanos));

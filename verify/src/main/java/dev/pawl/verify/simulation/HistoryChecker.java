@@ -152,8 +152,11 @@ final class HistoryChecker {
               + Scenario.MAX_CLOCK_ERROR_MILLIS
               + environment.getMaxRecordedLeadMillis(interval.startNanos());
       long minTimeMillis =
-          timeOrder.addOutput(
-              topology.getStream(delivery.instance().streamId()).tenant(), content.timeMillis());
+          Math.max(
+              getMinClockMillis(content, interval.startNanos()),
+              timeOrder.addOutput(
+                  topology.getStream(delivery.instance().streamId()).tenant(),
+                  content.timeMillis()));
       Invariant.RECORDED_TIME.require(
           minTimeMillis <= content.timeMillis() && content.timeMillis() <= maxTimeMillis,
           "expected a time in [%d, %d] in %s",
@@ -164,6 +167,17 @@ final class HistoryChecker {
       countApplication(delivery);
       index += repeatCallback(deliveries.subList(index, deliveries.size()), interval);
     }
+  }
+
+  /** A message's callback runs between its creation and {@code appendNanos}. */
+  private long getMinClockMillis(GuestOutput content, long appendNanos) {
+    if (content.kind() != GuestOutput.Kind.MESSAGE) {
+      return 0;
+    }
+    long createdAtNanos = history.getMessage(content.messageId()).createdAtNanos;
+    return environment.toEpochMillis(createdAtNanos)
+        - Scenario.MAX_CLOCK_ERROR_MILLIS
+        - environment.getMaxClockLagMillis(createdAtNanos, appendNanos);
   }
 
   /** Repeats the callback of the first delivery, and returns how many outputs it has. */

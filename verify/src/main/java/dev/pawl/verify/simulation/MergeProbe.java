@@ -14,10 +14,12 @@ import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.SendResults;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,10 @@ final class MergeProbe {
   private final Environment environment;
   private final Client client;
   private final Map<String, byte[]> expectedStatesByKey = new HashMap<>();
+
+  /** The states after each prefix of the current burst, the empty one included. */
+  private final List<byte[]> prefixStates = new ArrayList<>();
+
   private int streamId;
   private long burstStartMillis;
 
@@ -94,7 +100,12 @@ final class MergeProbe {
     long[] inputs =
         environment.getRandom().longs(environment.drawLogUniform(2, MAX_BURST_LENGTH)).toArray();
     byte[] state = expectedStatesByKey.computeIfAbsent(key, _ -> new byte[STATE_BYTES]);
-    Arrays.stream(inputs).forEach(input -> applyInput(state, input));
+    prefixStates.clear();
+    prefixStates.add(state.clone());
+    for (long input : inputs) {
+      applyInput(state, input);
+      prefixStates.add(state.clone());
+    }
     client.callUntilSuccess(
         partition,
         new GetSourceEpoch(),
@@ -155,11 +166,35 @@ final class MergeProbe {
                 && environment.getEpochMillis() - burstStartMillis
                     >= Sources.MARK_RETENTION_MILLIS) {
               expiredBurstCount++;
-              startBurst();
+              checkExpiredBurst(new InstanceId(streamId, environment.drawElement(MODULES), key));
               return;
             }
             Client.requireExpected("a burst for " + key, failure, ErrorCode.OUT_OF_ORDER);
             client.scheduleRetry(() -> sendBurst(key, messageCount, encoder));
+          }
+        });
+  }
+
+  private void checkExpiredBurst(InstanceId id) {
+    GetInstance request = new GetInstance(streamId, id.module(), id.key());
+    Consumer<byte[]> checkPrefix =
+        state -> {
+          Invariant.P2_STATE_EQUALS_REPLAY.require(
+              prefixStates.stream().anyMatch(prefix -> Arrays.equals(prefix, state)),
+              "the state of %s is that of no prefix of its expired burst",
+              id);
+          startBurst();
+        };
+    client.call(
+        workload.topology.getPartition(id),
+        request,
+        instance -> checkPrefix.accept(instance.state()),
+        failure -> {
+          Client.requireExpected(request, failure, ErrorCode.NOT_FOUND);
+          if (failure.code() == ErrorCode.NOT_FOUND) {
+            checkPrefix.accept(new byte[STATE_BYTES]);
+          } else {
+            client.scheduleRetry(() -> checkExpiredBurst(id));
           }
         });
   }

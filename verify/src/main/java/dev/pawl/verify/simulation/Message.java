@@ -21,6 +21,7 @@ final class Message {
   int possibleAttemptCount;
 
   boolean isReportedAsApplied;
+  long createdAtNanos;
   long acknowledgedAtNanos = Environment.NEVER;
 
   /** The modules for which an administrator has tried to resubmit its dead letter. */

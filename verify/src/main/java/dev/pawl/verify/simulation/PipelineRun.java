@@ -91,6 +91,8 @@ final class PipelineRun {
 
   void run() {
     createStreams();
+    new OutboxMonitor(environment, cluster, streamIdsByName.values(), getMaxOutboxBytes())
+        .checkRepeatedly();
     ErasureProbe erasures =
         !hasRestore && environment.drawBoolean(0.5)
             ? new ErasureProbe(environment, cluster, operator, waiter)
@@ -188,15 +190,18 @@ final class PipelineRun {
       StreamDefinition stream = call(Frames.CATALOG_GROUP, new DescribeStream(TENANT, name));
       streamIdsByName.put(name, stream.id());
       for (int partition = 1; partition <= partitionCount; partition++) {
-        // Outputs may borrow all shares, and an outbox two.
-        long maxBacklogBytes =
-            (partitionCount + 2L) * shareBytes
-                + (long) PipelineHistory.MAX_CHILD_COUNT * maxPaddingBytes
-                + MAX_CALLBACK_BYTES;
+        // Outputs may borrow all shares.
+        long maxBacklogBytes = (long) partitionCount * shareBytes + getMaxOutboxBytes();
         readers.add(
             new PipelineReader(environment, cluster, history, stream, partition, maxBacklogBytes));
       }
     }
+  }
+
+  private long getMaxOutboxBytes() {
+    return 2L * shareBytes
+        + (long) PipelineHistory.MAX_CHILD_COUNT * maxPaddingBytes
+        + MAX_CALLBACK_BYTES;
   }
 
   private void sendBursts(Gateways senders, long maxIntervalMillis) {
@@ -223,7 +228,8 @@ final class PipelineRun {
   private void checkReplay(PipelineMessage message, Partitioner partitioner) {
     int streamId = requireNonNull(streamIdsByName.get(message.stream));
     ReplayInstance request = new ReplayInstance(streamId, MODULE, message.key);
-    client.checkReplay(request, partitioner, waiter);
+    new ReplayCoverage(environment, cluster, partitioner)
+        .checkReplay(request, /* mayBeAbsent= */ false);
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {

@@ -26,10 +26,13 @@ final class ProducerLane {
   private final int partition;
   private final int streamId;
   private final long sourceId;
-  private final long startedAtMillis;
   private final SourceLog log;
   private final BitSet acknowledged = new BitSet();
   private long epoch;
+
+  /** The lane's start, or when the last batch that was reported as applied was sent. */
+  private long activeAtMillis;
+
   private int nextIndex;
   private int retryCount;
   private boolean canSend;
@@ -43,7 +46,7 @@ final class ProducerLane {
     this.streamId = streamId;
     this.sourceId = sourceId;
     this.log = log;
-    startedAtMillis = workload.environment.getEpochMillis();
+    activeAtMillis = workload.environment.getEpochMillis();
   }
 
   void open(long namedEpoch) {
@@ -107,7 +110,7 @@ final class ProducerLane {
   /** Real time counts, so a jump of the machines' clocks excuses no expiry. */
   private boolean mayHaveExpired() {
     return !Sources.isNamed(sourceId)
-        && workload.environment.getEpochMillis() - startedAtMillis >= Sources.MARK_RETENTION_MILLIS;
+        && workload.environment.getEpochMillis() - activeAtMillis >= Sources.MARK_RETENTION_MILLIS;
   }
 
   private void resume() {
@@ -122,6 +125,7 @@ final class ProducerLane {
     private final List<Message> messages;
     private final boolean followsAcknowledged;
     private final BitSet answered = new BitSet();
+    private final long sentAtMillis = workload.environment.getEpochMillis();
     private final int retryCountAtSend = retryCount;
     private final boolean isFencedAtSend = log.openedEpoch > epoch;
 
@@ -172,6 +176,7 @@ final class ProducerLane {
         Invariant.P1_EXACTLY_ONCE.require(
             !message.isReportedAsApplied, "%s was reported as applied twice", message);
         message.isReportedAsApplied = true;
+        activeAtMillis = Math.max(activeAtMillis, sentAtMillis);
       }
       workload.history.addAcknowledgement(message);
       acknowledged.set(firstIndex + ordinal);

@@ -1,21 +1,29 @@
 package dev.pawl.verify.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
+import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.WireWriter;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a replay in a healed, idle partition skips no callback whose inputs a voter holds. A
- * replay that fetched nothing from the followers would still match, on its shorter history.
+ * Checks that a replay in a healed, idle partition matches, and that the voters' logs explain every
+ * gap and failure. A replay that fetched nothing from the followers would still match, on its
+ * shorter history.
  */
 final class ReplayCoverage {
-  private static final int REPLAYS_PER_PARTITION = 4;
   private static final long TIMEOUT_MILLIS = 60_000;
 
   /** Distinguishes a lack of inputs from an empty history, which has the same error code. */
@@ -23,88 +31,108 @@ final class ReplayCoverage {
 
   private record Position(long index, long term) {}
 
-  private final Workload workload;
   private final Environment environment;
+  private final Cluster cluster;
+  private final Partitioner partitioner;
   private final Client client;
-  private final List<String> gaps = new ArrayList<>();
+  private @Nullable Failure finalFailure;
+  private boolean hasGap;
   private int pendingCount;
 
-  ReplayCoverage(Workload workload) {
-    this.workload = workload;
-    environment = workload.environment;
-    client = workload.createClient();
+  ReplayCoverage(Environment environment, Cluster cluster, Partitioner partitioner) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.partitioner = partitioner;
+    client = new Client(environment, cluster);
   }
 
-  /** History only expires here, so what is held after the replays was held during them. */
-  void checkPartition(int partition) {
-    Set<Position> missing = readPositions(partition, LogEntry.COMMAND_WITHOUT_INPUTS);
-    gaps.clear();
-    workload.topology.getInstances().stream()
-        .filter(id -> workload.topology.getPartition(id) == partition)
-        .limit(REPLAYS_PER_PARTITION)
-        .forEach(
-            id -> {
-              pendingCount++;
-              replayInstance(id);
-              waitForPendingOperations("the replay of " + id);
-            });
-    missing.removeAll(readPositions(partition, LogEntry.COMMAND));
-    Invariant.REPLAY_MATCHES.require(
-        gaps.isEmpty() || !missing.isEmpty(),
-        "the voters of partition %d hold the inputs of every retained entry, but %s",
-        partition,
-        gaps);
+  /** History only expires here, so what is held after the replay was held during it. */
+  void checkReplay(ReplayInstance request, boolean mayBeAbsent) {
+    int partition = partitioner.getPartition(request.streamId(), request.key().getBytes(UTF_8));
+    Set<Position> withoutInputs =
+        readPositions(partition, request.key(), LogEntry.COMMAND_WITHOUT_INPUTS);
+    pendingCount++;
+    replayInstance(partition, request);
+    waitForPendingOperations(request.toString());
+    Failure failure = finalFailure;
+    if (hasGap) {
+      Invariant.REPLAY_MATCHES.require(
+          !readPositions(partition, request.key(), LogEntry.COMMAND).containsAll(withoutInputs),
+          "%s skipped callbacks, but the voters hold the inputs of every entry with its key",
+          request);
+    } else if (failure != null && failure.code() == ErrorCode.HISTORY_EXPIRED) {
+      Invariant.REPLAY_MATCHES.require(
+          !readHistories(partition).stream().allMatch(ReplayCoverage::startsAtFirstIndex),
+          "%s failed with %s, but every voter holds its whole history",
+          request,
+          failure);
+    } else if (failure != null && failure.code() == ErrorCode.NOT_FOUND) {
+      Invariant.REPLAY_MATCHES.require(mayBeAbsent, "%s failed with %s", request, failure);
+    }
   }
 
-  private void replayInstance(InstanceId id) {
-    ReplayInstance request = new ReplayInstance(id.streamId(), id.module(), id.key());
+  private void replayInstance(int partition, ReplayInstance request) {
     client.call(
-        workload.topology.getPartition(id),
+        partition,
         request,
         replay -> {
-          InstanceReader.requireMatch(id, replay);
-          if (replay.skippedCount() > 0) {
-            gaps.add("the replay of %s skipped %d callbacks".formatted(id, replay.skippedCount()));
-          }
+          InstanceReader.requireMatch(
+              new InstanceId(request.streamId(), request.module(), request.key()), replay);
+          finalFailure = null;
+          hasGap = replay.skippedCount() > 0;
           pendingCount--;
         },
         failure -> {
-          if (failure.message().contains(MISSING_INPUTS_TEXT)) {
-            gaps.add("the replay of %s failed with %s".formatted(id, failure));
-          }
-          if (InstanceReader.isFinalReplayFailure(workload.cluster, request, failure)) {
+          if (InstanceReader.isFinalReplayFailure(cluster, request, failure)) {
+            finalFailure = failure;
+            hasGap = failure.message().contains(MISSING_INPUTS_TEXT);
             pendingCount--;
           } else {
-            client.scheduleRetry(() -> replayInstance(id));
+            client.scheduleRetry(() -> replayInstance(partition, request));
           }
         });
   }
 
-  /** Returns the entries that some voter's history has with this {@code type}. */
-  private Set<Position> readPositions(int partition, byte type) {
-    Set<Position> positions = new HashSet<>();
-    GroupLog.HistoryVisitor visitor =
-        new GroupLog.HistoryVisitor() {
-          @Override
-          public boolean visit(LogEntry entry) {
-            if (entry.type() == type) {
-              positions.add(new Position(entry.index(), entry.term()));
-            }
-            return true;
-          }
+  private static boolean startsAtFirstIndex(List<LogEntry> history) {
+    return !history.isEmpty() && history.getLast().index() == 1;
+  }
 
-          @Override
-          public void onDamage(String description) {
-            // A replay cannot read past the damage either.
-          }
-        };
+  /** Returns the entries with {@code key} that some voter's history has with this {@code type}. */
+  private Set<Position> readPositions(int partition, String key, byte type) {
+    String encodedKey = new String(new WireWriter().writeString(key).toByteArray(), ISO_8859_1);
+    return readHistories(partition).stream()
+        .flatMap(List::stream)
+        .filter(entry -> entry.type() == type)
+        .filter(entry -> new String(entry.payload(), ISO_8859_1).contains(encodedKey))
+        .map(entry -> new Position(entry.index(), entry.term()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns each voter's retained entries, newest first. */
+  private List<List<LogEntry>> readHistories(int partition) {
+    List<List<LogEntry>> histories = new ArrayList<>();
     for (int nodeId : awaitVoterIds(partition)) {
-      GroupLog log = workload.cluster.getDurability().getLog(nodeId, partition);
+      List<LogEntry> history = new ArrayList<>();
+      histories.add(history);
+      GroupLog.HistoryVisitor visitor =
+          new GroupLog.HistoryVisitor() {
+            @Override
+            public boolean visit(LogEntry entry) {
+              history.add(entry);
+              return true;
+            }
+
+            @Override
+            public void onDamage(String description) {
+              // A replay cannot read past the damage either.
+            }
+          };
+      GroupLog log = cluster.getDurability().getLog(nodeId, partition);
       pendingCount++;
       log.readHistory(log.getLastIndex(), visitor, () -> pendingCount--);
     }
     waitForPendingOperations("a read of the history of partition " + partition);
-    return positions;
+    return histories;
   }
 
   private List<Integer> awaitVoterIds(int partition) {
@@ -116,7 +144,7 @@ final class ReplayCoverage {
   }
 
   private Optional<List<Integer>> findVoterIds(int partition) {
-    return workload.cluster.getLeaderStatuses().stream()
+    return cluster.getLeaderStatuses().stream()
         .filter(status -> status.groupId() == partition)
         .filter(status -> status.followers().stream().allMatch(ReplicaStatus.Follower::isNormal))
         .map(status -> status.membership().voters())

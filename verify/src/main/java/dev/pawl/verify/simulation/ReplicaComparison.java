@@ -1,11 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.storage.KeyRange;
-import dev.pawl.storage.KeyValue;
-import dev.pawl.storage.StoreReader;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,17 +10,6 @@ import java.util.TreeSet;
  * leaders, so they miss a follower that applied an entry wrongly and never led afterwards.
  */
 final class ReplicaComparison {
-  /**
-   * The first bytes of the engine's rows for counters, change results, instances, pages, version
-   * and rollout counts, wake-ups, outboxes and erasures. Each replica deletes released outputs at
-   * its own pace.
-   */
-  private static final String COMPARED_TABLES = "hcipvgwqfe";
-
-  /** A row has several marks, in an order that differs between replicas. */
-  private static final char MARKS_TABLE = 'm';
-
-  private static final int MARK_BYTES = 32;
   private static final long RETRY_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 60_000;
 
@@ -75,30 +58,11 @@ final class ReplicaComparison {
         cluster
             .getDurability()
             .getStore(machine.getId(), partition)
-            .read(ReplicaComparison::readRows, rows::addAll);
+            .read(ReplicatedRows::readRows, rows::addAll);
       }
     }
     environment.runUntil(
         () -> rowsByNodeId.values().stream().noneMatch(Set::isEmpty), RETRY_MILLIS);
     return rowsByNodeId;
-  }
-
-  private static List<String> readRows(StoreReader.View store) {
-    HexFormat hex = HexFormat.of();
-    List<String> rows = new ArrayList<>();
-    for (int index = 0; index < COMPARED_TABLES.length(); index++) {
-      scanTable(store, COMPARED_TABLES.charAt(index))
-          .forEach(row -> rows.add(hex.formatHex(row.key()) + "=" + hex.formatHex(row.value())));
-    }
-    for (KeyValue row : scanTable(store, MARKS_TABLE)) {
-      for (int offset = 0; offset < row.value().length; offset += MARK_BYTES) {
-        rows.add("mark " + hex.formatHex(row.value(), offset, offset + MARK_BYTES));
-      }
-    }
-    return rows;
-  }
-
-  private static List<KeyValue> scanTable(StoreReader.View store, char table) {
-    return store.scan(KeyRange.ofPrefix(new byte[] {(byte) table}), Integer.MAX_VALUE);
   }
 }

@@ -101,7 +101,8 @@ final class RolloutRun {
     Invariant.P3_ONE_BOUNDARY_PER_KEY.require(violation == null, "%s", String.valueOf(violation));
     checkCounts(counts);
     for (String key : history.listKeysWithState(REPLAYED_KEY_COUNT)) {
-      client.checkReplay(new ReplayInstance(streamId, NAME, key), partitioner, waiter);
+      new ReplayCoverage(environment, cluster, partitioner)
+          .checkReplay(new ReplayInstance(streamId, NAME, key), /* mayBeAbsent= */ false);
     }
     environment.runFor(cluster.getScenario().replication().flushIntervalMillis());
     for (int partition = 1; partition <= partitioner.partitionCount(); partition++) {

@@ -8,6 +8,7 @@ import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
@@ -37,6 +38,7 @@ public final class Simulation {
   private static final long QUIET_PERIOD_MILLIS = 2_000;
 
   private static final long INSPECTION_INTERVAL_MILLIS = 25;
+  private static final int REPLAYS_PER_PARTITION = 4;
   private static final String FIRST_SUBSCRIPTION = "first";
   static final String SECOND_SUBSCRIPTION = "second";
   private static final Map<String, List<String>> MODULES_BY_STREAM =
@@ -193,7 +195,19 @@ public final class Simulation {
         .topology
         .getPartitions()
         .forEach(new ReplicaComparison(environment, cluster, operator)::checkPartition);
-    workload.topology.getPartitions().forEach(new ReplayCoverage(workload)::checkPartition);
+    workload
+        .topology
+        .getPartitions()
+        .forEach(partition -> checkReplays(workload.topology, partition));
+  }
+
+  private void checkReplays(Topology topology, int partition) {
+    ReplayCoverage coverage = new ReplayCoverage(environment, cluster, topology.partitioner());
+    topology.getInstances().stream()
+        .filter(id -> topology.getPartition(id) == partition)
+        .limit(REPLAYS_PER_PARTITION)
+        .map(id -> new ReplayInstance(id.streamId(), id.module(), id.key()))
+        .forEach(request -> coverage.checkReplay(request, /* mayBeAbsent= */ true));
   }
 
   private Topology createStreams() {

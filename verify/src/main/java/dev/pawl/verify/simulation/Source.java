@@ -95,6 +95,7 @@ final class Source {
           GuestInput.draw(environment, workload.history.getNextMessageId(), workload.scenario);
       Message message =
           new Message(streamId, sourceId, partition, previousSequence, lastSequence, key, input);
+      message.createdAtNanos = environment.getNowNanos();
       workload.history.messages.add(message);
       messages.add(message);
     }

@@ -49,6 +49,14 @@ class FaultRunTest {
     checkCluster(cluster, createOptions(8, EnumSet.range(Fault.KILL_ONE, Fault.RESTORE_OLD_DISK)));
   }
 
+  @Test
+  void replaysWholeHistoriesAfterAllNodesAreKilled() throws Exception {
+    RunResult result =
+        runWithFaults(cluster, createOptions(3, Set.of(Fault.KILL_ALL)), new StringWriter());
+
+    assertThat(result.replayedStepCount()).isPositive();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"TEAR_WAL_TAIL", "FLIP_WAL_BITS", "FLIP_STATE_BITS"})
   void findsNoViolationWithDamagedFiles(Fault fault) throws Exception {
@@ -126,8 +134,14 @@ class FaultRunTest {
 
   /** Requires a run without a violation, and returns its log. */
   private static String checkCluster(LocalCluster target, RunOptions options) throws Exception {
-    target.waitUntilReady();
     StringWriter progress = new StringWriter();
+    runWithFaults(target, options, progress);
+    return progress.toString();
+  }
+
+  private static RunResult runWithFaults(
+      LocalCluster target, RunOptions options, StringWriter progress) throws Exception {
+    target.waitUntilReady();
     RunResult result =
         new FaultRun(options, ClientGroup.ofOneClient(), new PrintWriter(progress))
             .checkCluster(target.getClientOptions(), target);
@@ -136,7 +150,7 @@ class FaultRunTest {
     assertThat(result.acknowledgedCount()).isPositive();
     assertThat(result.faultCount()).isPositive();
     assertThat(result.readCount()).isPositive();
-    return progress.toString();
+    return result;
   }
 
   private static Execution execute(String arguments) {

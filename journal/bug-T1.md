@@ -1,0 +1,10 @@
+# T1: the fault run could pass with no replay
+
+**Found by** an independent, model-run reading of the changes to tests between 8501838 and b222fc28.
+
+**The gap.** `verify faults` excused `HISTORY_EXPIRED` and skipped callbacks under any fault, even a pause.
+
+**Now.** They are excused only if a fault damages or replaces a disk, a replica has moved, or a WAL has filled its budget. A run on an existing cluster still
+excuses them, because its faults are unknown. `FaultRunTest.replaysWholeHistoriesAfterAllNodesAreKilled` requires replayed steps.
+
+**Planted bug.** `InstanceHistory` ignores every entry. With `--faults kill-one`, the earlier check reports no violation, and this one fails.
