@@ -21,6 +21,9 @@ public enum ClusterFeature {
   RESTORE(2),
   /** A restore applies its settings at its end, until which its outputs need no subscription. */
   ATOMIC_RESTORE(3),
+
+  /** A node that has not recovered every replica sends marks for the groups that it has. */
+  SCOPED_DISK_MARKS(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3);
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param demotedReplicaCount replicas that do not vote until they are promoted
  * @param clusterVersion rises once every node supports a higher one
  * @param coldReplicaCount replicas that have not yet applied their log and loaded their state
+ * @param processes one for each node that has answered
  */
 public record ClusterStatus(
     long clusterId,
@@ -25,7 +26,8 @@ public record ClusterStatus(
     List<Blocker> blockers,
     int demotedReplicaCount,
     int clusterVersion,
-    int coldReplicaCount) {
+    int coldReplicaCount,
+    List<NodeStatus.ProcessSample> processes) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {

@@ -122,10 +122,17 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    *
    * @param acceptsDataLoss whether groups also continue if these nodes held every copy of some
    *     messages. Only then may one of them be running, after it has lost its data.
+   * @param seenProcesses {@link ClusterStatus#processes} of the status on which the operator acts.
+   *     The request is refused if that is outdated; an empty list skips the check
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record ProceedWithout(List<Integer> nodeIds, boolean acceptsDataLoss)
+  record ProceedWithout(
+      List<Integer> nodeIds, boolean acceptsDataLoss, List<NodeStatus.ProcessSample> seenProcesses)
       implements NodeRequest<Done> {
+    public ProceedWithout(List<Integer> nodeIds, boolean acceptsDataLoss) {
+      this(nodeIds, acceptsDataLoss, List.of());
+    }
+
     public ProceedWithout(int nodeId, boolean acceptsDataLoss) {
       this(List.of(nodeId), acceptsDataLoss);
     }
@@ -137,6 +144,7 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
    * @param idFloor the id above which the catalog allocates if it enters {@code historyEpoch}
    * @param bootIds the processes of {@code runningNodeIds}, which alone may apply it
    * @param survivingGroupIds the groups of which one of them holds an entry
+   * @param survivors those groups, for each running node
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
   record ApplyOverride(
@@ -146,8 +154,12 @@ public sealed interface NodeRequest<R extends Record> extends Request<R> {
       List<Integer> lostNodeIds,
       List<Integer> runningNodeIds,
       List<Long> bootIds,
-      List<Integer> survivingGroupIds)
+      List<Integer> survivingGroupIds,
+      List<Survivor> survivors)
       implements NodeRequest<Done> {}
+
+  /** A running node, and the groups of which it holds an entry. */
+  record Survivor(NodeStatus.ProcessSample process, List<Integer> groupIds) {}
 
   /**
    * Waits briefly for this node's copy of the catalog to reach {@code version}, and describes the

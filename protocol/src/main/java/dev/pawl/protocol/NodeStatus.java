@@ -30,6 +30,14 @@ import org.jspecify.annotations.Nullable;
  * @param maxClusterVersion the highest cluster version that it supports
  * @param coldReplicaCount the replicas that have not yet applied their log and loaded their state
  * @param isVolumeLow whether it has too little disk space for the largest tenants
+ * @param monotonicMillis the process's monotonic clock
+ * @param provenLagMillis positive if witnesses have proven its disk to be older by about that much,
+ *     and a replica has not recovered from that
+ * @param stalledGroupIds those of {@code ledGroupIds} that refuse requests, because they do not
+ *     commit
+ * @param singleCopyGroupIds those of {@code ledGroupIds} that refuse requests, because they have
+ *     one voter left
+ * @param isDiskStalled whether a sync of its WAL has been pending for five election timeouts
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -58,8 +66,20 @@ public record NodeStatus(
     boolean hasRecovered,
     int maxClusterVersion,
     int coldReplicaCount,
-    boolean isVolumeLow) {
+    boolean isVolumeLow,
+    long monotonicMillis,
+    long provenLagMillis,
+    List<Integer> stalledGroupIds,
+    List<Integer> singleCopyGroupIds,
+    boolean isDiskStalled) {
   public static final long NO_CLUSTER = 0;
+
+  public ProcessSample toProcessSample() {
+    return new ProcessSample(spec.id(), bootId, monotonicMillis);
+  }
+
+  /** The process that answered a poll, and its monotonic clock at that moment. */
+  public record ProcessSample(int nodeId, long bootId, long monotonicMillis) {}
 
   /** A replica that waits for the node {@code awaitedNodeId}. */
   public record Wait(int groupId, int awaitedNodeId) {}
@@ -71,8 +91,24 @@ public record NodeStatus(
    * A number that rises as a node writes. An older copy of its disk has a lower one.
    *
    * @param bootId that of the process that raised it
+   * @param scope null if {@code value} applies to every group
    */
-  public record DiskMark(int nodeId, long value, long bootId) {}
+  public record DiskMark(int nodeId, long value, long bootId, @Nullable MarkScope scope) {
+    /** Returns the value below which a disk is old for {@code groupId}. */
+    public long getValue(int groupId) {
+      return scope == null || scope.groupIds().contains(groupId) ? value : scope.baseValue();
+    }
+
+    /** Returns the value below which a disk is old for every group. */
+    public long getBaseValue() {
+      return scope == null ? value : scope.baseValue();
+    }
+  }
+
+  /**
+   * Limits a mark to the groups in which its node has been normal since the mark {@code baseValue}.
+   */
+  public record MarkScope(long baseValue, List<Integer> groupIds) {}
 
   /** The resources of a node's process; the counters start with the process. */
   public record ProcessUsage(long cpuNanos, long residentBytes, long diskBytesWritten) {

@@ -91,6 +91,9 @@ final class Applier implements Replica {
   void process(int budgetBytes) {
     if (leader == null) {
       gate.failAll();
+    } else if (leader.isSuspended()) {
+      leader.getFetcher().cancelFetches();
+      endLeadership();
     }
     if (!stateMachine.isLoaded()) {
       if (stateMachine.needsFlushToLoad()) {
@@ -108,6 +111,8 @@ final class Applier implements Replica {
     if (leader == null
         && elected != null
         && elected.isEstablished()
+        && !elected.isSuspended()
+        && log.getCommitIndex() == log.getLastIndex()
         && appliedIndex == log.getLastIndex()) {
       leader = elected;
       stateMachine.onLeadershipGained();

@@ -28,7 +28,11 @@ final class Ballot {
   Ballot(Group group) {
     candidateId = group.host.nodeId;
     rules = group.quorumRules;
-    electorate = group.log.getMembership().getElectorate();
+    electorate = rules.getCampaignElectorate();
+  }
+
+  Electorate getElectorate() {
+    return electorate;
   }
 
   void addVote(int nodeId, long bootId, VoterState state) {

@@ -164,8 +164,9 @@ final class Election {
       pendingGrant = null;
     }
     if (ballot != null && countVotes(ballot)) {
+      Electorate electorate = ballot.getElectorate();
       supportIncumbent(host.nodeId);
-      group.becomeLeader();
+      group.becomeLeader(electorate);
       return;
     }
     if (host.getNowNanos() >= getCampaignTimeNanos()) {
@@ -231,13 +232,13 @@ final class Election {
 
   /** A learner campaigns if it has the newest log, or if the voters that are left elect nobody. */
   private boolean mayCampaign() {
-    Membership membership = group.log.getMembership();
-    return (membership.isVoter(host.nodeId)
+    Electorate electorate = group.quorumRules.getCampaignElectorate();
+    return (electorate.isVoter(host.nodeId)
             || hasRefusedOlderLog
-            || group.quorumRules.mayLearnerCampaign(membership.getElectorate()))
-        && !membership.voters().isEmpty()
-        && membership.version() >= group.log.getHardState().joinVersion()
-        && group.recovery.mayVote(membership.getElectorate())
+            || group.quorumRules.mayLearnerCampaign(electorate))
+        && !electorate.incomingVoters().isEmpty()
+        && electorate.version() >= group.log.getHardState().joinVersion()
+        && group.recovery.mayVote(electorate)
         && group.log.isTermDurable()
         && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
   }
@@ -246,12 +247,13 @@ final class Election {
   private void startPreVote() {
     hasDeferred = false;
     hasRefusedOlderLog = false;
-    if (preVoteBallot == null) {
+    if (preVoteBallot == null
+        || !preVoteBallot.getElectorate().equals(group.quorumRules.getCampaignElectorate())) {
       preVoteBallot = new Ballot(group);
     }
     preVoteBallot.removeVote(host.nodeId);
     preVoteBallot.addVote(host.nodeId, group.bootId, group.recovery.getVoterState());
-    requestVotes(VotePhase.PRE_VOTE);
+    requestVotes(VotePhase.PRE_VOTE, preVoteBallot.getElectorate());
   }
 
   private void startElection(Verdict preVoteVerdict) {
@@ -261,7 +263,7 @@ final class Election {
     expectedWinnerId = host.nodeId;
     incumbentUntilNanos = 0;
     ballot = new Ballot(group);
-    requestVotes(VotePhase.VOTE);
+    requestVotes(VotePhase.VOTE, ballot.getElectorate());
     group.reportEvent(
         ReplicaEvent.ELECTION_STARTED,
         epoch == 0 ? "campaigns" : "campaigns under the operator's override");
@@ -280,13 +282,12 @@ final class Election {
     if (current.tryStartConfirmation()) {
       preVoteBallot = null;
       deadlineNanos = host.getNowNanos() + host.electionTimeoutNanos;
-      requestVotes(VotePhase.CONFIRMATION);
+      requestVotes(VotePhase.CONFIRMATION, current.getElectorate());
     }
     return false;
   }
 
-  private void requestVotes(VotePhase phase) {
-    Electorate electorate = group.log.getMembership().getElectorate();
+  private void requestVotes(VotePhase phase, Electorate electorate) {
     VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
     for (int nodeId : group.quorumRules.getAskedNodeIds(electorate)) {
       if (nodeId != host.nodeId) {

@@ -64,6 +64,10 @@ final class EntryFetcher {
     group.activate();
   }
 
+  void cancelFetches() {
+    fetches.clear();
+  }
+
   boolean isIdle() {
     return fetches.isEmpty();
   }

@@ -79,6 +79,7 @@ final class Group {
     recovery = new Recovery(this);
     election = new Election(this, host);
     snapshotReceiver = new SnapshotReceiver(this);
+    recovery.applyDiskEvidence();
     load(false, () -> {});
   }
 
@@ -157,7 +158,8 @@ final class Group {
   void onMessage(Envelope envelope) {
     Message message = envelope.message();
     if (!isRunning
-        || message.predatesMembership(log.getHardState().joinVersion())
+        || (message.predatesMembership(log.getHardState().joinVersion())
+            && !isConsultation(message))
         || (message.isBoundToReceiverBoot() && envelope.receiverBootId() != bootId)) {
       return;
     }
@@ -287,9 +289,9 @@ final class Group {
     snapshotReceiver.onTermChanged();
   }
 
-  void becomeLeader() {
+  void becomeLeader(Electorate electorate) {
     leaderId = host.nodeId;
-    leader = new Leader(this);
+    leader = new Leader(this, electorate);
     host.handoverPacer.onElectionWon();
     reportEvent(ReplicaEvent.ELECTION_WON, "leads");
     recovery.onTarget(createRecoveryTarget());
@@ -322,7 +324,11 @@ final class Group {
   }
 
   void proposeMembership(Membership membership) {
-    Objects.requireNonNull(applier).proposeMembership(membership);
+    if (isServing()) {
+      Objects.requireNonNull(applier).proposeMembership(membership);
+    } else {
+      Objects.requireNonNull(leader).append(EntryTypes.MEMBERSHIP, membership.encode());
+    }
   }
 
   /** Discards the state machine if it reflects entries from {@code index}, which are replaced. */
@@ -381,7 +387,10 @@ final class Group {
         log.getLastIndex(),
         leader == null ? List.of() : leader.getFollowerStatuses(),
         recovery.getAwaitedNodeIds(),
-        recovery.getBlockingFlaggedIds());
+        recovery.getBlockingFlaggedIds(),
+        leader != null && leader.isSuspended(),
+        leader != null && leader.needsSecondVoter(),
+        host.walSyncer.getPendingNanos() >= host.maxStallNanos);
   }
 
   void close() {
@@ -401,6 +410,13 @@ final class Group {
     return leader != null
         ? leader.isIdle()
         : follower != null && follower.isIdle() && election.hasIncumbent();
+  }
+
+  /**
+   * Returns whether a candidate under an override asks only whether this log is newer than its own.
+   */
+  private boolean isConsultation(Message message) {
+    return message instanceof VoteRequest request && !request.electorate().isReplica(host.nodeId);
   }
 
   /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */

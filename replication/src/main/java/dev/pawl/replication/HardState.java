@@ -34,8 +34,9 @@ record HardState(
         term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
-  HardState withoutLostDataFlag() {
-    return new HardState(term, false, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
+  HardState withLostDataFlag(boolean hasLostData) {
+    return new HardState(
+        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }
 
   HardState withInitialVoters(List<Integer> initialVoters) {

@@ -12,6 +12,9 @@ final class HostContext {
   final long heartbeatIntervalNanos;
   final long electionTimeoutNanos;
 
+  /** The time without progress after which a leader or a disk counts as failed. */
+  final long maxStallNanos;
+
   /** The size of one append message or log read. */
   final int chunkBytes;
 
@@ -33,6 +36,8 @@ final class HostContext {
 
   /** False while the cluster may have a node that does not understand demoted replicas. */
   boolean isDemotionEnabled = true;
+
+  DiskEvidence diskEvidence = DiskEvidence.NONE;
 
   /** The total size of the groups' {@link EntryCache}s. */
   long cachedBytes;
@@ -57,6 +62,7 @@ final class HostContext {
     this.listener = listener;
     heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(config.heartbeatIntervalMillis());
     electionTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(config.electionTimeoutMillis());
+    maxStallNanos = 5 * electionTimeoutNanos;
     chunkBytes = Math.clamp(config.windowBytes() / 4, 1, PeerTransport.MAX_FRAME_BYTES / 4);
     throttledChunkBytes = Math.min(chunkBytes, CatchUpThrottle.MAX_CHUNK_BYTES);
     scheduler = new Scheduler(clock, heartbeatIntervalNanos);

@@ -30,6 +30,10 @@ final class Leader {
 
   private final UncommittedEntries uncommitted;
   private long lastCommitNanos;
+
+  /** The time of the last commit, or of the last heartbeat at which it was not stalled. */
+  private long lastProgressNanos;
+
   private long confirmationRound;
   private boolean isConfirmationDue;
   private boolean hasQuorumWithSpace = true;
@@ -41,7 +45,7 @@ final class Leader {
   private long caughtUpIndex;
 
   /** Appends the term's first entry: the membership of a new group or of survivors, or a marker. */
-  Leader(Group group) {
+  Leader(Group group, Electorate electorate) {
     this.group = group;
     host = group.host;
     log = group.log;
@@ -49,14 +53,16 @@ final class Leader {
     group.onOverwrite(firstIndex);
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;
+    lastProgressNanos = host.getNowNanos();
     uncommitted = new UncommittedEntries(host.config.windowBytes());
     handover = new Handover(group, this);
     fetcher = new EntryFetcher(group, replicatorsByNodeId.values());
     membershipChange = new MembershipChange(group, this);
     updateReplicators(firstIndex);
     QuorumRules rules = group.quorumRules;
-    if (rules.isOverrideTerm() && rules.isMajorityGone(log.getMembership().getElectorate())) {
-      appendAt(firstIndex, EntryTypes.MEMBERSHIP, createSurvivorMembership().encode());
+    if (rules.isSubstitute(electorate)
+        || (rules.isOverrideTerm() && rules.isMajorityGone(electorate))) {
+      appendAt(firstIndex, EntryTypes.MEMBERSHIP, createSurvivorMembership(electorate).encode());
     } else if (firstIndex == 1) {
       appendAt(firstIndex, EntryTypes.MEMBERSHIP, log.getMembership().encode());
     } else {
@@ -67,6 +73,22 @@ final class Leader {
   /** Returns whether this term's first entry is committed, and this replica has recovered. */
   boolean isEstablished() {
     return log.getCommitIndex() >= firstIndex && group.recovery.isNormal();
+  }
+
+  /**
+   * Returns whether the state machine must not lead. This replica keeps its term, because the
+   * followers that could end that state may need its log.
+   */
+  boolean isSuspended() {
+    return host.getNowNanos() - lastProgressNanos >= host.maxStallNanos || needsSecondVoter();
+  }
+
+  /**
+   * Returns whether an accepted loss has left a replicated partition with one voter. The catalog
+   * continues with one, since it assigns the other replicas.
+   */
+  boolean needsSecondVoter() {
+    return group.id != ReplicaHost.CATALOG_GROUP_ID && membershipChange.isReducedToOneVoter();
   }
 
   boolean hasCapacity() {
@@ -151,6 +173,7 @@ final class Leader {
     }
     long committedBytes = uncommitted.removeThrough(index);
     lastCommitNanos = host.getNowNanos();
+    lastProgressNanos = lastCommitNanos;
     log.advanceCommitIndex(index);
     if (deferral != null) {
       deferral.onCommitAdvanced(committedBytes);
@@ -223,12 +246,16 @@ final class Leader {
   }
 
   void onIdleInterval() {
+    lastProgressNanos = host.getNowNanos();
     replicatorsByNodeId.values().forEach(Replicator::sendKeepAlive);
     endRetention();
     handover.markFit();
   }
 
   void onHeartbeatInterval() {
+    if (!isStalled()) {
+      lastProgressNanos = host.getNowNanos();
+    }
     caughtUpIndex = recentCommitIndex;
     recentCommitIndex = Math.max(firstIndex, log.getCommitIndex());
     replicatorsByNodeId.values().forEach(Replicator::onHeartbeatInterval);
@@ -237,7 +264,8 @@ final class Leader {
   }
 
   void process() {
-    if (group.isServing() && !handover.isInProgress()) {
+    if ((group.isServing() || (needsSecondVoter() && isEstablished()))
+        && !handover.isInProgress()) {
       membershipChange.process();
     }
     handover.process();
@@ -300,16 +328,16 @@ final class Leader {
   }
 
   /** It replaces the lost membership with no joint consensus, which would need the lost voters. */
-  private Membership createSurvivorMembership() {
+  private Membership createSurvivorMembership(Electorate electorate) {
     Membership lost = log.getMembership();
-    List<Integer> survivorIds = group.quorumRules.getSurvivorIds(lost.getElectorate());
+    List<Integer> survivorIds = group.quorumRules.getSurvivorIds(electorate);
     List<Integer> voterIds = survivorIds.isEmpty() ? List.of(host.nodeId) : survivorIds;
     return new Membership(
         voterIds,
         List.of(),
         List.of(),
         lost.learners().stream().filter(id -> !voterIds.contains(id)).toList(),
-        Math.max(lost.version(), group.recovery.getSettledVersion()));
+        Math.max(electorate.version(), group.recovery.getSettledVersion()));
   }
 
   private void endRetention() {

@@ -42,6 +42,17 @@ final class MembershipChange {
         && !hasAbsentVoter(current);
   }
 
+  /** Returns whether one voter is left of several, although no move has asked for that. */
+  boolean isReducedToOneVoter() {
+    Membership current = group.log.getMembership();
+    if (current.voters().size() > 1 || current.isJoint()) {
+      return false;
+    }
+    Membership target = group.findTargetMembership();
+    return group.demotionRules.getSettledVoters().size() > 1
+        && (target == null || target.voters().size() > 1);
+  }
+
   void process() {
     if (!group.log.isMembershipCommitted() || isFinished()) {
       return;
@@ -115,7 +126,7 @@ final class MembershipChange {
           current.voters(), List.of(), current.demoted(), learners, target.version());
     }
     if (!newVoters.stream().allMatch(id -> leader.isCaughtUp(id) && !isAbsent(id))) {
-      return current;
+      return isReducedToOneVoter() ? addReadyVoters(current, newVoters) : current;
     }
     // A new voter keeps its lost-data flag until it is normal, so one lost disk beside it would
     // stop the group. But it cannot finish its term poll while a leaving voter is down, unless
@@ -130,6 +141,19 @@ final class MembershipChange {
         ? new Membership(
             target.voters(), current.voters(), List.of(), target.learners(), target.version())
         : current;
+  }
+
+  /** A second copy must not wait for the target's other nodes, which may be down. */
+  private Membership addReadyVoters(Membership current, List<Integer> newVoters) {
+    List<Integer> readyIds = newVoters.stream().filter(id -> isReady(id) && !isAbsent(id)).toList();
+    return readyIds.isEmpty()
+        ? current
+        : new Membership(
+            concat(current.voters(), readyIds),
+            current.voters(),
+            subtract(current.demoted(), readyIds),
+            subtract(current.learners(), readyIds),
+            current.version());
   }
 
   /** Runs in every turn of a leader, so it allocates nothing. */

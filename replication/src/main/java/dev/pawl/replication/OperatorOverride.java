@@ -1,6 +1,7 @@
 package dev.pawl.replication;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * An operator's decision that waiting groups continue, even if that gives up committed entries.
@@ -12,13 +13,16 @@ import java.util.List;
  * @param runningNodeIds the nodes that receive this override
  * @param survivingGroupIds the groups of which a running node holds an entry. Only another may
  *     start again with an empty log
+ * @param holderIdsByGroupId those running nodes, for each group; empty if the node that received
+ *     the command does not report them
  */
 public record OperatorOverride(
     long historyEpoch,
     List<Integer> downNodeIds,
     List<Integer> lostNodeIds,
     List<Integer> runningNodeIds,
-    List<Integer> survivingGroupIds) {
+    List<Integer> survivingGroupIds,
+    Map<Integer, List<Integer>> holderIdsByGroupId) {
   public OperatorOverride {
     if (historyEpoch < 1 || historyEpoch > HistoryEpochs.MAX_EPOCH) {
       throw new IllegalArgumentException(

@@ -73,8 +73,14 @@ final class Overrides {
     return host.getNowNanos() - startNanos;
   }
 
-  List<Integer> getRunningNodeIds() {
-    return latest == null ? List.of() : latest.runningNodeIds();
+  /** Returns the running nodes that may hold an entry of the group, whether or not they vote. */
+  List<Integer> getHolderIds(int groupId) {
+    if (latest == null) {
+      return List.of();
+    }
+    return groupId == ReplicaHost.CATALOG_GROUP_ID
+        ? latest.runningNodeIds()
+        : latest.holderIdsByGroupId().getOrDefault(groupId, List.of());
   }
 
   /** Returns whether {@code nodeId} was named as down, and has not been heard from since. */

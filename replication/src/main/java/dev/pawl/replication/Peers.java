@@ -76,6 +76,11 @@ final class Peers {
         && peer.clockReadAtMillis >= stopStartMillis - MAX_SILENCE_BEFORE_STOP_MILLIS;
   }
 
+  boolean hasSentFrameWithin(int nodeId, long durationMillis) {
+    Peer peer = get(nodeId);
+    return peer.hasSentClock && getMonotonicMillis() - peer.clockReadAtMillis <= durationMillis;
+  }
+
   void send(int nodeId, Envelope envelope) {
     Peer peer = get(nodeId);
     if (peer.outbox.getSizeBytes() == 0) {

@@ -39,6 +39,7 @@ final class QuorumRules {
 
   private final Group group;
   private final Overrides overrides;
+  private SettledMembership settled = SettledMembership.INITIAL;
 
   QuorumRules(Group group) {
     this.group = group;
@@ -55,6 +56,36 @@ final class QuorumRules {
   boolean isOverrideTerm() {
     long epoch = getOverrideEpoch();
     return epoch != 0 && epoch == HistoryEpochs.getEpochOfTerm(group.getTerm());
+  }
+
+  void recordSettledMembership(SettledMembership known) {
+    if (known.version() >= settled.version()) {
+      settled = known;
+    }
+  }
+
+  /**
+   * Returns the electorate in which this replica campaigns. A log that ends before the group's last
+   * move elects nobody with its own membership. After an accepted loss it may be the newest that
+   * survives, so the settled voters decide.
+   */
+  Electorate getCampaignElectorate() {
+    Electorate logged = group.log.getMembership().getElectorate();
+
+    long joinVersion = group.log.getHardState().joinVersion();
+    if (group.log.getLastIndex() == 0
+        || (!settled.supersedes(logged) && logged.version() >= joinVersion)) {
+      return logged;
+    }
+    Electorate substitute =
+        new Electorate(
+            settled.voters(), List.of(), List.of(), Math.max(settled.version(), joinVersion));
+    return isAnyLossAccepted(substitute) ? substitute : logged;
+  }
+
+  /** Returns whether a campaign in {@code electorate} bypasses the membership of this log. */
+  boolean isSubstitute(Electorate electorate) {
+    return !electorate.equals(group.log.getMembership().getElectorate());
   }
 
   /** Returns the voters that a restart quorum needs. */
@@ -79,15 +110,16 @@ final class QuorumRules {
   }
 
   /**
-   * Returns the nodes that an election under an override needs. Every node has a replica of the
-   * catalog, and may have acted on it. So before entries of the catalog are given up, each running
-   * node must confirm that its log is no newer than the candidate's.
+   * Returns the nodes that an election under an override needs. A learner may have the newest log,
+   * and during a move the survivors' memberships may have no running node in common. So before
+   * entries are given up, each running node that holds one must confirm that its log is no newer
+   * than the candidate's.
    */
   private List<Integer> getConsultedNodeIds(Electorate electorate) {
-    if (group.id != ReplicaHost.CATALOG_GROUP_ID || !isAnyLossAccepted(electorate)) {
+    if (!isAnyLossAccepted(electorate)) {
       return electorate.getVoters();
     }
-    return Stream.concat(electorate.getVoters().stream(), overrides.getRunningNodeIds().stream())
+    return Stream.concat(electorate.getVoters().stream(), overrides.getHolderIds(group.id).stream())
         .distinct()
         .toList();
   }
@@ -100,20 +132,23 @@ final class QuorumRules {
     }
     return states.keySet().containsAll(getRequiredVoterIds(electorate))
             && isCoveredByOverride(electorate, states)
-            && coversCommittedEntries(electorate, states, this::isLossAccepted)
+            && coversCommittedEntries(electorate, states, this::isFlagWaived)
         ? Verdict.OVERRIDDEN
         : Verdict.INSUFFICIENT;
   }
 
   /** Judges the granted votes of an election or a pre-vote, by node id. */
   Verdict judgeElection(Electorate electorate, Map<Integer, VoterState> states) {
-    if (electorate.hasMajority(matchState(states, VoterState::isNormal))) {
+    boolean isSubstitute = isSubstitute(electorate);
+    if (!isSubstitute && electorate.hasMajority(matchState(states, VoterState::isNormal))) {
       return Verdict.SUFFICIENT;
     }
     Verdict verdict = judgePoll(electorate, states);
     List<Integer> demotedIds = getRequiredDemotedIds(electorate, states);
     if (verdict == Verdict.INSUFFICIENT
-        || (verdict == Verdict.SUFFICIENT && states.keySet().containsAll(demotedIds))) {
+        || (verdict == Verdict.SUFFICIENT
+            && !isSubstitute
+            && states.keySet().containsAll(demotedIds))) {
       return verdict;
     }
     Predicate<Integer> hasVotedOrIsExcluded = id -> states.containsKey(id) || isExcluded(id);
@@ -195,6 +230,12 @@ final class QuorumRules {
     return epoch != 0
         && getParticipants(electorate, states).stream()
             .allMatch(state -> state.isNormal() || state.overrideEpoch() == epoch);
+  }
+
+  /** A joining replica that has won under the override holds all that the group still has. */
+  private boolean isFlagWaived(int nodeId) {
+    return isLossAccepted(nodeId)
+        || (nodeId == group.host.nodeId && group.getLeader() != null && isOverrideTerm());
   }
 
   private boolean isExcluded(int nodeId) {

@@ -43,6 +43,7 @@ final class Recovery {
   private @Nullable RecoveryTarget target;
   private boolean isNormal;
   private boolean isRoundDue;
+  private boolean isDiskOld;
 
   /** The epoch of the override under which the poll's answers were collected, or 0. */
   private long overrideEpoch;
@@ -72,6 +73,30 @@ final class Recovery {
   void markIntact() {
     log.clearLostDataFlag();
     isNormal = true;
+  }
+
+  /**
+   * Flags this replica if its disk is proven to be old. Polls that counted it as intact are void.
+   */
+  void applyDiskEvidence() {
+    if (!isNormal && !isDiskOld && group.host.diskEvidence.isOldGroup().test(group.id)) {
+      isDiskOld = true;
+      log.setLostDataFlag();
+      completedPolls.clear();
+    }
+  }
+
+  /** Returns whether a witness that is running may be about to prove this replica's disk old. */
+  private boolean isAwaitingDiskEvidence() {
+    DiskEvidence evidence = group.host.diskEvidence;
+    return !isNormal
+        && !log.getHardState().hasLostData()
+        && (evidence.isPending()
+            || evidence.silentWitnessIds().stream()
+                .anyMatch(
+                    id ->
+                        group.host.peers.hasSentFrameWithin(
+                            id, group.host.config.electionTimeoutMillis())));
   }
 
   @Nullable SettledMembership getSettledMembership() {
@@ -117,6 +142,9 @@ final class Recovery {
   }
 
   void onPollRequest(Envelope envelope, PollRequest request) {
+    if (isAwaitingDiskEvidence()) {
+      return;
+    }
     group.reply(
         envelope,
         new PollResponse(request.round(), getVoterState(), group.store.hasLatentDamage()));
@@ -242,7 +270,9 @@ final class Recovery {
   }
 
   private void tryCompletePoll(Electorate electorate) {
-    if (!isConfirmed(electorate) || !getMissingNodeIds(electorate).isEmpty()) {
+    if (!isConfirmed(electorate)
+        || !getMissingNodeIds(electorate).isEmpty()
+        || (isMajorityRecovering(electorate) && isAwaitingDiskEvidence())) {
       return;
     }
     Map<Integer, VoterState> states = getStates(electorate);
@@ -283,10 +313,13 @@ final class Recovery {
    * Any majority that has replaced {@code electorate} includes a normal voter, who would object.
    */
   private boolean isConfirmed(Electorate electorate) {
-    long recoveringCount =
-        electorate.getVoters().stream().filter(id -> !normalNodeIds.contains(id)).count();
-    return recoveringCount <= electorate.getMaxMinorityCount()
+    return !isMajorityRecovering(electorate)
         || (settledMembership != null && !isSuperseded(electorate));
+  }
+
+  private boolean isMajorityRecovering(Electorate electorate) {
+    return electorate.getVoters().stream().filter(id -> !normalNodeIds.contains(id)).count()
+        > electorate.getMaxMinorityCount();
   }
 
   private boolean isSuperseded(Electorate electorate) {

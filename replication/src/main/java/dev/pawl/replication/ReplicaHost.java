@@ -108,7 +108,29 @@ public final class ReplicaHost {
    * that, it recovers only while most voters are normal, so a group cannot restart as a whole.
    */
   public void confirmMembership(int groupId, SettledMembership settled) {
+    recordSettledMembership(groupId, settled);
     getGroup(groupId).recovery.confirmMembership(settled);
+  }
+
+  /**
+   * Names the voters that may elect this replica after an accepted loss, if its log predates them.
+   * Unlike {@link #confirmMembership}, it does not claim that they are the latest.
+   */
+  public void recordSettledMembership(int groupId, SettledMembership settled) {
+    getGroup(groupId).quorumRules.recordSettledMembership(settled);
+  }
+
+  /**
+   * Sets the lost-data flag of each recovering replica that {@code evidence} proves to be old, also
+   * of those that open later.
+   *
+   * @return whether the flags of the open replicas are durable
+   */
+  public boolean applyDiskEvidence(DiskEvidence evidence) {
+    context.diskEvidence = evidence;
+    groupsById.values().forEach(group -> group.recovery.applyDiskEvidence());
+    return groupsById.values().stream()
+        .allMatch(group -> !group.log.getHardState().hasLostData() || group.log.isFlaggedOnDisk());
   }
 
   /** Returns the voters that await {@link #confirmMembership} on this node, if it is among them. */

@@ -125,9 +125,13 @@ final class ReplicaLog {
     return Math.clamp(Math.max(ownCommit.index(), requiredIndex), commitIndex, last.index());
   }
 
+  void setLostDataFlag() {
+    saveHardState(hardState.withLostDataFlag(true));
+  }
+
   void clearLostDataFlag() {
     if (hardState.hasLostData()) {
-      saveHardState(hardState.withoutLostDataFlag());
+      saveHardState(hardState.withLostDataFlag(false));
     }
   }
 

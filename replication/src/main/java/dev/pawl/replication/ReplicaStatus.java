@@ -15,6 +15,11 @@ import java.util.List;
  * @param awaitedNodeIds the silent voters without which this replica cannot recover
  * @param blockingFlaggedIds the voters that have lost data, if the others that have answered are
  *     too few to hold every committed entry; otherwise empty
+ * @param isSuspended whether it leads but serves no request: it has been {@linkplain
+ *     Replica#isStalled stalled} for five election timeouts, or needs a second voter
+ * @param needsSecondVoter whether it leads a partition that an accepted loss has left with one
+ *     voter
+ * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  */
 public record ReplicaStatus(
     int groupId,
@@ -32,7 +37,10 @@ public record ReplicaStatus(
     long lastIndex,
     List<Follower> followers,
     List<Integer> awaitedNodeIds,
-    List<Integer> blockingFlaggedIds) {
+    List<Integer> blockingFlaggedIds,
+    boolean isSuspended,
+    boolean needsSecondVoter,
+    boolean isDiskStalled) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

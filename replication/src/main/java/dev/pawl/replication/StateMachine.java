@@ -59,7 +59,10 @@ public interface StateMachine {
     return payload.length;
   }
 
-  /** This replica leads, its term's first entry is committed, and every entry is applied. */
+  /**
+   * This replica leads, and every entry is committed and applied. After a long stall, it may lose
+   * and gain leadership within one term.
+   */
   void onLeadershipGained();
 
   /**

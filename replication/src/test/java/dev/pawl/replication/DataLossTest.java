@@ -35,7 +35,7 @@ class DataLossTest {
     resumeStaleLeader(cluster);
 
     assertWaits(cluster, 2, 3);
-    assertThat(cluster.getNode(1).isLeading(GROUP)).isTrue();
+    assertThat(cluster.getNode(1).getStatus(GROUP).role()).isEqualTo(Role.LEADER);
   }
 
   @Test

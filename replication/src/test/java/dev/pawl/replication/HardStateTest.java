@@ -20,7 +20,7 @@ class HardStateTest {
         new HardState(1L << 60, true, List.of(3, 1), 7, new LogPosition(5, 6), ENTRIES);
 
     assertThat(HardState.decode(state.encode(), false)).isEqualTo(state);
-    assertThat(HardState.decode(state.withoutLostDataFlag().encode(), true).hasLostData())
+    assertThat(HardState.decode(state.withLostDataFlag(false).encode(), true).hasLostData())
         .isFalse();
   }
 

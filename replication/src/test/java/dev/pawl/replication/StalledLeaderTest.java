@@ -35,4 +35,21 @@ class StalledLeaderTest {
 
     assertThat(replica.isStalled()).isTrue();
   }
+
+  @Test
+  void longStallFailsTheWaitingActionsAndTheLeaderResumesInItsTerm() {
+    long term = leader.getStatus(GROUP).term();
+    cluster.network.isolate(cluster.getNode(3));
+    cluster.getNode(2).restart();
+    cluster.submit(GROUP, HashChainMachine::write);
+    cluster.submit(GROUP, HashChainMachine::read);
+    cluster.runFor(7_000);
+
+    assertThat(cluster.getChecker(GROUP).getUnknownOutcomeCount()).isEqualTo(2);
+    assertThat(leader.isLeading(GROUP)).isFalse();
+
+    cluster.healAndConverge(cluster.getNodes());
+    assertThat(leader.isLeading(GROUP)).isTrue();
+    assertThat(leader.getStatus(GROUP).term()).isEqualTo(term);
+  }
 }

@@ -140,15 +140,23 @@ final class TestCluster {
   long applyOverride(List<Integer> downNodeIds, List<Integer> lostNodeIds) {
     List<TestNode> running =
         nodes.stream().filter(node -> node.isUp() && !downNodeIds.contains(node.id)).toList();
-    List<Integer> survivingGroupIds =
-        running.stream()
-            .flatMap(node -> node.getHost().getGroupIds().stream().map(node::getStatus))
-            .filter(status -> status.lastIndex() > 0)
-            .map(ReplicaStatus::groupId)
-            .toList();
+    Map<Integer, List<Integer>> holderIdsByGroupId = new HashMap<>();
+    for (TestNode node : running) {
+      for (int groupId : node.getHost().getGroupIds()) {
+        if (node.getStatus(groupId).lastIndex() > 0) {
+          holderIdsByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(node.id);
+        }
+      }
+    }
+    List<Integer> survivingGroupIds = List.copyOf(holderIdsByGroupId.keySet());
     OperatorOverride override =
         new OperatorOverride(
-            ++lastHistoryEpoch, downNodeIds, lostNodeIds, getIds(running), survivingGroupIds);
+            ++lastHistoryEpoch,
+            downNodeIds,
+            lostNodeIds,
+            getIds(running),
+            survivingGroupIds,
+            holderIdsByGroupId);
     running.forEach(node -> node.getHost().applyOverride(override));
     return lastHistoryEpoch;
   }

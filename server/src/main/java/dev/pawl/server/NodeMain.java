@@ -6,6 +6,7 @@ import dev.pawl.server.config.Resources;
 import dev.pawl.server.heap.HeapManager;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
   private static final int EXIT_FAILURE = 1;
+
+  private static final Duration STOP_TIMEOUT = Duration.ofMillis(14_500);
 
   private NodeMain() {}
 
@@ -41,10 +44,27 @@ public final class NodeMain {
     if (resources.mayPinThreads()) {
       ThreadPinner.startIfSuitable(resources.coreCount(), resources.loopCount() - 1);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(server::stopGracefully, "pawl-shutdown"));
+    Runtime.getRuntime().addShutdownHook(createShutdownHook(server::stopGracefully, STOP_TIMEOUT));
     while (true) {
       LockSupport.park();
     }
+  }
+
+  /** The process exits when the hook ends, even if {@code stop} still waits for a hung disk. */
+  static Thread createShutdownHook(Runnable stop, Duration timeout) {
+    return new Thread(
+        () -> {
+          try {
+            if (!Thread.ofPlatform().name("pawl-stop").daemon().start(stop).join(timeout)) {
+              LOG.warn(
+                  "The node has not stopped within {} ms, so it exits as in a crash",
+                  timeout.toMillis());
+            }
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+        },
+        "pawl-shutdown");
   }
 
   /** Runs no clean-up, which could write state that is no longer valid. Peers take over. */

@@ -59,7 +59,7 @@ public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
-  private static final long STOP_PREPARATION_TIMEOUT_SECONDS = 15;
+  private static final long STOP_PREPARATION_TIMEOUT_SECONDS = 13;
 
   /** Holds the largest peer frame. */
   private static final long MIN_QUEUED_BYTES = 80 * Resources.MIB;

@@ -94,7 +94,9 @@ public final class ClusterCommand {
     ClusterStatus status = PawlClient.callOnce(cluster.getClientOptions(), new GetClusterStatus());
     StatusReport.describeDisks(status).forEach(getOut()::println);
     getOut().flush();
-    PawlClient.callOnce(cluster.getClientOptions(), new ProceedWithout(nodeIds, acceptsDataLoss));
+    PawlClient.callOnce(
+        cluster.getClientOptions(),
+        new ProceedWithout(nodeIds, acceptsDataLoss, status.processes()));
     for (int nodeId : nodeIds) {
       getOut().printf("Replicas no longer wait for node %d.%n", nodeId);
     }

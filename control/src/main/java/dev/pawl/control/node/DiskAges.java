@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares each running node's {@linkplain DiskMarks mark} with those of its witnesses. */
@@ -30,6 +31,12 @@ final class DiskAges {
 
   /** Returns null if the node has not recovered, and no witness of it is running. */
   @Nullable DiskAge findAge(NodeStatus status) {
+    if (status.provenLagMillis() > 0 && !status.lostDataGroupIds().isEmpty()) {
+      return new DiskAge(status.provenLagMillis(), false);
+    }
+    if (!status.groupIds().isEmpty() && status.lostDataGroupIds().containsAll(status.groupIds())) {
+      return new DiskAge(0, true);
+    }
     DiskMark witnessedMark = witnessedMarksByNodeId.get(status.spec().id());
     // The node may have recovered, and raised its mark, between its own answer and a witness's.
     if (status.hasRecovered()
@@ -45,8 +52,13 @@ final class DiskAges {
             .mapToLong(DiskMark::value)
             .findAny()
             .orElse(0);
-    if (mark > 0) {
-      return new DiskAge(Math.max(0, witnessedMark.value() - mark), false);
+    if (mark > 0 && status.clusterId() != NodeStatus.NO_CLUSTER) {
+      long expectedMark =
+          status.recoveringGroupIds().stream()
+              .mapToLong(witnessedMark::getValue)
+              .max()
+              .orElse(witnessedMark.getBaseValue());
+      return new DiskAge(Math.max(0, expectedMark - mark), false);
     }
     boolean isEmpty = status.lostDataGroupIds().containsAll(status.recoveringGroupIds());
     return new DiskAge(isEmpty ? 0 : DiskAge.UNKNOWN_LAG, isEmpty);
@@ -55,6 +67,13 @@ final class DiskAges {
   /** Returns the nodes whose disks are old. An empty disk has a lost-data flag instead. */
   List<Integer> getOldNodeIds() {
     return statuses.stream().filter(this::isOld).map(status -> status.spec().id()).toList();
+  }
+
+  /**
+   * Returns the nodes whose loss an override of {@code nodeIds} must accept, in ascending order.
+   */
+  List<Integer> addOldNodeIds(List<Integer> nodeIds) {
+    return Stream.concat(nodeIds.stream(), getOldNodeIds().stream()).distinct().sorted().toList();
   }
 
   private boolean isOld(NodeStatus status) {

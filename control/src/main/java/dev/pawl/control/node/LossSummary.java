@@ -31,6 +31,7 @@ final class LossSummary {
   private final Map<Integer, Set<Integer>> groupIdsByNode = new TreeMap<>();
 
   private final Set<Integer> waitingGroupIds = new TreeSet<>();
+  private final Set<Integer> commandNodeIds = new TreeSet<>();
 
   /** A node that {@code statusesByNode} lacks is down. */
   LossSummary(Map<Integer, NodeStatus> statusesByNode, List<Assignment> leaderlessAssignments) {
@@ -71,17 +72,26 @@ final class LossSummary {
                 describeGroups(),
                 groupIdsByNode.size() == 1 ? "node" : "nodes",
                 join(groupIdsByNode.keySet(), ", "),
-                formatCommand(groupIdsByNode.keySet())));
+                getCommand()));
   }
 
   List<Blocker> getBlockers() {
     if (isCatalogMissing()) {
       return List.of();
     }
-    String command = formatCommand(groupIdsByNode.keySet());
+    String command = getCommand();
     return groupIdsByNode.entrySet().stream()
         .map(it -> new Blocker(it.getKey(), List.copyOf(it.getValue()), command, RISK, true))
         .toList();
+  }
+
+  /** Adds nodes whose loss other groups need accepted, so that the status prints one command. */
+  void addToCommand(List<Integer> nodeIds) {
+    commandNodeIds.addAll(nodeIds);
+  }
+
+  String getCommand() {
+    return formatCommand(commandNodeIds);
   }
 
   static String formatCommand(Collection<Integer> nodeIds) {
@@ -155,6 +165,7 @@ final class LossSummary {
 
   private void addWait(int groupId, List<Integer> nodeIds) {
     waitingGroupIds.add(groupId);
+    addToCommand(nodeIds);
     nodeIds.forEach(id -> groupIdsByNode.computeIfAbsent(id, _ -> new TreeSet<>()).add(groupId));
   }
 

@@ -130,6 +130,9 @@ public final class MembershipCheck {
 
   private void onTick() {
     tickCount++;
+    if (host.hasGroup(CATALOG_GROUP)) {
+      host.recordSettledMembership(CATALOG_GROUP, refreshView().settled());
+    }
     List<Integer> silentIds = getSilentNodeIds();
     silentTickCount = isDispensable(silentIds) ? silentTickCount + 1 : 0;
     for (int nodeId : silentIds) {

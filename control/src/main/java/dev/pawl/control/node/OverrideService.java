@@ -8,6 +8,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.ApplyOverride;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.NodeRequest.Survivor;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
@@ -15,9 +16,12 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.replication.HistoryEpochs;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +48,7 @@ public final class OverrideService {
   private final IdentityStore identities;
   private final OverrideStore store;
   private final Formation formation;
+  private final CatalogCopy catalogCopy;
   private final ReplicaHost catalogHost;
   private final PartitionLoops loops;
   private final PeerMessenger peers;
@@ -54,6 +59,7 @@ public final class OverrideService {
       IdentityStore identities,
       OverrideStore store,
       Formation formation,
+      CatalogCopy catalogCopy,
       ReplicaHost catalogHost,
       PartitionLoops loops,
       PeerMessenger peers,
@@ -62,6 +68,7 @@ public final class OverrideService {
     this.identities = identities;
     this.store = store;
     this.formation = formation;
+    this.catalogCopy = catalogCopy;
     this.catalogHost = catalogHost;
     this.loops = loops;
     this.peers = peers;
@@ -92,16 +99,31 @@ public final class OverrideService {
           ErrorCode.INVALID_ARGUMENT,
           "the override is not meant for this process of node " + nodeId);
     }
+    if (refuseIfExpired(responder, request)) {
+      return;
+    }
+    Map<Integer, List<Integer>> holderIdsByGroupId = new HashMap<>();
+    for (Survivor survivor : request.survivors()) {
+      for (int groupId : survivor.groupIds()) {
+        holderIdsByGroupId
+            .computeIfAbsent(groupId, _ -> new ArrayList<>())
+            .add(survivor.process().nodeId());
+      }
+    }
     OperatorOverride override =
         new OperatorOverride(
             request.historyEpoch(),
             request.downNodeIds(),
             request.lostNodeIds(),
             request.runningNodeIds(),
-            request.survivingGroupIds());
+            request.survivingGroupIds(),
+            holderIdsByGroupId);
     store.save(
         request,
         () -> {
+          if (refuseIfExpired(responder, request)) {
+            return;
+          }
           catalogHost.applyOverride(override);
           loops.gather(
               reconciler -> {
@@ -112,6 +134,20 @@ public final class OverrideService {
         });
   }
 
+  /** A pause of this process, or of its disk, may have delayed the override past a later loss. */
+  private boolean refuseIfExpired(Responder responder, ApplyOverride request) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    boolean isExpired =
+        request.survivors().stream()
+            .map(Survivor::process)
+            .anyMatch(it -> it.nodeId() == nodeId && OverrideChecks.isExpired(it, nowMillis));
+    if (isExpired) {
+      responder.fail(
+          ErrorCode.INVALID_ARGUMENT, "the override has reached node " + nodeId + " too late");
+    }
+    return isExpired;
+  }
+
   private void sendOverride(
       Responder responder, ProceedWithout request, Map<Integer, NodeStatus> statuses) {
     // A request that waited in a paused node would accept a loss that the operator has not seen.
@@ -119,19 +155,9 @@ public final class OverrideService {
       LOG.warn("Ignored {}, because its client has disconnected", request);
       return;
     }
-    for (int namedId : request.nodeIds()) {
-      if (statuses.containsKey(namedId) && !request.acceptsDataLoss()) {
-        responder.fail(ErrorCode.INVALID_ARGUMENT, "node " + namedId + " is up");
-        return;
-      }
-    }
-    DiskAges diskAges = new DiskAges(statuses.values());
-    if (!request.acceptsDataLoss() && !diskAges.getOldNodeIds().isEmpty()) {
-      responder.fail(
-          ErrorCode.INVALID_ARGUMENT,
-          "%s Acknowledged messages may be lost; to continue all the same, run '%s'"
-              .formatted(
-                  diskAges.describeOldDisks(), LossSummary.formatCommand(request.nodeIds())));
+    String refusal = new OverrideChecks(request, statuses).findRefusal(catalogCopy.getCatalog());
+    if (refusal != null) {
+      responder.fail(ErrorCode.INVALID_ARGUMENT, refusal);
       return;
     }
     long knownEpoch =
@@ -159,6 +185,9 @@ public final class OverrideService {
             statuses.values().stream()
                 .flatMap(status -> status.nonEmptyGroupIds().stream())
                 .distinct()
+                .toList(),
+            statuses.values().stream()
+                .map(status -> new Survivor(status.toProcessSample(), status.nonEmptyGroupIds()))
                 .toList());
     LOG.warn(
         "The operator proceeds without the down nodes {} and gives up the data of nodes {}; groups"

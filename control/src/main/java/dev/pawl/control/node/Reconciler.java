@@ -7,6 +7,7 @@ import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.ControlMessage.Lateness;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.replication.DiskEvidence;
 import dev.pawl.replication.OperatorOverride;
 import dev.pawl.replication.ReplicaHost;
 import dev.pawl.replication.ReplicaStatus;
@@ -67,6 +68,7 @@ public final class Reconciler {
     this.config = config;
     this.host = host;
     this.recoveredGroupIds = recoveredGroupIds;
+    host.applyDiskEvidence(DiskEvidence.PENDING);
   }
 
   /**
@@ -119,6 +121,11 @@ public final class Reconciler {
   /** See {@link ReplicaHost#prepareStop}. */
   public boolean prepareStop() {
     return host.prepareStop();
+  }
+
+  /** Returns whether every stored replica is open, and its lost-data flag is durable. */
+  boolean applyDiskEvidence(DiskEvidence evidence) {
+    return host.applyDiskEvidence(evidence) && hasOpenedRecovered;
   }
 
   void applyOverride(OperatorOverride override) {

@@ -9,6 +9,7 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Responder;
+import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest.GetClusterStatus;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ public final class StatusService {
   private final PeerMessenger peers;
   private final Supplier<ProcessUsage> processUsage;
   private final Storage storage;
+  private final Clock clock;
   private final boolean hasQuarantinedData;
   private final int maxClusterVersion;
 
@@ -63,6 +66,7 @@ public final class StatusService {
       PeerMessenger peers,
       Supplier<ProcessUsage> processUsage,
       Storage storage,
+      Clock clock,
       boolean hasQuarantinedData,
       int maxClusterVersion) {
     this.maxClusterVersion = maxClusterVersion;
@@ -78,6 +82,7 @@ public final class StatusService {
     this.peers = peers;
     this.processUsage = processUsage;
     this.storage = storage;
+    this.clock = clock;
     this.hasQuarantinedData = hasQuarantinedData;
   }
 
@@ -191,7 +196,12 @@ public final class StatusService {
         diskMarks.hasRecovered(),
         maxClusterVersion,
         getGroupIds(replicas, replica -> !replica.isWarm()).size(),
-        storage.getTenantLimitBytes() != Long.MAX_VALUE);
+        storage.getTenantLimitBytes() != Long.MAX_VALUE,
+        TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos()),
+        diskMarks.getProvenLagMillis(),
+        getGroupIds(replicas, replica -> replica.isSuspended() && !replica.needsSecondVoter()),
+        getGroupIds(replicas, ReplicaStatus::needsSecondVoter),
+        replicas.stream().anyMatch(ReplicaStatus::isDiskStalled));
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

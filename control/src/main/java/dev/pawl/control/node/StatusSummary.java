@@ -16,8 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares the nodes' answers with the catalog. */
 final class StatusSummary {
@@ -62,11 +64,15 @@ final class StatusSummary {
             .filter(assignment -> leaderIds.get(assignment.groupId()) == Replica.NO_NODE)
             .toList();
     LossSummary losses = new LossSummary(statusesByNode, leaderless);
-    summary.problems.addAll(losses.getProblems());
+    if (!summary.diskAges.getOldNodeIds().isEmpty()) {
+      summary.problems.add(summary.diskAges.describeOldDisks());
+    }
     summary.findMissingMajorities(
-        leaderless.stream().filter(it -> !losses.isWaiting(it.groupId())).toList());
+        losses, leaderless.stream().filter(it -> !losses.isWaiting(it.groupId())).toList());
+    summary.problems.addAll(losses.getProblems());
     List<ClusterStatus.Blocker> blockers = new ArrayList<>(losses.getBlockers());
     blockers.addAll(summary.findBlockers(losses, leaderless));
+    summary.removeSuspendedLeaders(leaderIds);
     return new ClusterStatus(
         catalog.getCluster().clusterId(),
         members,
@@ -77,7 +83,8 @@ final class StatusSummary {
         blockers,
         summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum(),
         catalog.getCluster().clusterVersion(),
-        statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum());
+        statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum(),
+        statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -102,6 +109,9 @@ final class StatusSummary {
           ProcessUsage.NONE,
           null,
           0);
+    }
+    if (status.isDiskStalled()) {
+      problems.add("The disk of node %d does not complete its writes.".formatted(nodeId));
     }
     if (status.isVolumeLow() && !status.isVolumeFull()) {
       problems.add(
@@ -165,27 +175,60 @@ final class StatusSummary {
     return leaderIds;
   }
 
-  private void findMissingMajorities(List<Assignment> leaderless) {
+  /** A leader that refuses requests counts as none, although its group needs no election. */
+  private void removeSuspendedLeaders(List<Integer> leaderIds) {
+    removeLeaders(
+        leaderIds,
+        NodeStatus::stalledGroupIds,
+        " groups refuse requests, because their leaders cannot commit.");
+    removeLeaders(
+        leaderIds,
+        NodeStatus::singleCopyGroupIds,
+        " partitions refuse requests until they have a second replica. If no other node runs, start one with an empty data directory, or add one.");
+  }
+
+  private void removeLeaders(
+      List<Integer> leaderIds,
+      Function<NodeStatus, List<Integer>> getGroupIds,
+      String problemSuffix) {
+    int removedCount = 0;
+    for (NodeStatus status : statusesByNode.values()) {
+      for (int groupId : getGroupIds.apply(status)) {
+        if (groupId < leaderIds.size() && leaderIds.get(groupId) == status.spec().id()) {
+          leaderIds.set(groupId, Replica.NO_NODE);
+          removedCount++;
+        }
+      }
+    }
+    if (removedCount > 0) {
+      problems.add(removedCount + problemSuffix);
+    }
+  }
+
+  private void findMissingMajorities(LossSummary losses, List<Assignment> leaderless) {
     List<Assignment> minorities = leaderless.stream().filter(this::isMajorityDown).toList();
     List<Integer> downIds =
         minorities.stream()
-            .flatMap(assignment -> assignment.settled().stream())
+            .flatMap(assignment -> assignment.getHostIds().stream())
             .filter(nodeId -> !statusesByNode.containsKey(nodeId))
             .distinct()
             .sorted()
             .toList();
     if (!downIds.isEmpty()) {
+      losses.addToCommand(downIds);
       problems.add(
           ("%d groups have no majority of their nodes up. Restart those nodes or, if they are lost"
                   + " permanently, run '%s'.")
-              .formatted(minorities.size(), LossSummary.formatCommand(downIds)));
+              .formatted(minorities.size(), losses.getCommand()));
     }
   }
 
+  /** During a move, an election may need a majority of either set of nodes. */
   private boolean isMajorityDown(Assignment assignment) {
-    List<Integer> voterIds = assignment.settled();
     return !assignment.isNew()
-        && 2 * voterIds.stream().filter(statusesByNode::containsKey).count() <= voterIds.size();
+        && Stream.of(assignment.settled(), assignment.target())
+            .anyMatch(
+                ids -> 2 * ids.stream().filter(statusesByNode::containsKey).count() <= ids.size());
   }
 
   private List<ClusterStatus.Blocker> findBlockers(
@@ -227,7 +270,11 @@ final class StatusSummary {
         "%s Acknowledged messages and catalog changes that only they and node %d held are lost."
             .formatted(diskAges.describeOldDisks(), nodeId);
     return new ClusterStatus.Blocker(
-        nodeId, groupIds, LossSummary.formatCommand(List.of(nodeId)), risk, true);
+        nodeId,
+        groupIds,
+        LossSummary.formatCommand(diskAges.addOldNodeIds(List.of(nodeId))),
+        risk,
+        true);
   }
 
   private List<Integer> getGroupIds(Predicate<Assignment> filter) {

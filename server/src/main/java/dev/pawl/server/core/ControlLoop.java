@@ -137,7 +137,7 @@ final class ControlLoop implements NodeLoop {
     diskMarks =
         new DiskMarks(
             self.id(),
-            bootId,
+            identities,
             catalogCopy,
             host,
             partitionLoops,
@@ -159,6 +159,7 @@ final class ControlLoop implements NodeLoop {
             peers,
             environment::getProcessUsage,
             resources.storage(),
+            environment.getClock(),
             environment.hasQuarantinedData(),
             settings.control().maxClusterVersion());
     nodeRequests =
@@ -178,6 +179,7 @@ final class ControlLoop implements NodeLoop {
                 identities,
                 overrides,
                 formation,
+                catalogCopy,
                 host,
                 partitionLoops,
                 peers,
@@ -198,7 +200,7 @@ final class ControlLoop implements NodeLoop {
     fetcher.start();
     membershipCheck.start(timers, settings.replication().electionTimeoutMillis());
     reporter.scheduleReport();
-    diskMarks.scheduleUpdate();
+    diskMarks.start();
     new RecoveryWatcher(
             settings.spec().id(),
             catalogCopy,

@@ -471,12 +471,15 @@ final class Api {
                     status.isRecovering()
                         || !status.isWarm()
                         || status.awaitsPromotion()
+                        || status.isSuspended()
+                        || status.isDiskStalled()
                         || status.leaderId() == 0)
             .count();
     if (unreadyCount > 0) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
-          unreadyCount + " replicas are recovering, are warming up, are demoted or have no leader");
+          unreadyCount
+              + " replicas are recovering, are warming up, are demoted, cannot commit or have no leader");
     }
     exchange.respond(Responses.createJson(Responses.createObject().put("status", "ready")));
   }

@@ -11,6 +11,7 @@ import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
+import dev.pawl.protocol.Principal;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,10 @@ class AvailabilityTest {
                   .isEqualTo("pawl cluster proceed-without 2 --accept-data-loss");
               assertThat(blocker.groupIds()).hasSize(PARTITION_COUNT + 1);
             });
+    TestCluster.assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "no group can continue without nodes [2] unless their loss is accepted",
+        () -> cluster.callNode(1, new ProceedWithout(2, false)));
     cluster.callNode(1, new ProceedWithout(2, true));
 
     cluster.waitUntil(status -> status.hasEveryPartitionLeader() && status.blockers().isEmpty());
@@ -108,7 +113,7 @@ class AvailabilityTest {
 
     assertThat(waitForBlockers(cluster))
         .extracting(Blocker::command)
-        .containsExactly("pawl cluster proceed-without 3 --accept-data-loss");
+        .containsOnly("pawl cluster proceed-without 2 3 --accept-data-loss");
     List<Member> members = cluster.waitUntil(_ -> true).members();
     assertThat(members.get(0).diskAge()).isEqualTo(new DiskAge(0, false));
     assertThat(members.get(1).diskAge().lagMillis()).isBetween(10_000L, 20_000L);
@@ -117,7 +122,7 @@ class AvailabilityTest {
         "disks of nodes [2] are older",
         () -> cluster.callNode(1, new ProceedWithout(3, false)));
 
-    cluster.callNode(1, new ProceedWithout(3, true));
+    cluster.callNode(1, new ProceedWithout(List.of(2, 3), true));
     cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
   }
 
@@ -137,6 +142,27 @@ class AvailabilityTest {
     assertThat(waitForBlockers(cluster))
         .extracting(Blocker::command)
         .containsExactly("pawl cluster proceed-without 3");
+  }
+
+  @Test
+  void statusListsHungDisksAndLeadersThatCannotCommit() {
+    TestCluster cluster = TestCluster.createHealthy(3, 2);
+    int leaderId = cluster.getCatalogLeaderId();
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getDisk(nodeId).setHung(true));
+    var answer = cluster.submit(leaderId, Principal.OPERATOR, new CreateTenant("acme"));
+    cluster.events.runFor(7_000);
+
+    ClusterStatus status = cluster.waitUntil(_ -> true);
+    assertThat(status.getCatalogLeaderId()).isZero();
+    assertThat(status.problems())
+        .contains(
+            "The disk of node 2 does not complete its writes.",
+            "1 groups refuse requests, because their leaders cannot commit.");
+    assertThat(answer).isCompletedExceptionally();
+
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getDisk(nodeId).setHung(false));
+    cluster.waitUntilHealthy();
+    cluster.callCatalog(new CreateTenant("later"));
   }
 
   private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {

@@ -25,7 +25,8 @@ class ClusterVersionTest {
     assertThat(cluster.waitUntil(_ -> true))
         .extracting(ClusterStatus::clusterVersion, ClusterStatus::demotedReplicaCount)
         .containsExactly(1, 0);
-    assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks()).isEmpty();
+    assertThat(cluster.callNode(1, new GetNodeStatus()).diskMarks())
+        .allMatch(mark -> mark.nodeId() == 1);
 
     cluster.callCatalog(new RemoveNodes(List.of(4)));
     cluster.waitUntil(status -> status.clusterVersion() == 3);

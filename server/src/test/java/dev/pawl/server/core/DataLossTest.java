@@ -260,6 +260,98 @@ class DataLossTest {
     assertThat(cluster.callNode(3, new GetNodeStatus()).highestHistoryEpoch()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overrideIsRefusedIfTheStatusBehindItIsOutdated(boolean hasRestart) {
+    createCluster(3, 2);
+    List.of(2, 3).forEach(cluster::kill);
+    ProceedWithout request =
+        new ProceedWithout(List.of(2, 3), true, cluster.waitUntil(_ -> true).processes());
+    if (hasRestart) {
+      cluster.start(2);
+    } else {
+      cluster.events.runFor(30_000);
+    }
+
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT, "run the command again", () -> cluster.callNode(1, request));
+    assertThat(cluster.callNode(1, new GetNodeStatus()).highestHistoryEpoch()).isZero();
+
+    cluster.callNode(
+        1, new ProceedWithout(List.of(2, 3), true, cluster.waitUntil(_ -> true).processes()));
+    assertThat(cluster.callNode(1, new GetNodeStatus()).highestHistoryEpoch()).isPositive();
+  }
+
+  @Test
+  void overrideThatAHungDiskHasDelayedDoesNotCoverALaterLoss() {
+    createCluster(3, 2);
+    cluster.isolate(List.of(1));
+    cluster.getDisk(1).setHung(true);
+    assertFails(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "nodes [1]",
+        () -> cluster.callNode(1, new ProceedWithout(List.of(2, 3), true)));
+    cluster.events.runFor(60_000);
+
+    cluster.getDisk(1).setHung(false);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callNode(1, new GetNodeStatus()).ledGroupIds()).isEmpty();
+  }
+
+  /** Nodes 4 and 5 fetch the catalog from peers, so they know of voters that their logs lack. */
+  @Test
+  void catalogContinuesFromLogsThatPrecedeTheLastChangeOfItsVoters() {
+    createCluster(5, 1);
+    int leaderId = cluster.getCatalogLeaderId();
+    List.of(4, 5).forEach(nodeId -> cluster.cutLink(leaderId, nodeId));
+    cluster.events.runFor(4_000);
+    cluster.callCatalog(new DrainNodes(List.of(4, 5), true));
+    cluster.events.runFor(20_000);
+    assertThat(getReplicaIds(0)).containsExactlyInAnyOrder(1, 2, 3);
+
+    wipeAndStart(List.of(1, 2, 3));
+    cluster.heal();
+    cluster.events.runFor(8_000);
+    runPrintedCommand(4);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
+  /** The moves off the dead node 4 start 2 s after its drain, and settle within 1.5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void printedCommandContinuesEveryGroupAtEveryStepOfARepair(boolean keepsFormerVoter) {
+    for (int elapsedMillis = 1_900; elapsedMillis <= 3_500; elapsedMillis += 200) {
+      createCluster(4, 4);
+      cluster.kill(4);
+      cluster.events.runFor(5_000);
+      cluster.callCatalog(new DrainNodes(List.of(4), true));
+      cluster.events.runFor(elapsedMillis);
+      List.of(2, 3).forEach(cluster::wipe);
+      if (keepsFormerVoter) {
+        cluster.start(4);
+      } else {
+        cluster.getDisk(4).wipe();
+        List.of(2, 3, 4).forEach(cluster::start);
+      }
+      cluster.events.runFor(8_000);
+
+      List<List<Integer>> printedIds =
+          cluster.waitUntil(_ -> true).problems().stream()
+              .filter(problem -> problem.contains("proceed-without"))
+              .map(problem -> parseNodeIds(problem.substring(problem.indexOf("proceed-without"))))
+              .distinct()
+              .toList();
+      assertThat(printedIds).hasSize(1);
+      List<Integer> lostIds = printedIds.getFirst();
+      cluster.callNode(1, new ProceedWithout(lostIds, true));
+      cluster.events.runFor(8_000);
+      lostIds.stream().filter(id -> cluster.findProcess(id) == null).forEach(cluster::start);
+      cluster.waitUntilHealthy();
+    }
+  }
+
   private void createCluster(int nodeCount, int partitionCount) {
     cluster = TestCluster.createHealthy(nodeCount, partitionCount);
     cluster.callCatalog(new CreateTenant("acme"));
@@ -286,13 +378,15 @@ class DataLossTest {
     waitForLoss();
     cluster.events.runFor(3_000);
     String command = waitForLoss().blockers().getFirst().command();
-    List<Integer> nodeIds =
-        Stream.of(command.split(" "))
-            .filter(it -> it.matches("\\d+"))
-            .map(Integer::valueOf)
-            .toList();
-    cluster.callNode(nodeId, new ProceedWithout(nodeIds, true));
+    cluster.callNode(nodeId, new ProceedWithout(parseNodeIds(command), true));
     cluster.waitUntilHealthy();
+  }
+
+  private static List<Integer> parseNodeIds(String command) {
+    return Stream.of(command.split(" "))
+        .filter(it -> it.matches("\\d+"))
+        .map(Integer::valueOf)
+        .toList();
   }
 
   private List<Integer> getReplicaIds(int groupId) {

@@ -6,6 +6,7 @@ import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ClientSession;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -105,6 +106,10 @@ final class TestStream {
     @Override
     public void send(byte[] frame) {
       if (Frames.getType(frame) == Frames.FAILURE) {
+        // A leader that cannot commit fails its calls, whose messages stay unacknowledged.
+        if (Frames.decodeFailure(frame).code() == ErrorCode.OUTCOME_UNKNOWN) {
+          return;
+        }
         throw Frames.decodeFailure(frame).toException();
       }
       SendResults.read(
