@@ -74,6 +74,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,8 @@ import org.jspecify.annotations.Nullable;
  * fails with any code but {@link ErrorCode#OUTCOME_UNKNOWN}, it had no effect.
  */
 public final class Admin {
+  private static final int MAX_LOG_CALL_COUNT = 16;
+
   /** Some instances of a module. {@code nextPageToken} is null after the last page. */
   public record InstanceList(List<Instance> instances, @Nullable String nextPageToken) {}
 
@@ -601,6 +604,18 @@ public final class Admin {
         .flatMap(reply -> reply.lines().stream())
         .sorted(Comparator.comparingLong(LogLine::timeMillis))
         .toList();
+  }
+
+  /** Passes the lines of {@link #readLogs} to {@code action}, unsorted, and holds few at once. */
+  public void forEachLogLine(String tenant, String stream, Consumer<LogLine> action) {
+    ReadLogs request = new ReadLogs(findStreamId(tenant, stream));
+    int partitionCount = client.getRouting().partitioner().partitionCount();
+    for (int first = 1; first <= partitionCount; first += MAX_LOG_CALL_COUNT) {
+      IntStream.rangeClosed(first, Math.min(first + MAX_LOG_CALL_COUNT - 1, partitionCount))
+          .mapToObj(partition -> client.call(partition, request))
+          .toList()
+          .forEach(reply -> PawlClient.await(reply).lines().forEach(action));
+    }
   }
 
   /** Returns what a stream holds, summed over all partitions. */

@@ -25,6 +25,7 @@ public record EngineConfig(
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
+                Long.MAX_VALUE,
                 Math.max(memoryBudgetBytes / 4, SIMULATED_REBUILD_BYTES),
                 1),
             () -> 0));

@@ -192,7 +192,12 @@ class ForwardingTest {
                     1,
                     new NodeMemory(
                         new NodeMemory.Capacities(
-                            1L << 30, 1L << 30, 300L * Outboxes.QUEUE_BYTES, 1L << 30, 1),
+                            Long.MAX_VALUE,
+                            1L << 30,
+                            1L << 30,
+                            300L * Outboxes.QUEUE_BYTES,
+                            1L << 30,
+                            1),
                         () -> 0)));
     small.catalog.resetModule(NEXT_STREAM_ID);
     small.changeCatalog(catalog -> catalog.addStreamsWithoutModules(200));

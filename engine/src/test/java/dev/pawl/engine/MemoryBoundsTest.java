@@ -193,9 +193,58 @@ class MemoryBoundsTest {
     assertThat(fixture.getUsage().instanceCount()).isEqualTo(400);
   }
 
+  @Test
+  void theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    createLargeInstances(fixture, 10);
+    fixture.send(2, "k", "append a");
+
+    externalBytes.set(memory.getInstanceBytes() - 64 * MIB);
+    fixture.runTurns(1);
+    assertThat(fixture.send(1, "k", "append a"))
+        .startsWith("QUOTA_EXCEEDED")
+        .contains("memory-mib");
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+
+    externalBytes.set(0);
+    fixture.runTurns(1);
+    assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void theTablesOfStreamsAreChargedUntilTheReplicaCloses() {
+    PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
+    for (int streamId = 100; streamId < 200; streamId++) {
+      fixture.catalog.resetModule(streamId);
+      fixture.engine.setDefinitions(fixture.catalog);
+      fixture.send(streamId, "k", "timer 1 60000; emit a");
+    }
+    fixture.runTurns(1);
+    assertThat((1 << 30) - memory.getInstanceBytes()).isBetween(100 * 1_500L, 100 * 2_500L);
+
+    fixture.partition.close();
+    assertThat(memory.getInstanceBytes()).isEqualTo(1 << 30);
+  }
+
+  @Test
+  void manyTenantsCannotEachQueueALargeMessage() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    IntStream.range(100, 140).forEach(fixture.catalog::resetModule);
+    fixture.engine.setDefinitions(fixture.catalog);
+    fixture.replica.hasCapacity = false;
+
+    IntStream.range(100, 140)
+        .forEach(streamId -> fixture.submit(streamId, "k", "log " + "x".repeat(MIB - 4)));
+    long smallRequestId = fixture.submit(1, "k", "append a");
+    fixture.runTurns(1);
+
+    assertThat(fixture.engine.getMetrics().getQueuedBytes().get()).isLessThan(10 * MIB);
+    assertThat(fixture.getOutcome(smallRequestId)).isEqualTo("PENDING");
+  }
+
   private PartitionFixture createFixture(int instanceBytes, int queueBytes) {
     NodeMemory.Capacities capacities =
-        new NodeMemory.Capacities(1 << 30, MARK_BYTES, 1 << 30, 1 << 30, 1);
+        new NodeMemory.Capacities(1 << 30, 1 << 30, MARK_BYTES, 1 << 30, 1 << 30, 1);
     return new PartitionFixture(
         () -> {
           memory = new NodeMemory(capacities, externalBytes::get);

@@ -275,7 +275,8 @@ public final class NodeServer implements AutoCloseable {
 
     @Override
     public EngineConfig createEngineConfig(long loopInstanceBytes) {
-      return heapPlan.createEngineConfig(pools.modules()::getUsedAmount);
+      return heapPlan.createEngineConfig(
+          () -> pools.modules().getUsedAmount() + storage.getIndexBytes());
     }
 
     @Override

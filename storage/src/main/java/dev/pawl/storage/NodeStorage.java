@@ -211,6 +211,11 @@ public final class NodeStorage implements Closeable {
     }
   }
 
+  /** Returns the heap that the indexes of the store's runs take. */
+  public long getIndexBytes() {
+    return store.getIndexBytes();
+  }
+
   Set<Integer> getRecoveredGroupIds() {
     return recoveredGroupIds;
   }

@@ -135,6 +135,8 @@ final class DeadLetterRequests {
       throw createNotFound(request);
     }
     Retained entry = entries.getFirst();
+    // The call holds the body while it waits.
+    call.reserveReply(entry.getChargedBytes());
     ErasureFilter filter = leader.state().getErasures().getFilter();
     retained.readDeadLetters(
         entries,

@@ -94,8 +94,9 @@ final class GuestLogs implements CallbackContext.LogSink {
     return LINE_OVERHEAD_BYTES + 2L * (line.key().length() + line.text().length());
   }
 
-  LogLines listLines(int streamId) {
-    Deque<LogLine> lines = linesByStreamId.get(streamId);
-    return new LogLines(lines == null ? List.of() : List.copyOf(lines));
+  void readLines(Call call, int streamId) {
+    Deque<LogLine> lines = linesByStreamId.getOrDefault(streamId, new ArrayDeque<>());
+    call.reserveReply(lines.stream().mapToLong(GuestLogs::estimateBytes).sum() / Character.BYTES);
+    call.replyAfterCommit(new LogLines(List.copyOf(lines)));
   }
 }

@@ -194,8 +194,7 @@ final class RequestRouter {
           erasures.eraseKey(call, authorize(call, request.streamId()), request);
       case CountForwarded request ->
           erasures.countForwarded(call, authorize(call, request.streamId()), request);
-      case ReadLogs request ->
-          call.replyAfterCommit(logs.listLines(authorize(call, request.streamId()).id()));
+      case ReadLogs request -> logs.readLines(call, authorize(call, request.streamId()).id());
       case CheckStream request -> {
         authorize(call, request.streamId());
         call.replyAfterConfirmation(new Done());

@@ -54,6 +54,9 @@ final class StorageQuotas {
   /** See {@link Replica#getTenantLimitBytes}. It is constant between the checks of one message. */
   private long volumeLimitBytes = Long.MAX_VALUE;
 
+  /** Like {@link #volumeLimitBytes}, for the memory that this node's tables and indexes leave. */
+  private long memoryLimitBytes = Long.MAX_VALUE;
+
   StorageQuotas(LeaderContext leader) {
     this.leader = leader;
     streams = leader.state().getStreams();
@@ -66,6 +69,11 @@ final class StorageQuotas {
 
   void endTurn() {
     volumeLimitBytes = leader.replica().getTenantLimitBytes();
+    double fraction = leader.loop().memory().getTenantLimitFraction();
+    memoryLimitBytes =
+        fraction > 1
+            ? Long.MAX_VALUE
+            : (long) Math.ceil(fraction * (getStoredBytes(streams.getTotal()) + 1));
     if (!refusalNanosByTenantId.isEmpty()) {
       long nowNanos = leader.loop().scheduler().getNowNanos();
       refusalNanosByTenantId.values().removeIf(nanos -> nowNanos - nanos > INPUT_WAIT_NANOS);
@@ -90,10 +98,17 @@ final class StorageQuotas {
     ResourceUsage total = streams.getTotal();
     long factor = 2L * getPartitionCount();
     return volumeLimitBytes == Long.MAX_VALUE
+        && memoryLimitBytes == Long.MAX_VALUE
         && getQueuedBytes(total) * factor < quotas.backlogBytes()
         && total.get(Resource.STATE_BYTES) * factor < quotas.stateBytes()
         && total.get(Resource.TIMERS) * factor < quotas.timerCount()
         && total.get(Resource.INSTANCES) * factor < quotas.instanceCount();
+  }
+
+  private static long getStoredBytes(ResourceUsage usage) {
+    return usage.get(Resource.STATE_BYTES)
+        + getQueuedBytes(usage)
+        + ROW_BYTES * (usage.get(Resource.INSTANCES) + usage.get(Resource.TIMERS));
   }
 
   private static long getQueuedBytes(ResourceUsage usage) {
@@ -102,16 +117,22 @@ final class StorageQuotas {
         + usage.get(Resource.OUTBOX_BYTES);
   }
 
-  /** Refuses the largest tenants while most of the partition's volumes are low. */
+  /**
+   * Refuses the largest tenants while most of the partition's volumes, or this node's memory, are
+   * low.
+   */
   private @Nullable Failure checkVolume(Tenant tenant) {
-    if (volumeLimitBytes == Long.MAX_VALUE) {
+    if (volumeLimitBytes == Long.MAX_VALUE && memoryLimitBytes == Long.MAX_VALUE) {
       return null;
     }
-    ResourceUsage usage = streams.getTenantUsage(tenant.getId());
-    long storedBytes =
-        usage.get(Resource.STATE_BYTES)
-            + getQueuedBytes(usage)
-            + ROW_BYTES * (usage.get(Resource.INSTANCES) + usage.get(Resource.TIMERS));
+    long storedBytes = getStoredBytes(streams.getTenantUsage(tenant.getId()));
+    if (storedBytes >= memoryLimitBytes) {
+      return Failure.of(
+          ErrorCode.QUOTA_EXCEEDED,
+          ("the memory of the leader of partition %d is nearly full, so it refuses tenants that store %d bytes or more"
+                  + " in it, and this one stores %d; remove data or streams, or have an operator raise memory-mib")
+              .formatted(leader.partitionId(), memoryLimitBytes, storedBytes));
+    }
     if (storedBytes < volumeLimitBytes) {
       return null;
     }

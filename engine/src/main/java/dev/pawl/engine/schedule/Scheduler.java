@@ -212,8 +212,13 @@ public final class Scheduler {
     }
   }
 
-  boolean hasRoom(Tenant tenant) {
-    return tenant.queuedBytes
+  /**
+   * A tenant's last task may exceed its reserve, until the loop is {@link #MIN_QUEUED_BYTES} past
+   * its limit.
+   */
+  boolean hasRoom(Tenant tenant, int taskBytes) {
+    long excessBytes = queuedBytes < maxQueuedBytes + MIN_QUEUED_BYTES ? 0 : taskBytes;
+    return tenant.queuedBytes + excessBytes
         < (queuedBytes < maxQueuedBytes ? MAX_TENANT_QUEUED_BYTES : RESERVED_TENANT_BYTES);
   }
 

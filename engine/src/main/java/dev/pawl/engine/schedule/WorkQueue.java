@@ -33,7 +33,7 @@ public final class WorkQueue {
 
   /** Adds a task, or fails it if the tenant has too much work waiting. */
   public void add(Task task) {
-    if (task.getSizeBytes() > 0 && !scheduler.hasRoom(tenant)) {
+    if (task.getSizeBytes() > 0 && !scheduler.hasRoom(tenant, task.getSizeBytes())) {
       task.fail(tenant.explainDelay(scheduler.getNowNanos()));
       return;
     }

@@ -12,13 +12,20 @@ public final class NodeMemory {
    *
    * @param residentBytes for cached instances, and the data that displaces them: replicated tables,
    *     modules and the store's indexes
+   * @param maxPinnedBytes the size of the data that displaces instances, and cannot be evicted, at
+   *     which leaders refuse all tenants
    * @param markBytes the part of {@code residentBytes} past which leaders refuse new source marks
    * @param outboxBytes the same for the queues of outboxes
    * @param rebuildBytes for rebuilds and replays
    * @param permitCount the permits of each {@link PermitQueue}
    */
   public record Capacities(
-      long residentBytes, long markBytes, long outboxBytes, long rebuildBytes, int permitCount) {}
+      long residentBytes,
+      long maxPinnedBytes,
+      long markBytes,
+      long outboxBytes,
+      long rebuildBytes,
+      int permitCount) {}
 
   private final Capacities capacities;
   private final LongSupplier externalBytes;
@@ -70,6 +77,20 @@ public final class NodeMemory {
 
   /** Returns what the other resident data leaves to the instances of all loops; may be negative. */
   public long getInstanceBytes() {
-    return capacities.residentBytes() - tableBytes.get() - externalBytes.getAsLong();
+    return capacities.residentBytes() - getPinnedBytes();
+  }
+
+  /**
+   * Returns the part of a partition's data from which a tenant is refused. It exceeds 1 until the
+   * last eighth of {@code maxPinnedBytes} fills, and then falls to 0, so the largest tenants stop
+   * first.
+   */
+  public double getTenantLimitFraction() {
+    return Math.max(0, capacities.maxPinnedBytes() - getPinnedBytes())
+        / (capacities.maxPinnedBytes() / 8.0);
+  }
+
+  private long getPinnedBytes() {
+    return tableBytes.get() + externalBytes.getAsLong();
   }
 }

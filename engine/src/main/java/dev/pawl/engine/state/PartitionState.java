@@ -194,6 +194,10 @@ public final class PartitionState {
   /** Returns the memory of the tables that are loaded whole, which displaces cached instances. */
   public long getTableBytes() {
     return marks.getSizeBytes()
+        + streams.getSizeBytes()
+        + totals.getSizeBytes()
+        + wakeups.getSizeBytes()
+        + retained.getSizeBytes()
         + sourceNames.getSizeBytes()
         + (long) outboxes.getQueues().size() * Outboxes.QUEUE_BYTES;
   }

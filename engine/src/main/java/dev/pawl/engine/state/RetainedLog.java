@@ -73,6 +73,14 @@ public final class RetainedLog implements RowKind {
     return lastSequence;
   }
 
+  long getSizeBytes() {
+    ResourceUsage total = streams.getTotal();
+    return StoredQueue.estimateIdleBytes(
+            outputsByStreamId.size(), total.get(Resource.BACKLOG_BYTES) / Retained.OVERHEAD_BYTES)
+        + StoredQueue.estimateIdleBytes(
+            deadLettersByStreamId.size(), total.get(Resource.DEAD_LETTERS));
+  }
+
   void appendOutput(StreamState stream, byte[] body) {
     append(stream, false, Retained.UNKNOWN_MODULE_ID, body);
   }

@@ -63,6 +63,8 @@ final class StoredQueue<E extends Comparable<E>> {
 
   private static final int TYPICAL_ROW_BYTES = 16;
   private static final int ENTRY_OVERHEAD_BYTES = 96;
+  private static final int QUEUE_BYTES = 256;
+  private static final int IDLE_ENTRY_BYTES = 120;
 
   private final StoredQueues queues;
   private final Layout<E> layout;
@@ -87,6 +89,14 @@ final class StoredQueue<E extends Comparable<E>> {
     this.layout = layout;
     this.range = range;
     this.gap = gap;
+  }
+
+  /**
+   * Estimates the memory of flushed queues that have at most {@code entryCount} entries together.
+   */
+  static long estimateIdleBytes(long queueCount, long entryCount) {
+    return queueCount * QUEUE_BYTES
+        + Math.min(entryCount, queueCount * IDLE_WINDOW_COUNT) * IDLE_ENTRY_BYTES;
   }
 
   /** Adds an entry that the queue does not have. */

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Format 1 lacks the third to fifth field.
  */
 public final class Streams implements RowKind {
+  /** About the memory of a stream with its cursor and its tenant's usage. */
+  private static final long STREAM_BYTES = 640;
+
+  /** The same for a module's usage and {@link VersionCounts}. */
+  private static final long MODULE_BYTES = 256;
+
   private static final ResourceUsage NO_USAGE = new ResourceUsage(null);
 
   private final ResourceUsage total = new ResourceUsage(null);
@@ -179,5 +185,9 @@ public final class Streams implements RowKind {
     stream.getUsage().writeTo(row);
     stream.cursorsBySubscriptionId.forEach((id, cursor) -> row.writeVarint(id).writeVarint(cursor));
     return row.toByteArray();
+  }
+
+  long getSizeBytes() {
+    return STREAM_BYTES * streamsById.size() + MODULE_BYTES * usagesByModuleId.size();
   }
 }

@@ -154,4 +154,9 @@ public final class UsageTotals implements RowKind {
     }
     dirtyPages.clear();
   }
+
+  /** Returns the memory of the slots, and of their index, which takes about half as much. */
+  long getSizeBytes() {
+    return 3L * Long.BYTES * slots.length / 2;
+  }
 }

@@ -102,4 +102,9 @@ public final class Wakeups implements RowKind {
       module.queue.drop();
     }
   }
+
+  long getSizeBytes() {
+    return StoredQueue.estimateIdleBytes(
+        wakeupsByModuleId.size(), streams.getTotal().get(Resource.TIMERS));
+  }
 }

@@ -74,6 +74,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
     NodeMemory.Capacities capacities =
         new NodeMemory.Capacities(
             getResidentBytes(),
+            Math.max(getResidentBytes(), isOvercommitted() ? heapBytes / 2 : 0),
             getMarkBytes(),
             getOutboxBytes(),
             getRebuildBytes(),

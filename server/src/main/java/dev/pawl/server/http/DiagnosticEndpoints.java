@@ -8,9 +8,11 @@ import dev.pawl.server.rendering.Rows;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads a stream's guest logs, and reads and removes its dead letters. */
 final class DiagnosticEndpoints {
@@ -90,12 +92,26 @@ final class DiagnosticEndpoints {
   }
 
   static FullHttpResponse readLogs(Exchange exchange, Admin admin) throws IOException {
-    List<LogLine> lines =
-        admin.readLogs(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
-    List<LogLine> newest = lines.subList(Math.max(0, lines.size() - MAX_LOG_LINES), lines.size());
+    List<LogLine> newest = new ArrayList<>();
+    AtomicInteger lineCount = new AtomicInteger();
+    admin.forEachLogLine(
+        exchange.getPathParameter("tenant"),
+        exchange.getPathParameter("stream"),
+        line -> {
+          newest.add(line);
+          if (lineCount.incrementAndGet() % MAX_LOG_LINES == 0) {
+            retainNewestLines(newest);
+          }
+        });
+    retainNewestLines(newest);
     return Responses.createJson(
         new Row()
             .add("lines", newest.stream().map(Rows::describeLogLine).toList())
-            .add("omitted_count", lines.size() - newest.size()));
+            .add("omitted_count", lineCount.get() - newest.size()));
+  }
+
+  private static void retainNewestLines(List<LogLine> lines) {
+    lines.sort(Comparator.comparingLong(LogLine::timeMillis));
+    lines.subList(0, Math.max(0, lines.size() - MAX_LOG_LINES)).clear();
   }
 }

@@ -1,11 +1,14 @@
 package dev.pawl.server.http;
 
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.server.config.Pools;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Charges a response to its tenant from before it is built until it is written. Thread-safe. */
 final class ResponseMemory {
@@ -26,6 +29,11 @@ final class ResponseMemory {
 
   private final Pools pools;
 
+  /**
+   * Tenants whose wait has timed out. They are refused at once until one of their responses ends.
+   */
+  private final Set<Integer> refusedTenantIds = ConcurrentHashMap.newKeySet();
+
   ResponseMemory(Pools pools) {
     this.pools = pools;
   }
@@ -35,13 +43,7 @@ final class ResponseMemory {
     Pool pool = pools.httpResponses();
     int tenantId = exchange.getPrincipal().tenantId();
     if (reservedBytes > 0) {
-      try {
-        pool.acquire(tenantId, reservedBytes, ACQUIRE_TIMEOUT);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException(
-            "the wait for the pool " + pool.getName() + " was interrupted");
-      }
+      acquireBytes(pool, tenantId, reservedBytes);
     }
     long heldBytes = reservedBytes;
     try {
@@ -51,6 +53,23 @@ final class ResponseMemory {
       exchange.respond(response);
     } finally {
       pool.release(tenantId, heldBytes);
+      refusedTenantIds.remove(tenantId);
+    }
+  }
+
+  private void acquireBytes(Pool pool, int tenantId, long sizeBytes) throws InterruptedIOException {
+    try {
+      pool.acquire(
+          tenantId,
+          sizeBytes,
+          refusedTenantIds.contains(tenantId) ? Duration.ZERO : ACQUIRE_TIMEOUT);
+    } catch (PawlException e) {
+      refusedTenantIds.add(tenantId);
+      throw e;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(
+          "the wait for the pool " + pool.getName() + " was interrupted");
     }
   }
 }

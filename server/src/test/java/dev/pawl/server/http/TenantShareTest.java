@@ -137,7 +137,9 @@ class TenantShareTest extends HttpTestBase {
     assertThat(status).isEqualTo(TOO_MANY_REQUESTS);
     other.callSuccessfully("GET", "/modules/echo/instances", "");
     closeSockets();
-    caller.callSuccessfully("GET", "/modules/echo/instances/k/replay", "");
+    while (caller.call("GET", "/modules/echo/instances/k/replay", "").statusCode() != 200) {
+      Thread.sleep(100);
+    }
   }
 
   /** Starts a send whose body stays incomplete, and returns the first status. */

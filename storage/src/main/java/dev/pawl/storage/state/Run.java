@@ -40,6 +40,7 @@ final class Run {
     this.file = file;
     this.descriptor = descriptor;
     this.index = index;
+    files.addIndexBytes(getIndexMemoryBytes());
   }
 
   /** Reads and verifies the index of a run. The caller owns one reference. */
@@ -92,12 +93,18 @@ final class Run {
     return descriptor.dataBytes + descriptor.indexBytes;
   }
 
+  /** Decoding adds the offsets of each block, which take about a quarter of the encoded size. */
+  private long getIndexMemoryBytes() {
+    return descriptor.indexBytes * 5L / 4;
+  }
+
   void retain() {
     referenceCount.incrementAndGet();
   }
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
+      files.addIndexBytes(-getIndexMemoryBytes());
       files.recycle(file);
     }
   }

@@ -107,6 +107,7 @@ final class RunFiles {
   private final AtomicLong lastFileNumber = new AtomicLong();
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLong indexBytes = new AtomicLong();
 
   // Guarded by this.
   private final Deque<RunFile> spares = new ArrayDeque<>();
@@ -220,6 +221,14 @@ final class RunFiles {
 
   long getWrittenBytes() {
     return writtenBytes.get();
+  }
+
+  void addIndexBytes(long bytes) {
+    indexBytes.addAndGet(bytes);
+  }
+
+  long getIndexBytes() {
+    return indexBytes.get();
   }
 
   void addUnflushedBytes(long bytes) {

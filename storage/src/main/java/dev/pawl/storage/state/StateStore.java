@@ -221,6 +221,10 @@ public final class StateStore implements AutoCloseable {
     return files.getTotalBytes();
   }
 
+  public long getIndexBytes() {
+    return files.getIndexBytes();
+  }
+
   public long getScrubbedBytes() {
     return scrubber.getScrubbedBytes();
   }

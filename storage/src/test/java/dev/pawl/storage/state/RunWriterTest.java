@@ -34,13 +34,28 @@ class RunWriterTest {
     }
   }
 
+  @Test
+  void theIndexOfARunIsCountedUntilItsRelease() throws IOException {
+    try (TestRunFiles files = new TestRunFiles(directory)) {
+      Run run = createRun(files);
+      assertThat(files.getFiles().getIndexBytes()).isGreaterThan(run.getDescriptor().indexBytes());
+
+      run.release();
+      assertThat(files.getFiles().getIndexBytes()).isZero();
+    }
+  }
+
   /** Returns the size of the run. */
   private static long writeRun(TestRunFiles files) throws IOException {
+    return createRun(files).getSizeBytes();
+  }
+
+  private static Run createRun(TestRunFiles files) throws IOException {
     BatchBuffer batch = new BatchBuffer();
     batch.put(new byte[] {1}, new byte[] {2}, 0, 1);
     try (RunWriter writer = new RunWriter(files.getFiles(), batch.getSizeBytes())) {
       new SortedBatch(batch).writeTo(writer);
-      return writer.finish().getFirst().getSizeBytes();
+      return writer.finish().getFirst();
     }
   }
 
