@@ -6,3 +6,7 @@
 
 **Now.** The retention counts from the send of the last batch that was reported as applied. An abandoned key must have the state of a prefix of its burst.
 `CHANGE_EXPIRED` is still always retried.
+
+**Planted bug.** A message does not renew its source's mark. The ordinary seeds 1 to 410 miss it, since producers restart within 6 s, and most pauses outlast the retention.
+In a patched simulator, whose producers rarely restart and whose pauses last 55% to 70% of the retention, the earlier check fails none of 60 seeds, and this one 3.
+Without the planted bug, none fails. No planted bug has tested the check of the prefix.
