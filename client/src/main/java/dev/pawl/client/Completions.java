@@ -47,12 +47,18 @@ final class Completions {
             callback.onBatchEnd();
           }
         }
-      } catch (RuntimeException | AssertionError e) {
-        Thread thread = Thread.currentThread();
-        requireNonNull(thread.getUncaughtExceptionHandler()).uncaughtException(thread, e);
-      }
+      } catch (Throwable e) { reportError(e); }
     }
     Arrays.fill(callbacks, 0, size, null);
     size = 0;
+  }
+
+  private static void reportError(Throwable error) {
+    Thread thread = Thread.currentThread();
+    try {
+      requireNonNull(thread.getUncaughtExceptionHandler()).uncaughtException(thread, error);
+    } catch (Throwable ignored) {
+      // The JVM also ignores what an UncaughtExceptionHandler throws.
+    }
   }
 }

@@ -40,7 +40,7 @@ final class DeferredSends {
     Message copy = new Message();
     copy.setToCopy(message, storage);
     Pending pending = new Pending(checksum, copy, storage.getArray().length, callback, tag);
-    source.sender.getLedger().reserve(chain, pending.sizeBytes());
+    source.sender.getLedger().reserve(chain, pending.callback(), pending.sizeBytes());
     entries.add(new Entry(sequence, pending));
   }
 
@@ -56,7 +56,7 @@ final class DeferredSends {
         entry -> {
           Pending pending = entry.pending();
           if (pending != null) {
-            source.sender.getLedger().release(chain, pending.sizeBytes());
+            source.sender.getLedger().release(chain, pending.callback(), pending.sizeBytes());
             reject(pending, failure);
           }
           return new Entry(entry.sequence(), null);
@@ -71,7 +71,7 @@ final class DeferredSends {
         source.reservePosition(chain, entry.sequence());
         continue;
       }
-      source.sender.getLedger().release(chain, pending.sizeBytes());
+      source.sender.getLedger().release(chain, pending.callback(), pending.sizeBytes());
       try {
         source.admit(
             chain,

@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * not. The producer's lock guards it.
  */
 final class Ledger {
+  /** The buffer space that one tenant's unanswered messages take. */
+  private static final class Share { long pendingBytes; }
+
   /** Longer than a throttled message waits in its partition. */
   private static final long MAX_ANSWER_MILLIS = 6_000;
 
@@ -29,7 +34,10 @@ final class Ledger {
 
   private final ProducerOptions options;
   private final Set<Chain> backloggedChains = new LinkedHashSet<>();
-  private Completions completions = new Completions();
+  /** Has only the owners with pending messages. */
+  private final Map<Integer, Share> sharesByOwnerId = new HashMap<>();
+
+ private Completions completions = new Completions();
   private long pendingBytes;
 
   /** Only a gateway's producer pays for {@link #collectTokenIds}. Set without the lock. */
@@ -40,11 +48,12 @@ final class Ledger {
   }
 
   /**
-   * A source may hold no more than is still free. So a stalled source takes at most half of the
+   * A tenant may hold no more than is still free. So a stalled tenant takes at most half of the
    * buffer, the next one half of the rest, and some is always left for the others.
    */
-  boolean hasCapacity(Source source) {
-    return source.pendingBytes < options.bufferBytes() - pendingBytes
+  boolean hasCapacity(Chain chain, SendCallback callback) {
+ Share share = sharesByOwnerId.get(getOwnerId(chain, callback));
+ return (share == null ? 0 : share.pendingBytes) < options.bufferBytes() - pendingBytes
         && completions.getSize() < MAX_QUEUED_COMPLETIONS;
   }
 
@@ -62,8 +71,7 @@ final class Ledger {
     return collected;
   }
 
-  void reserve(Chain chain, int length) {
-    addPendingBytes(chain, length + MESSAGE_OVERHEAD_BYTES);
+  void reserve(Chain chain, SendCallback callback, int length) { addPendingBytes(getOwnerId(chain, callback), length + MESSAGE_OVERHEAD_BYTES);
   }
 
   void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
@@ -81,7 +89,7 @@ final class Ledger {
         isDuplicate && !(batch.hasFlag(index, Batch.MAY_BE_APPLIED) && chain.source.isExclusive());
     SendStatus status = isEarlierSend ? SendStatus.DUPLICATE : SendStatus.APPLIED;
     chain.markedAtMillis = nowMillis;
-    release(chain, batch.getLength(index));
+    release(chain, batch.getCallback(index), batch.getLength(index));
     complete(batch.getCallback(index), batch.getTag(index), status, null);
   }
 
@@ -232,7 +240,7 @@ final class Ledger {
       message.chain().recordUnknownOutcome(message.sequence());
     }
     message.chain().source.onFailure(message);
-    release(message.chain(), message.encoded().length);
+    release(message.chain(), message.callback(), message.encoded().length);
     SendStatus status = message.mayBeApplied() ? SendStatus.UNKNOWN : SendStatus.REJECTED;
     complete(message.callback(), message.tag(), status, failure);
   }
@@ -245,12 +253,17 @@ final class Ledger {
             .formatted(cause.code(), cause.message()));
   }
 
-  void release(Chain chain, int length) {
-    addPendingBytes(chain, -length - MESSAGE_OVERHEAD_BYTES);
+  void release(Chain chain, SendCallback callback, int length) { addPendingBytes(getOwnerId(chain, callback), -length - MESSAGE_OVERHEAD_BYTES);
   }
 
-  private void addPendingBytes(Chain chain, int byteCount) {
-    chain.source.pendingBytes += byteCount;
+  private static Integer getOwnerId(Chain chain, SendCallback callback) {
+    return callback instanceof SequencedSend send ? send.ownerId : chain.source.ownerId;
+  }
+
+  private void addPendingBytes(Integer ownerId, int byteCount) {
+    Share share = sharesByOwnerId.computeIfAbsent(ownerId, id -> new Share());
+    share.pendingBytes += byteCount;
+    if (share.pendingBytes == 0) { sharesByOwnerId.remove(ownerId); }
     pendingBytes += byteCount;
   }
 }

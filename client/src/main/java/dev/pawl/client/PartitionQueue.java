@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.MessageCursor;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
@@ -98,6 +99,11 @@ final class PartitionQueue {
   }
 
   void append(DetachedMessage message) {
+    if (message.callback() instanceof SequencedSend send) {
+      MessageCursor cursor = new MessageCursor().wrap(message.encoded(), 0, message.encoded().length);
+      cursor.advance();
+      cursor.setChecksum(send.createOrderTag());
+    }
     Batch batch = getOpenBatch();
     batch.getBody().writeRaw(message.encoded(), 0, message.encoded().length);
     batch.noteHeader(message.epoch(), message.previousSequence());

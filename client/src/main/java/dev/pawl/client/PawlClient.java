@@ -289,9 +289,9 @@ public final class PawlClient implements AutoCloseable {
 
   /**
    * Completes once the routing table has the hash keys of {@code streams}, which are new if one was
-   * restored. This client does so by itself for the streams that it finds or lists.
+   * restored. It also records their tenants, among which producers divide their buffers. This client does so by itself for the streams that it finds or lists.
    */
-  public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) {
+  public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) { streams.forEach(router.getStreamOwners()::addStream);
     return knowsOrigins(streams)
         ? CompletableFuture.completedFuture(streams)
         : callAnyNode(new GetRouting())

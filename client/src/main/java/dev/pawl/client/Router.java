@@ -41,7 +41,8 @@ final class Router {
   private final AtomicReference<@Nullable SignedEpoch> newestEpoch = new AtomicReference<>();
   private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
-  private final AtomicInteger rotation = new AtomicInteger();
+  private final StreamOwners streamOwners = new StreamOwners();
+ private final AtomicInteger rotation = new AtomicInteger();
   private final DialOrder dialOrder = new DialOrder(RandomIds.createLong());
   private volatile @Nullable Table table;
   private volatile boolean isClosed;
@@ -59,7 +60,9 @@ final class Router {
     return loop.getLinkQuality();
   }
 
-  Routing getRouting() {
+  StreamOwners getStreamOwners() { return streamOwners; }
+
+ Routing getRouting() {
     return requireNonNull(table).routing();
   }
 

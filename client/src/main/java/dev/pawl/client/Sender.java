@@ -53,7 +53,8 @@ final class Sender {
 
   // Guarded by this object's monitor.
   private final Ledger ledger;
-  private final Linger linger;
+  private final SkippedSequences skippedSequences = new SkippedSequences();
+ private final Linger linger;
   private final BatchPool pool;
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
@@ -99,7 +100,12 @@ final class Sender {
     return router.getRouting().partitioner();
   }
 
-  SourceEpochs getEpochs() {
+  Integer getOwnerId(int streamId) { return router.getStreamOwners().getOwnerId(streamId); }
+
+  /** Needs the lock. */
+  SkippedSequences getSkippedSequences() { return skippedSequences; }
+
+ SourceEpochs getEpochs() {
     return epochs;
   }
 
@@ -195,7 +201,7 @@ final class Sender {
       boolean mayBlock) {
     Source source = chain.source;
     Failure tooLarge = message.checkLimits();
-    while (!isStopped && !ledger.hasCapacity(source)) {
+    while (!isStopped && !ledger.hasCapacity(chain, callback)) {
       if (tooLarge == null) {
         source.onBufferFull(chain, sequence);
       }
@@ -274,7 +280,7 @@ final class Sender {
     batch.noteHeader(epoch, previousSequence);
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
-        chain, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
+        chain, callback, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
     chain.lastSequence = Math.max(chain.lastSequence, sequence);
     chain.batchedCount++;
     if (backlog != null) {

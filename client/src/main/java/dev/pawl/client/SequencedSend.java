@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.OrderTag;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
@@ -23,10 +24,21 @@ final class SequencedSend implements SendCallback {
 
     int pendingCount;
 
+    /** The {@link OrderTag} position of the next message. */
+    long nextPosition;
+
+    /** The highest position that a partition has verified and answered. */
+    long answeredPosition;
+
     /** Of the earliest message that failed. */
     long failedOrdinal = Long.MAX_VALUE;
 
     @Nullable Failure failure;
+
+    Key(int firstPosition) {
+      nextPosition = firstPosition;
+      answeredPosition = nextPosition - 1;
+    }
 
     Failure describeForLaterMessage() {
       Failure cause = requireNonNull(failure);
@@ -38,11 +50,18 @@ final class SequencedSend implements SendCallback {
 
   final int streamId;
   final long keyHash;
+
+ /** See {@link StreamOwners}. */
+ final Integer ownerId;
+
   private final SequencedSource source;
   final SendCallback callback;
 
   /** Rises in the order of sending, which a key's sequences need not. */
   long ordinal;
+
+ /** See {@link OrderTag}. */
+ long position;
 
   /** Null until the message is appended to a chain. */
   @Nullable Key key;
@@ -50,8 +69,13 @@ final class SequencedSend implements SendCallback {
   SequencedSend(SequencedSource source, int streamId, long keyHash, SendCallback callback) {
     this.source = source;
     this.streamId = streamId;
-    this.keyHash = keyHash;
+    this.keyHash = keyHash; ownerId = source.sender.getOwnerId(streamId);
     this.callback = callback;
+  }
+
+  /** Returns the tag for the next attempt of this message, which must be in a chain. */
+  int createOrderTag() {
+    return OrderTag.encodeTag(position, requireNonNull(key).answeredPosition < position - 2);
   }
 
   /** Returns this message's failure if an earlier message of its key has failed, or else null. */

@@ -15,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * come in any order. Thread-safe.
  *
  * <p>A source can serve any number of streams. Partitions store nothing for it, so one for each
- * request is cheap. It applies a key's messages in the order of sending, except that one which
- * follows a duplicate can overtake a pending one, unless the key's sequences were first sent in
- * rising order.
+ * request is cheap. It applies a key's messages in the order of sending.
  *
  * <p>When a message fails, so does every later one of its key through this source, and no other.
  * Send them again through a new source, which is safe also after {@link SendStatus#UNKNOWN}. The
@@ -103,25 +101,20 @@ public final class SequencedSource extends Source {
       return;
     }
     SequencedSend.Key key =
-        keysByHash.computeIfAbsent(send.keyHash, hash -> new SequencedSend.Key());
+        keysByHash.computeIfAbsent(send.keyHash, hash -> new SequencedSend.Key((int) sender.createRandomBits()));
     if (key.failure != null) {
       sender.complete(send, tag, SendStatus.REJECTED, key.describeForLaterMessage());
       return;
     }
     send.key = key;
     send.ordinal = sender.createSequence();
-    key.pendingCount++;
+    send.position = key.nextPosition++; key.pendingCount++;
     sender.append(
         chain,
         send.streamId,
         key.highestSequence,
         key.lastSequence,
-        sequence,
-        0,
-        message,
-        send,
-        tag);
-    key.lastSequence = sequence;
+        sequence, send.createOrderTag(), message, send, tag); key.lastSequence = sequence;
     key.highestSequence = Math.max(key.highestSequence, sequence);
   }
 
@@ -132,9 +125,9 @@ public final class SequencedSource extends Source {
 
   /** Learns that a message of {@code key} that was appended to a chain has ended. */
   void onEnded(SequencedSend send, SequencedSend.Key key, @Nullable Failure failure) {
-    if (failure != null
-        && failure.code() != ErrorCode.SEQUENCE_EXPIRED
-        && send.ordinal < key.failedOrdinal) {
+    if (failure == null || failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
+  key.answeredPosition = Math.max(key.answeredPosition, send.position);
+} else if (send.ordinal < key.failedOrdinal) {
       failedKeyCount += key.failure == null ? 1 : 0;
       key.failure = failure;
       key.failedOrdinal = send.ordinal;

@@ -12,12 +12,12 @@ abstract sealed class Source
   /** Indexed by partition - 1, and filled on demand. */
   private final @Nullable Chain[] chains;
 
-  /** The buffer space that this source's unanswered messages take. */
-  long pendingBytes;
+  /** See {@link StreamOwners}. It is boxed once, because it is a key for each message. */
+ final Integer ownerId;
 
   Source(Sender sender, int streamId) {
     this.sender = sender;
-    this.streamId = streamId;
+    this.streamId = streamId; ownerId = sender.getOwnerId(streamId);
     chains = new Chain[sender.getPartitioner().partitionCount()];
   }
 

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
@@ -118,7 +119,8 @@ final class FakeCluster implements AutoCloseable {
   private final int[] leaderIds = new int[PARTITION_COUNT + 1];
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
   private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
-  private final List<List<Output>> outputsByPartition = new ArrayList<>();
+  private final Set<String> verifiedPositions = new HashSet<>();
+ private final List<List<Output>> outputsByPartition = new ArrayList<>();
   private final long[] committedCursors = new long[PARTITION_COUNT + 1];
 
   FakeCluster(long seed) throws IOException {
@@ -194,7 +196,7 @@ final class FakeCluster implements AutoCloseable {
         sendFrameCount.incrementAndGet();
       }
       if (group != Frames.NO_GROUP && drawFault()) {
-        leaderIds[group] = 1 + random.nextInt(NODE_COUNT);
+        leaderIds[group] = 1 + random.nextInt(NODE_COUNT); verifiedPositions.clear();
       }
       if (unavailablePartitions.contains(group)) {
         throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
@@ -307,13 +309,17 @@ final class FakeCluster implements AutoCloseable {
     Set<Long> sequences =
         sequencesByKey.computeIfAbsent(
             message.getStreamId() + "/" + key, name -> new HashSet<>(undecidableSequences));
+    int tag = message.getChecksum();
+    if (message.getPreviousSequence() != Sources.NO_SEQUENCE
+        && (!sequences.containsAll(List.of(message.getPreviousSequence(), message.getEpoch()))
+          || (OrderTag.requiresVerifiedPredecessor(tag) && !verifiedPositions.contains(key + "/" + OrderTag.getPredecessorPosition(tag))))) {
+      throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
+    }
+    verifiedPositions.add(key + "/" + OrderTag.getPosition(tag));
     if (undecidableSequences.contains(message.getSequence())) {
       throw new PawlException(ErrorCode.SEQUENCE_EXPIRED, "undecidable");
     } else if (sequences.contains(message.getSequence())) {
       return Outcome.DUPLICATE;
-    } else if (message.getPreviousSequence() != Sources.NO_SEQUENCE
-        && !sequences.containsAll(List.of(message.getPreviousSequence(), message.getEpoch()))) {
-      throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
     }
     addOutput(partition, message);
     sequences.add(message.getSequence());

@@ -151,6 +151,36 @@ class NamedSourceTest extends FakeClusterTestBase {
     assertEnds(deferred, REJECTED, ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void skippedSequenceIsNoDuplicateAfterAnotherReopen() {
+    Producer producer = client.createProducer();
+    cluster.refusedPayloads.add("2");
+    NamedSource source = producer.openSource(1, "file");
+    assertEnds(send(source, 1), APPLIED, null);
+    assertEnds(send(source, 2), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(send(producer.openSource(1, "file"), 3), APPLIED, null);
+
+    NamedSource reopened = producer.openSource(1, "file");
+    assertEnds(send(reopened, 1), SendStatus.DUPLICATE, null);
+    assertEnds(send(reopened, 2), REJECTED, ErrorCode.SEQUENCE_EXPIRED);
+    assertEnds(send(reopened, 3), SendStatus.DUPLICATE, null);
+    assertEnds(send(reopened, 4), APPLIED, null);
+  }
+
+  @Test
+  void rejectedSequenceThatAnotherProducerAppliedIsADuplicate() {
+    Producer producer = client.createProducer();
+    cluster.refusedPayloads.add("1");
+    assertEnds(send(producer.openSource(1, "file"), 1), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    cluster.refusedPayloads.clear();
+    NamedSource other = client.createProducer().openSource(1, "file");
+    assertEnds(send(other, 1), APPLIED, null);
+    assertEnds(send(other, 2), APPLIED, null);
+    assertEnds(send(producer.openSource(1, "file"), 3), APPLIED, null);
+
+    assertEnds(send(producer.openSource(1, "file"), 1), SendStatus.DUPLICATE, null);
+  }
+
   private static CompletableFuture<SendResult> send(NamedSource source, int sequence) {
     return source.send(sequence, 0, createMessage("key", sequence));
   }

@@ -308,6 +308,33 @@ class ProducerTest extends FakeClusterTestBase {
     assertFails(() -> source.send(createMessage("key", "b")).join(), ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void stalledTenantTakesHalfOfTheBufferThroughAnySourcesAndStreams() {
+    int bufferBytes = 256 << 10;
+    Producer producer = client.createProducer(ProducerOptions.DEFAULT.withBufferBytes(bufferBytes));
+    int acceptedBytes = 0;
+    for (int index = 0; index < 30; index++) {
+      int streamId = 10 + index % 3;
+      cluster.lookupScript = request -> FakeCluster.createStream(streamId);
+      cluster.stalledStreamIds.add(client.findStream("tenant", "stream").id());
+      SequencedSource source = producer.createSequencedSource();
+      while (source.trySend(streamId, 0, Message.of("key-" + acceptedBytes, new byte[1000]), (tag, status, failure) -> {}, 0)) {
+        acceptedBytes += 1000;
+      }
+    }
+
+    assertThat(acceptedBytes).isBetween(bufferBytes / 3, bufferBytes / 2);
+    assertEnds(producer.createSource(3).send(createMessage("key", 1)), APPLIED, null);
+  }
+
+  @Test
+  void errorInACallbackStopsNoLaterSend() {
+    EphemeralSource source = client.createProducer().createSource(1);
+    source.send(createMessage("key", 1), (tag, status, failure) -> { throw new NoClassDefFoundError("expected by the test"); }, 0);
+
+    assertThat(source.send(createMessage("key", 2))).succeedsWithin(Duration.ofSeconds(20)).matches(SendResult::isAcknowledged);
+  }
+
   private static List<Message> createMessages(String... payloads) {
     return Stream.of(payloads).map(payload -> createMessage("key", payload)).toList();
   }

@@ -108,4 +108,22 @@ class SequencedSourceTest extends FakeClusterTestBase {
     }
     assertThat(failedCount).hasValue(10_000);
   }
+
+  @Test
+  void messageAfterDuplicatesOvertakesNoPendingOne() {
+    try (Producer producer = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true))) {
+      SequencedSource source = producer.createSequencedSource();
+      source.send(1, 20, createMessage("k", 20)).join();
+      source.send(1, 21, createMessage("k", 21)).join();
+      cluster.refusedPayloads.add("10");
+      for (int sequence : new int[] {5, 10, 20, 21, 30}) {
+        source.send(1, sequence, createMessage("k", sequence), (tag, status, failure) -> {}, 0);
+      }
+      // The partition answers this duplicate after the first attempt of all those messages.
+      producer.createSequencedSource().send(1, 20, createMessage("k", 20)).join();
+      cluster.refusedPayloads.clear();
+    }
+
+    assertThat(cluster.getPayloads()).containsExactly("20", "21", "5", "10", "30");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.pawl.engine;
 
+import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -208,9 +209,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
 
   long submitSequenced(
       String key, long previousSequence, long highestSequence, long sequence, String script) {
+    return submitSequenced(key, previousSequence, highestSequence, sequence, OrderTag.NONE, script);
+  }
+
+  long submitSequenced(String key, long previousSequence, long highestSequence, long sequence, int orderTag, String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
     MessageCursor.writeHeader(
-        frame, 1, Sources.SEQUENCED_ID, highestSequence, previousSequence, sequence, 0);
+        frame, 1, Sources.SEQUENCED_ID, highestSequence, previousSequence, sequence, orderTag);
     engine.onClientFrame(this, frame.writeString(key).writeString(script).toByteArray());
     return lastRequestId;
   }

@@ -1,5 +1,6 @@
 package dev.pawl.engine;
 
+import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,32 @@ class SequencesTest {
     fixture.sendSequenced("k", 2, "append b");
     fixture.await(fixture.submitSequenced("k", 1, 2, 3, "append c"));
     assertThat(fixture.getState("k")).isEqualTo("abc");
+  }
+
+  @Test
+  void duplicatesLetNoMessageOvertakeAnUnappliedOne() {
+    fixture.sendSequenced("k", 20, "append x");
+    fixture.sendSequenced("k", 21, "append y");
+
+    // Sequence 10, at position 0, does not arrive. The first attempt of 30 precedes all others.
+    assertThat(sendTagged(21, 30, 3, true)).startsWith("OUT_OF_ORDER");
+    assertThat(sendTagged(10, 20, 1, false)).startsWith("OUT_OF_ORDER");
+    assertThat(sendTagged(20, 21, 2, true)).startsWith("OUT_OF_ORDER");
+    assertThat(sendTagged(21, 30, 3, true)).startsWith("OUT_OF_ORDER");
+
+    assertThat(sendTagged(Sources.NO_SEQUENCE, 10, 0, false)).isEqualTo("APPLIED");
+    assertThat(sendTagged(10, 20, 1, false)).isEqualTo("DUPLICATE");
+    assertThat(sendTagged(20, 21, 2, true)).isEqualTo("DUPLICATE");
+    assertThat(sendTagged(21, 30, 3, true)).isEqualTo("APPLIED");
+    fixture.restart();
+    assertThat(sendTagged(30, 40, 4, true)).startsWith("OUT_OF_ORDER");
+    assertThat(sendTagged(30, 40, 4, false)).isEqualTo("APPLIED");
+    assertThat(fixture.getState("k")).isEqualTo("xy103040");
+  }
+
+  private String sendTagged(long previousSequence, long sequence, int position, boolean requiresVerifiedPredecessor) {
+    int tag = OrderTag.encodeTag(position, requiresVerifiedPredecessor);
+    return fixture.getOutcome(fixture.await(fixture.submitSequenced("k", previousSequence, previousSequence, sequence, tag, "append " + sequence)));
   }
 
   @Test

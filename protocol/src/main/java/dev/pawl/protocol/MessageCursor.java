@@ -14,7 +14,8 @@ package dev.pawl.protocol;
  * <p>A <em>sequenced</em> message has the source id {@link Sources#SEQUENCED_ID}, and its sequence
  * identifies it within its stream and key. If its sender has unanswered messages of that key, the
  * previous sequence is that of the last one, and the epoch is the highest of theirs. It applies
- * only after both: the last alone could be a duplicate, which proves nothing about earlier ones.
+ * only after both. Either could be a duplicate, which proves nothing about earlier messages, so its
+ * checksum is an {@link OrderTag}.
  */
 public final class MessageCursor {
   private static final int SOURCE_ID_OFFSET = 4;
@@ -125,6 +126,10 @@ public final class MessageCursor {
 
   public int getChecksum() {
     return Bytes.getInt(getArray(), start + CHECKSUM_OFFSET);
+  }
+
+  public void setChecksum(int checksum) {
+    Bytes.putInt(getArray(), start + CHECKSUM_OFFSET, checksum);
   }
 
   public int getKeyOffset() {

@@ -74,9 +74,7 @@ final class TokenClient implements Delegation {
     while (true) {
       try {
         StreamDefinition found = node.getStream(authentication.principal(), tenant, stream);
-        if (found.isRestored()) {
-          PawlClient.await(getClient().learnOrigins(List.of(found)));
-        }
+        PawlClient.await(getClient().learnOrigins(List.of(found)));
         return found.id();
       } catch (PawlException e) {
         if (isCatalogSynced
