@@ -59,7 +59,9 @@ final class AdminRecorder {
       admin.changeInstance(tenant, STREAM, instance.module.name(), getKey(instance), change, null);
     } catch (PawlException e) {
       outcome =
-          e.getCode() == ErrorCode.NOT_FOUND ? Outcome.REJECTED : workload.recordError("change", e);
+          e.getCode() == ErrorCode.NOT_FOUND || e.getCode() == ErrorCode.GENERATION_MISMATCH
+              ? Outcome.REJECTED
+              : workload.recordError("change", e);
     }
     history.incrementCounter("change." + change + "." + outcome);
     if (change != Change.EVICT && outcome != Outcome.REJECTED) {

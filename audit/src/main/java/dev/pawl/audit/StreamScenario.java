@@ -10,6 +10,7 @@ import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,12 @@ final class StreamScenario {
       readInstance(History.formatKey(keyIndex));
       readOutputs(History.formatKey(keyIndex));
     }
+    // A change whose outcome was unknown may replace the module during a later one.
+    operations.removeAll(
+        operations.stream()
+            .dropWhile(operation -> !operation.answer().isUnknown())
+            .filter(operation -> operation.answer().result() == ErrorCode.GENERATION_MISMATCH)
+            .toList());
     operator.checkHistory(Promise.STREAM_CHANGES_ARE_TRUE, tenant, StreamModel.ABSENT, operations);
   }
 

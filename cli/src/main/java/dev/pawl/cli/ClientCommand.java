@@ -1,5 +1,7 @@
 package dev.pawl.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.client.ClientOptions;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
@@ -8,6 +10,7 @@ import dev.pawl.server.DurationConverter;
 import dev.pawl.server.local.ClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -56,7 +59,12 @@ abstract class ClientCommand implements Callable<Integer> {
     } finally {
       printer.drain();
     }
-    printer.flush();
+    try {
+      printer.flush();
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "the command has run, but " + requireNonNull(e.getCause()).getMessage(), e);
+    }
     return CommandLine.ExitCode.OK;
   }
 

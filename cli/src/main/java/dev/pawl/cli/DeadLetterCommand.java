@@ -8,6 +8,7 @@ import dev.pawl.server.rendering.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -53,6 +54,7 @@ final class DeadLetterCommand {
     final void run(PawlClient client, Printer printer) {
       selectIds(client);
       List<ErrorCode> errorCodes = new ArrayList<>();
+      AtomicBoolean hasSuccess = new AtomicBoolean();
       String verb = isDiscard() ? "Discarded" : "Resubmitted";
       client
           .getAdmin()
@@ -63,9 +65,14 @@ final class DeadLetterCommand {
               isDiscard(),
               (id, failure) -> {
                 if (failure == null) {
+                  hasSuccess.set(true);
                   printer.printOutcome(verb + " dead letter " + id + ".", new Row().add("id", id));
-                } else if (ids.size() == 1 || ACCESS_ERRORS.contains(failure.code())) {
+                } else if (ids.size() == 1) {
                   throw failure.toException();
+                } else if (ACCESS_ERRORS.contains(failure.code())
+                    && errorCodes.contains(failure.code())) {
+                  // It has been printed, and is the same for every dead letter.
+                  errorCodes.add(failure.code());
                 } else {
                   errorCodes.add(failure.code());
                   getErr()
@@ -75,8 +82,9 @@ final class DeadLetterCommand {
                 }
               });
       if (!errorCodes.isEmpty()) {
-        throw new PawlException(
-            errorCodes.getFirst(),
+        throw BulkErrors.createError(
+            errorCodes,
+            hasSuccess.get(),
             "%d of %d dead letters failed".formatted(errorCodes.size(), ids.size()));
       }
     }

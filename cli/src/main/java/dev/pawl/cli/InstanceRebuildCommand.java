@@ -4,16 +4,16 @@ import dev.pawl.client.Admin;
 import dev.pawl.client.ModuleStats;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.RebuildSummary;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
 import dev.pawl.protocol.PartitionRequest.RebuildResult;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
-import dev.pawl.protocol.PawlException;
 import dev.pawl.server.rendering.Rows;
-import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,7 +25,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
   @Option(names = "--dry-run", description = "Shows what would change, and replaces nothing.")
   private boolean isDryRun;
 
-  private @Nullable Failure firstFailure;
+  private final SequencedSet<ErrorCode> errorCodes = new LinkedHashSet<>();
 
   @Override
   void validateArguments() {
@@ -74,7 +74,7 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
       Failure failure = refusal.failure();
       progress.printLine(
           TerminalText.escape(refusal.key() + ": " + failure.code() + ": " + failure.message()));
-      firstFailure = Objects.requireNonNullElse(firstFailure, failure);
+      errorCodes.add(failure.code());
     }
   }
 
@@ -92,9 +92,10 @@ final class InstanceRebuildCommand extends InstanceCommand.OneOrAllInstances {
     }
     printer.flush();
     printer.printOutcome(sentence, Rows.describeRebuildSummary(summary));
-    if (firstFailure != null) {
-      throw new PawlException(
-          firstFailure.code(),
+    if (!errorCodes.isEmpty()) {
+      throw BulkErrors.createError(
+          errorCodes,
+          !isDryRun && summary.rebuiltCount() > 0,
           "%,d instances could not be rebuilt".formatted(summary.failedCount()));
     }
   }

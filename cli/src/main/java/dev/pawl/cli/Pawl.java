@@ -175,7 +175,8 @@ public final class Pawl {
       case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
       case CompletionException e when e.getCause() != null -> describeFailure(e.getCause());
       case ExecutionException e when e.getCause() != null -> describeFailure(e.getCause());
-      default -> ErrorCode.INTERNAL + ": " + error;
+      default ->
+          ErrorCode.OUTCOME_UNKNOWN + ": the command stopped; " + ErrorCode.INTERNAL + ": " + error;
     };
   }
 }

@@ -7,6 +7,7 @@ import dev.pawl.protocol.Subscription;
 import dev.pawl.server.rendering.Row;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -42,9 +43,14 @@ final class StreamCommand {
       name = "remove",
       description = "Removes a stream with its modules, instances, outputs and sources.")
   static final class Remove extends OneStreamCommand {
+    @Option(
+        names = "--discard-forwarded",
+        description = "Removes it even if messages that it has forwarded are not delivered yet.")
+    private boolean discardsForwarded;
+
     @Override
     void run(PawlClient client, Printer printer) {
-      client.getAdmin().removeStream(name.tenant(), name.stream());
+      client.getAdmin().removeStream(name.tenant(), name.stream(), discardsForwarded);
       printer.printOutcome("Removed stream " + name + ".", createRow(name));
     }
   }

@@ -193,7 +193,8 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     run("dead-letter", "resubmit", stream, "--all")
         .assertFailure("no longer has module", "CALLBACK_TRAPPED", "4 of 4 dead letters failed");
     deployAppender('?').assertSuccess();
-    run("dead-letter", "resubmit", stream, "--all").assertFailure("2 of 4 dead letters failed");
+    run("dead-letter", "resubmit", stream, "--all")
+        .assertFailure("error: OUTCOME_UNKNOWN", "2 of 4 dead letters failed");
 
     assertThat(getState("truck")).isEqualTo("a!b!c");
     assertThat(run("dead-letter", "list", stream, "--json").parseColumn("module"))

@@ -2,6 +2,7 @@ package dev.pawl.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
@@ -28,6 +29,7 @@ import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -58,12 +60,15 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.protocol.TokenSecrets;
+import dev.pawl.protocol.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,6 +78,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +109,31 @@ public final class Admin {
 
   private final PawlClient client;
   private final Listings listings;
+  private final @Nullable ChangeId sharedChangeId;
 
   Admin(PawlClient client) {
+    this(client, null);
+  }
+
+  private Admin(PawlClient client, @Nullable ChangeId sharedChangeId) {
     this.client = client;
+    this.sharedChangeId = sharedChangeId;
     listings = new Listings(client);
+  }
+
+  /** Returns a new id for {@link #withChangeId}, as URL-safe text. */
+  public String createChangeId() {
+    return TextCodec.encode(ChangeId.class, beginChange());
+  }
+
+  /**
+   * Returns a view whose changes to the catalog apply at most once, however often any client
+   * repeats them with the same {@code changeId} and arguments. A repeat gets the first result, or
+   * {@link ErrorCode#CHANGE_EXPIRED}. A name stands for the object that had it when the id was
+   * created.
+   */
+  public Admin withChangeId(String changeId) {
+    return new Admin(client, TextCodec.decode(ChangeId.class, changeId, "change id"));
   }
 
   /** Creates a tenant, or returns the existing one. */
@@ -213,16 +240,18 @@ public final class Admin {
 
   /** See {@link PromoteRollout}. */
   public Deployment promoteRollout(String tenant, String stream, String module, int percent) {
-    return callCatalog(
-        new PromoteRollout(
-            tenant, stream, module, percent, findRolloutVersion(tenant, stream, module)));
+    return changeCatalog(
+        () ->
+            new PromoteRollout(
+                tenant, stream, module, percent, findRolloutVersion(tenant, stream, module)));
   }
 
   /** See {@link AbortRollout}. */
   public Deployment abortRollout(String tenant, String stream, String module, boolean isForced) {
-    return callCatalog(
-        new AbortRollout(
-            tenant, stream, module, isForced, findRolloutVersion(tenant, stream, module)));
+    return changeCatalog(
+        () ->
+            new AbortRollout(
+                tenant, stream, module, isForced, findRolloutVersion(tenant, stream, module)));
   }
 
   /** Returns 0 if there is none, which the catalog refuses. */
@@ -263,10 +292,17 @@ public final class Admin {
   }
 
   public ModuleDefinition getModule(String tenant, String stream, String module) {
-    return describeStream(tenant, stream).modules().stream()
+    return getModule(describeStream(tenant, stream), module);
+  }
+
+  private static ModuleDefinition getModule(StreamDefinition stream, String module) {
+    return stream.modules().stream()
         .filter(candidate -> candidate.name().equals(module))
         .findFirst()
-        .orElseThrow(() -> createNotFound("module '" + tenant + "/" + stream + "/" + module + "'"));
+        .orElseThrow(
+            () ->
+                createNotFound(
+                    "module '%s/%s/%s'".formatted(stream.tenant(), stream.name(), module)));
   }
 
   public void removeModule(String tenant, String stream, String module) {
@@ -282,8 +318,16 @@ public final class Admin {
     return callCatalog(new ListStreams(tenant)).streams();
   }
 
+  /**
+   * Removes a stream, or fails with {@link ErrorCode#CONFIRMATION_REQUIRED} while messages that it
+   * has forwarded to other streams are not delivered.
+   */
   public void removeStream(String tenant, String stream) {
-    callCatalog(new RemoveStream(tenant, stream));
+    removeStream(tenant, stream, /* discardsForwarded= */ false);
+  }
+
+  public void removeStream(String tenant, String stream, boolean discardsForwarded) {
+    callCatalog(new RemoveStream(tenant, stream, /* checksForwarded= */ !discardsForwarded));
   }
 
   /** See {@link CreateSubscription}. */
@@ -293,8 +337,7 @@ public final class Admin {
 
   /** Tells a subscription that the outputs of the cursor's shard are processed up to it. */
   public void commitCursor(int streamId, String subscription, Cursor cursor) {
-    PawlClient.await(
-        new CursorCommitter(client, streamId, subscription).commit(cursor, cursor.getShard()));
+    new CursorCommitter(client, streamId, subscription).commitForeignCursor(cursor);
   }
 
   public List<Subscription> listSubscriptions(int streamId) {
@@ -332,12 +375,21 @@ public final class Admin {
   }
 
   public void deleteSubscription(int streamId, String name, boolean discardsUnread) {
+    changeCatalog(
+        () -> {
+          if (!discardsUnread) {
+            requireNoSoleBacklog(streamId, name);
+          }
+          return new DeleteSubscription(streamId, name, /* checksUnread= */ !discardsUnread);
+        });
+  }
+
+  /** Before cluster version 3, this is the only check. */
+  private void requireNoSoleBacklog(int streamId, String name) {
     long unreadBytes =
-        discardsUnread
-            ? 0
-            : PawlClient.await(client.callPartitions(new GetSoleBacklog(streamId, name))).stream()
-                .mapToLong(SoleBacklog::sizeBytes)
-                .sum();
+        PawlClient.await(client.callPartitions(new GetSoleBacklog(streamId, name))).stream()
+            .mapToLong(SoleBacklog::sizeBytes)
+            .sum();
     if (unreadBytes > 0) {
       throw new PawlException(
           ErrorCode.CONFIRMATION_REQUIRED,
@@ -345,7 +397,6 @@ public final class Admin {
                   + " create another subscription, or discard them with --discard-unread")
               .formatted(name, unreadBytes));
     }
-    callCatalog(new DeleteSubscription(streamId, name));
   }
 
   /** Reads an instance linearizably, or fails with {@link ErrorCode#NOT_FOUND}. */
@@ -372,7 +423,8 @@ public final class Admin {
 
   /**
    * Resets, deletes or evicts an instance. A reset or delete is conditional on a generation, so
-   * that a delayed attempt cannot wipe a later lifetime of the instance.
+   * that a delayed attempt cannot wipe a later lifetime of the instance. If a lifetime starts
+   * during the call, it fails with {@link ErrorCode#GENERATION_MISMATCH}.
    *
    * @param ifGeneration the generation that the caller read, or null for the current one
    */
@@ -383,23 +435,17 @@ public final class Admin {
       String key,
       Change change,
       @Nullable Long ifGeneration) {
-    int streamId = findStreamId(tenant, stream);
-    int partition = getPartition(streamId, key);
-    boolean readsGeneration = ifGeneration == null && change != Change.EVICT;
-    while (true) {
-      Long generation = ifGeneration;
-      if (readsGeneration) {
-        generation = findGeneration(partition, new GetInstance(streamId, module, key));
-      }
-      try {
-        call(partition, new ChangeInstance(streamId, module, key, change, generation));
-        return;
-      } catch (PawlException e) {
-        if (!readsGeneration || e.getCode() != ErrorCode.GENERATION_MISMATCH) {
-          throw e;
-        }
-      }
+    ModuleId target = findModuleId(tenant, stream, module);
+    int partition = getPartition(target.streamId(), key);
+    Long generation = ifGeneration;
+    if (generation == null && change != Change.EVICT) {
+      generation =
+          call(partition, new GetInstance(target.streamId(), module, key, /* omitsState= */ true))
+              .generation();
     }
+    call(
+        partition,
+        new ChangeInstance(target.streamId(), module, key, change, generation, target.moduleId()));
   }
 
   /**
@@ -468,18 +514,6 @@ public final class Admin {
         client, findStreamId(tenant, stream), getModule(tenant, stream, module));
   }
 
-  /** Returns null if a quota refuses the read, since a deletion is the way back under it. */
-  private @Nullable Long findGeneration(int partition, GetInstance request) {
-    try {
-      return call(partition, request).generation();
-    } catch (PawlException e) {
-      if (e.getCode() != ErrorCode.QUOTA_EXCEEDED) {
-        throw e;
-      }
-      return null;
-    }
-  }
-
   /**
    * Erases all that a stream has of a key: its instances with their timers and history, its
    * outputs, dead letters and log lines, and the forwarded messages from and to it that still wait.
@@ -492,7 +526,7 @@ public final class Admin {
 
   /** Evicts every instance of a module, and returns their count. It converts none. */
   public long evictInstances(String tenant, String stream, String module) {
-    return listings.evictInstances(findStreamId(tenant, stream), getModule(tenant, stream, module));
+    return listings.evictInstances(findModuleId(tenant, stream, module), module);
   }
 
   /** Executes an instance's retained history again, and compares it with what was recorded. */
@@ -670,7 +704,44 @@ public final class Admin {
   }
 
   private <R extends Record> R callCatalog(CatalogRequest<R> request) {
-    return call(Frames.CATALOG_GROUP, request);
+    if (sharedChangeId == null || !request.isChange()) {
+      return call(Frames.CATALOG_GROUP, request);
+    }
+    ChangeId changeId = sharedChangeId.withNonce(sharedChangeId.nonce() ^ hashArguments(request));
+    return PawlClient.await(client.callWithChangeId(request, changeId, /* isShared= */ true));
+  }
+
+  /** Omits the version that a rollback has read, which its first attempt changes. */
+  private static long hashArguments(CatalogRequest<?> request) {
+    WireWriter writer = new WireWriter();
+    RecordCodec.write(
+        writer,
+        Request.class,
+        request instanceof RollBackModule rollBack
+            ? new RollBackModule(
+                rollBack.tenant(),
+                rollBack.stream(),
+                rollBack.module(),
+                rollBack.version(),
+                rollBack.isForced())
+            : request);
+    return Bytes.getLong(Sha256.createDigest().digest(writer.toByteArray()), 0);
+  }
+
+  private ChangeId beginChange() {
+    return callCatalog(new CatalogRequest.BeginCatalogChange()).withNonce(RandomIds.createLong());
+  }
+
+  /**
+   * Begins a change before {@code createRequest} reads its target, so both mean the same object.
+   */
+  private <R extends Record> R changeCatalog(Supplier<CatalogRequest<R>> createRequest) {
+    if (sharedChangeId != null) {
+      return callCatalog(createRequest.get());
+    }
+    ChangeId changeId = beginChange();
+    return PawlClient.await(
+        client.callWithChangeId(createRequest.get(), changeId, /* isShared= */ false));
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {
@@ -679,6 +750,11 @@ public final class Admin {
 
   private int findStreamId(String tenant, String stream) {
     return client.findStream(tenant, stream).id();
+  }
+
+  private ModuleId findModuleId(String tenant, String stream, String module) {
+    StreamDefinition definition = client.findStream(tenant, stream);
+    return new ModuleId(definition.id(), getModule(definition, module).id());
   }
 
   private int getPartition(int streamId, String key) {

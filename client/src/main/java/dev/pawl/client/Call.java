@@ -6,6 +6,7 @@ import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Operation.Effect;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
@@ -37,6 +38,13 @@ public final class Call<R extends Record> {
   private boolean isAttemptInFlight;
   private @Nullable Failure lastFailure;
   private @Nullable ChangeId changeId;
+
+  /** The id that resolved the change's names. A change that begins again keeps its targets. */
+  private @Nullable ChangeId firstChangeId;
+
+  /** Whether other calls may have used {@link #changeId}, so that it must not be replaced. */
+  private boolean isChangeIdShared;
+
   private boolean isEffectInFlight;
 
   /** Why an attempt may have taken effect, if one may have. */
@@ -47,6 +55,13 @@ public final class Call<R extends Record> {
   public Call(CallEnvironment environment, Request<R> request) {
     this.environment = environment;
     this.request = request;
+  }
+
+  /** Makes this change use an id that was issued earlier. It must precede {@link #start}. */
+  synchronized void setChangeId(ChangeId issued, boolean isShared) {
+    changeId = issued;
+    firstChangeId = issued;
+    isChangeIdShared = isShared;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -76,12 +91,15 @@ public final class Call<R extends Record> {
             : cause.toException());
   }
 
-  /** A call whose reply may be waiting for a slow link times out once that stops progressing. */
+  /**
+   * A call whose reply may be waiting for a slow link times out once that stops progressing. A read
+   * of outputs has no other limit, because its repeat would only queue behind its reply.
+   */
   private synchronized void expire(Duration timeout) {
     if (isAttemptInFlight
         && !result.isDone()
         && environment.isTransferSlow()
-        && extensionCount++ < MAX_EXTENSION_COUNT) {
+        && (request instanceof ReadOutputs || extensionCount++ < MAX_EXTENSION_COUNT)) {
       environment.schedule(() -> expire(timeout), EXTENSION_MILLIS);
       return;
     }
@@ -125,8 +143,14 @@ public final class Call<R extends Record> {
   }
 
   private synchronized void onBegun(ChangeId issued) {
+    if (firstChangeId == null) {
+      firstChangeId = issued;
+    }
     // A partition's generator is not cryptographic, and all tenants' results share one key space.
-    changeId = issued.withNonce(issued.nonce() ^ environment.getRandom().nextLong());
+    changeId =
+        issued
+            .withTargetsOf(firstChangeId)
+            .withNonce(issued.nonce() ^ environment.getRandom().nextLong());
     environment.schedule(this::attempt, 0);
   }
 
@@ -143,7 +167,9 @@ public final class Call<R extends Record> {
 
   private void retryOrFail(Failure failure) {
     lastFailure = failure;
-    if (failure.code() == ErrorCode.CHANGE_EXPIRED && indefiniteFailure == null) {
+    if (failure.code() == ErrorCode.CHANGE_EXPIRED
+        && indefiniteFailure == null
+        && !isChangeIdShared) {
       changeId = null;
     } else if (!Retries.isRetriable(failure.code())) {
       fail(createFinalException(failure));
@@ -154,7 +180,7 @@ public final class Call<R extends Record> {
   }
 
   private PawlException createFinalException(Failure failure) {
-    if (indefiniteFailure == null || !request.isChange()) {
+    if (indefiniteFailure == null) {
       return failure.toException();
     }
     PawlException exception =

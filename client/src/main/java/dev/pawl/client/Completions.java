@@ -47,7 +47,9 @@ final class Completions {
             callback.onBatchEnd();
           }
         }
-      } catch (Throwable e) { reportError(e); }
+      } catch (Throwable e) {
+        reportError(e);
+      }
     }
     Arrays.fill(callbacks, 0, size, null);
     size = 0;

@@ -23,8 +23,10 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +42,26 @@ final class Connection {
 
     /** Reports that no more frames will arrive. The node may have received the request. */
     void onClose(Failure cause);
+
+    /** Returns after how long with no answer another node may have to serve the request. */
+    default long getOverdueMillis() {
+      return OVERDUE_MILLIS;
+    }
   }
+
+  private record OpenRequest(Handler handler, int groupId, long queuedAtMillis) {}
 
   private interface IoAction {
     void run() throws IOException;
   }
 
+  /** Longer than a failover. */
+  static final long OVERDUE_MILLIS = 1_500;
+
+  static final long NEVER_OVERDUE = Long.MAX_VALUE;
+
   static final int LIVENESS_CHECK_INTERVAL_MILLIS = 100;
+  private static final int CHECKS_PER_OVERDUE_SCAN = 5;
 
   private static final int SILENT_CHECKS_BEFORE_PING = 2;
   private static final int SILENT_CHECKS_BEFORE_CLOSE = 9;
@@ -59,8 +74,8 @@ final class Connection {
   /** Each timeout also allows this many round trips, which cover a retransmission. */
   private static final int ALLOWED_ROUND_TRIPS = 4;
 
-  /** A frame that takes this long to arrive shows that the link is the limit. */
-  private static final int SLOW_FRAME_MILLIS = 500;
+  /** If no read has ended between two frames for this long, the link is the limit. */
+  private static final int SLOW_TRANSFER_MILLIS = 500;
 
   /** Without a pending request, only one in this many checks counts. */
   private static final int IDLE_CHECK_DIVISOR = 50;
@@ -75,7 +90,8 @@ final class Connection {
   private final Hello hello;
   private final IoLoop loop;
   private final Consumer<Welcome> nodeCheck;
-  private final Map<Long, Handler> handlersByRequestId = new ConcurrentHashMap<>();
+  private final ObjIntConsumer<Connection> overdueListener;
+  private final Map<Long, OpenRequest> requestsById = new ConcurrentHashMap<>();
 
   // Guarded by this object's monitor.
   private WireWriter queued = new WireWriter();
@@ -91,16 +107,26 @@ final class Connection {
   private @Nullable Transport transport;
   private int silentCheckCount;
   private int idleCheckCount;
+  private int activeCheckCount;
   private long dialedAtMillis;
-  private long frameStartMillis;
+  private long transferStartMillis;
 
   /** When a request was queued on an idle connection, until the next answer; otherwise -1. */
   private volatile long firstRequestAtMillis = -1;
 
+  /** Until then, the {@link Router} prefers other nodes for requests that any node can answer. */
+  volatile long avoidedUntilMillis;
+
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Failure closeCause;
 
-  private Connection(String address, Hello hello, IoLoop loop, Consumer<Welcome> nodeCheck) {
+  private Connection(
+      String address,
+      Hello hello,
+      IoLoop loop,
+      Consumer<Welcome> nodeCheck,
+      ObjIntConsumer<Connection> overdueListener) {
+    this.overdueListener = overdueListener;
     this.address = address;
     this.loop = loop;
     this.nodeCheck = nodeCheck;
@@ -110,6 +136,7 @@ final class Connection {
 
   /**
    * Starts to connect. {@code nodeCheck} runs on the I/O thread, and throws to fail the handshake.
+   * {@code overdueListener} runs there too, repeatedly for each group id with an overdue request.
    */
   static Connection open(
       String address,
@@ -117,8 +144,9 @@ final class Connection {
       Hello hello,
       Dialer dialer,
       IoLoop loop,
-      Consumer<Welcome> nodeCheck) {
-    Connection connection = new Connection(address, hello, loop, nodeCheck);
+      Consumer<Welcome> nodeCheck,
+      ObjIntConsumer<Connection> overdueListener) {
+    Connection connection = new Connection(address, hello, loop, nodeCheck, overdueListener);
     loop.add(
         connection,
         () -> connection.runOrClose(() -> connection.resolveHost(dialer, failureCount)));
@@ -152,10 +180,11 @@ final class Connection {
     if (!tokenIds.isEmpty()) {
       queueFrame(Frames.encodeDelegation(tokenIds));
     }
-    if (handlersByRequestId.isEmpty()) {
-      firstRequestAtMillis = Threads.getMonotonicMillis();
+    long nowMillis = Threads.getMonotonicMillis();
+    if (requestsById.isEmpty()) {
+      firstRequestAtMillis = nowMillis;
     }
-    handlersByRequestId.put(++lastRequestId, handler);
+    requestsById.put(++lastRequestId, new OpenRequest(handler, groupId, nowMillis));
     queued.writeInt(Frames.HEADER_BYTES + body.getSize());
     Frames.writeHeader(queued, type, lastRequestId, groupId)
         .writeRaw(body.getArray(), 0, body.getSize());
@@ -194,8 +223,34 @@ final class Connection {
       // The descriptor is released either way, and the handlers get the first cause.
     }
     Failure cause = requireNonNull(closeCause);
-    handlersByRequestId.values().forEach(handler -> handler.onClose(cause));
-    handlersByRequestId.clear();
+    requestsById.values().forEach(request -> request.handler().onClose(cause));
+    requestsById.clear();
+  }
+
+  /** Ends a group's requests that another node can serve. For the I/O thread only. */
+  void abandonRequests(int groupId) {
+    Failure cause = Failure.of(ErrorCode.UNAVAILABLE, "node " + address + " does not answer");
+    for (Map.Entry<Long, OpenRequest> entry : new TreeMap<>(requestsById).entrySet()) {
+      OpenRequest request = entry.getValue();
+      if (request.groupId() == groupId && request.handler().getOverdueMillis() != NEVER_OVERDUE) {
+        requestsById.remove(entry.getKey());
+        request.handler().onClose(cause);
+      }
+    }
+  }
+
+  /** A node answers pings even while its loops are blocked, for example by its disk. */
+  private void reportOverdueGroups() {
+    long nowMillis =
+        Threads.getMonotonicMillis()
+            - ALLOWED_ROUND_TRIPS * loop.getLinkQuality().getRoundTripMillis();
+    requestsById.values().stream()
+        .filter(
+            request -> nowMillis - request.queuedAtMillis() > request.handler().getOverdueMillis())
+        .map(OpenRequest::groupId)
+        .distinct()
+        .toList()
+        .forEach(groupId -> overdueListener.accept(this, groupId));
   }
 
   /**
@@ -219,7 +274,10 @@ final class Connection {
               + networkCheckCount) {
         close(ErrorCode.UNAVAILABLE, isConnected ? "handshake timed out" : "connect timed out");
       }
-    } else if (!handlersByRequestId.isEmpty() || ++idleCheckCount % IDLE_CHECK_DIVISOR == 0) {
+    } else if (!requestsById.isEmpty() || ++idleCheckCount % IDLE_CHECK_DIVISOR == 0) {
+      if (++activeCheckCount % CHECKS_PER_OVERDUE_SCAN == 0) {
+        reportOverdueGroups();
+      }
       // The first check after a received byte does not end a whole interval of silence.
       int intervalCount = silentCheckCount++;
       if (intervalCount == SILENT_CHECKS_BEFORE_PING) {
@@ -301,12 +359,11 @@ final class Connection {
     buffer.flip();
     long nowMillis = Threads.getMonotonicMillis();
     if (!assembler.hasPartialFrame()) {
-      frameStartMillis = nowMillis;
-    } else if (nowMillis - frameStartMillis >= SLOW_FRAME_MILLIS) {
+      transferStartMillis = nowMillis;
+    } else if (nowMillis - transferStartMillis >= SLOW_TRANSFER_MILLIS) {
       loop.getLinkQuality().recordSlowTransfer(nowMillis);
     }
     for (byte[] frame; (frame = assembler.readFrame(buffer)) != null; ) {
-      frameStartMillis = nowMillis;
       if (welcome == null) {
         finishHandshake(frame);
       } else {
@@ -330,13 +387,13 @@ final class Connection {
 
   private void dispatchFrame(byte[] frame) {
     Long requestId = Frames.getRequestId(frame);
-    Handler handler = handlersByRequestId.get(requestId);
-    if (handler != null && firstRequestAtMillis >= 0) {
+    OpenRequest request = requestsById.get(requestId);
+    if (request != null && firstRequestAtMillis >= 0) {
       loop.getLinkQuality().recordRoundTrip(Threads.getMonotonicMillis() - firstRequestAtMillis);
       firstRequestAtMillis = -1;
     }
-    if (handler != null && handler.onFrame(frame)) {
-      handlersByRequestId.remove(requestId);
+    if (request != null && request.handler().onFrame(frame)) {
+      requestsById.remove(requestId);
     }
   }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * version 1: | 1 | scope | each sequence + 1 |
  * </pre>
  *
- * <p>Only version 1 issued the sequence {@link PartitionRequest#STORED_CURSOR}.
+ * <p>The upper 32 bits of the scope are the id of the subscription that was read, or 0. Earlier
+ * releases ignore them. A sequence may be {@link PartitionRequest#STORED_CURSOR}.
  */
 public final class Cursor {
   private static final int FORMAT_VERSION = 2;
@@ -36,6 +37,7 @@ public final class Cursor {
   private static final int TYPICAL_SEQUENCE_BYTES = 4;
 
   private final int scope;
+  private final int subscriptionId;
   private final Shard shard;
 
   /** Indexed by partition - 1, as is the next. Those outside the shard are ignored. */
@@ -45,8 +47,9 @@ public final class Cursor {
   private final long[] checkedPositions;
 
   /** {@code scope} is a fingerprint of the cluster and stream. Takes ownership of the arrays. */
-  Cursor(int scope, Shard shard, long[] sequences, long[] checkedPositions) {
+  Cursor(int scope, int subscriptionId, Shard shard, long[] sequences, long[] checkedPositions) {
     this.scope = scope;
+    this.subscriptionId = subscriptionId;
     this.shard = shard;
     this.sequences = sequences;
     this.checkedPositions = checkedPositions;
@@ -62,11 +65,13 @@ public final class Cursor {
     if (version < 1 || version > FORMAT_VERSION) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "unsupported cursor version " + version);
     }
-    int scope = (int) reader.readVarint();
+    long scopeBits = reader.readVarint();
+    int scope = (int) scopeBits;
+    int subscriptionId = (int) (scopeBits >>> Integer.SIZE);
     long[] numbers = readNumbers(reader);
     if (version == 1) {
       long[] sequences = Arrays.stream(numbers).map(number -> number - 1).toArray();
-      return new Cursor(scope, Shard.ALL, sequences, new long[sequences.length]);
+      return new Cursor(scope, subscriptionId, Shard.ALL, sequences, new long[sequences.length]);
     }
     if (numbers.length < HEADER_LENGTH
         || Arrays.stream(numbers, 0, HEADER_LENGTH)
@@ -91,7 +96,7 @@ public final class Cursor {
         checkedPositions[indexes[offset - indexes.length]] = number;
       }
     }
-    return new Cursor(scope, shard, sequences, checkedPositions);
+    return new Cursor(scope, subscriptionId, shard, sequences, checkedPositions);
   }
 
   private static long[] readNumbers(WireReader reader) {
@@ -105,7 +110,10 @@ public final class Cursor {
   /** Returns URL-safe text, of a few characters per partition. */
   public String encode() {
     WireWriter writer = new WireWriter(sequences.length * TYPICAL_SEQUENCE_BYTES);
-    writer.writeVarint(FORMAT_VERSION).writeVarint(scope).writeVarint(sequences.length);
+    writer
+        .writeVarint(FORMAT_VERSION)
+        .writeVarint((long) subscriptionId << Integer.SIZE | Integer.toUnsignedLong(scope))
+        .writeVarint(sequences.length);
     writer.writeVarint(shard.index()).writeVarint(shard.count());
     boolean hasCheckedPosition = false;
     for (int index = shard.index(); index < sequences.length; index += shard.count()) {
@@ -124,7 +132,11 @@ public final class Cursor {
   public Cursor advance(Output output) {
     long[] advanced = copySequences();
     advanced[output.partition() - 1] = output.sequence();
-    return new Cursor(scope, shard, advanced, checkedPositions);
+    return new Cursor(scope, subscriptionId, shard, advanced, checkedPositions);
+  }
+
+  int getSubscriptionId() {
+    return subscriptionId;
   }
 
   Shard getShard() {

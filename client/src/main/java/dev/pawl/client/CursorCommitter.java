@@ -1,11 +1,20 @@
 package dev.pawl.client;
 
+import static dev.pawl.protocol.PartitionRequest.UNCHECKED;
+
+import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
+import dev.pawl.protocol.CatalogRequest.Subscriptions;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.CommitCursor;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import dev.pawl.protocol.Subscription;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Commits cursors to one subscription, in the partitions where they have advanced. Thread-safe. */
@@ -15,6 +24,9 @@ final class CursorCommitter {
   private final String subscription;
   private final AtomicLongArray committedSequences;
 
+  /** Set once, so that no commit reaches another subscription that takes the name. */
+  private final AtomicInteger subscriptionId = new AtomicInteger(UNCHECKED);
+
   CursorCommitter(PawlClient client, int streamId, String subscription) {
     this.client = client;
     this.streamId = streamId;
@@ -22,22 +34,87 @@ final class CursorCommitter {
     committedSequences = new AtomicLongArray(client.getRouting().partitioner().partitionCount());
   }
 
+  int getSubscriptionId() {
+    return subscriptionId.get();
+  }
+
+  /** Sets the subscription's id unless it is known, and returns the id that is then set. */
+  int bindSubscription(int id) {
+    subscriptionId.compareAndSet(UNCHECKED, id);
+    return subscriptionId.get();
+  }
+
   /** Commits the partitions of {@code shard}, which the cursor must cover. */
   CompletableFuture<Done> commit(Cursor cursor, Shard shard) {
     Partitioner partitioner = client.getRouting().partitioner();
     cursor.requireScope(partitioner, streamId, shard);
     long[] sequences = cursor.copySequences();
-    List<CompletableFuture<Long>> commits =
+    int[] indexes =
         Arrays.stream(shard.listPartitionIndexes(partitioner.partitionCount()))
             .filter(index -> sequences[index] > committedSequences.get(index))
-            .mapToObj(index -> commitPartition(index, sequences[index]))
-            .toList();
-    return PawlClient.collectResults(commits).thenApply(committed -> new Done());
+            .toArray();
+    if (indexes.length == 0) {
+      return CompletableFuture.completedFuture(new Done());
+    }
+    return resolveSubscription()
+        .thenCompose(
+            resolved ->
+                PawlClient.collectEffects(
+                    Arrays.stream(indexes)
+                        .mapToObj(index -> commitPartition(index, sequences[index]))
+                        .toList(),
+                    "the cursor may be committed in only some partitions"))
+        .thenApply(committed -> new Done());
+  }
+
+  /** Commits a cursor of any consumer. One of a deleted subscription is refused. */
+  void commitForeignCursor(Cursor cursor) {
+    bindSubscription(cursor.getSubscriptionId());
+    try {
+      PawlClient.await(commit(cursor, cursor.getShard()));
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND
+          || PawlClient.await(listSubscriptions()).stream()
+              .noneMatch(
+                  other ->
+                      other.id() == cursor.getSubscriptionId()
+                          && !other.name().equals(subscription))) {
+        throw e;
+      }
+      PawlClient.await(
+          new CursorCommitter(client, streamId, subscription).commit(cursor, cursor.getShard()));
+    }
+  }
+
+  /** Asks the catalog only if no page of outputs has shown the id. */
+  private CompletableFuture<Integer> resolveSubscription() {
+    if (getSubscriptionId() != UNCHECKED) {
+      return CompletableFuture.completedFuture(getSubscriptionId());
+    }
+    return listSubscriptions()
+        .thenApply(
+            subscriptions ->
+                bindSubscription(
+                    subscriptions.stream()
+                        .filter(candidate -> candidate.name().equals(subscription))
+                        .findAny()
+                        .orElseThrow(
+                            () ->
+                                new PawlException(
+                                    ErrorCode.NOT_FOUND,
+                                    "there is no subscription " + subscription))
+                        .id()));
+  }
+
+  private CompletableFuture<List<Subscription>> listSubscriptions() {
+    return client
+        .call(Frames.CATALOG_GROUP, new ListSubscriptions(streamId))
+        .thenApply(Subscriptions::subscriptions);
   }
 
   private CompletableFuture<Long> commitPartition(int index, long sequence) {
     return client
-        .call(index + 1, new CommitCursor(streamId, subscription, sequence))
+        .call(index + 1, new CommitCursor(streamId, subscription, sequence, getSubscriptionId()))
         .thenApply(done -> committedSequences.accumulateAndGet(index, sequence, Math::max));
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeadLetterRemoval {
   private record Answer(int partition, @Nullable Failure failure) {}
+
+  private static final Set<ErrorCode> ACCESS_ERRORS =
+      Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED);
 
   private final PawlClient client;
   private final int streamId;
@@ -66,6 +70,9 @@ final class DeadLetterRemoval {
         while (!ids.isEmpty()) {
           listener.onOutcome(ids.remove(), skipped);
         }
+      }
+      while (failure != null && ACCESS_ERRORS.contains(failure.code()) && !ids.isEmpty()) {
+        listener.onOutcome(ids.remove(), failure);
       }
       if (ids.isEmpty()) {
         activeCount--;

@@ -36,9 +36,9 @@ final class FrameAssembler {
     return null;
   }
 
-  /** Returns whether a frame's length has arrived, but not all of its bytes. */
+  /** Returns whether some bytes of a frame or of its length have arrived, but not all. */
   boolean hasPartialFrame() {
-    return target.length > Integer.BYTES;
+    return target.length > Integer.BYTES || filledBytes > 0;
   }
 
   private int parseLength() throws IOException {

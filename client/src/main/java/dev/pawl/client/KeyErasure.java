@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.ForwardedCount;
@@ -25,17 +24,12 @@ final class KeyErasure {
             .filter(partition -> partition != owner && counts.get(partition - 1).messageCount() > 0)
             .mapToObj(partition -> client.call(partition, request))
             .toList();
+    String partialEffect = "the key may be erased in only some partitions, so repeat the erasure";
+    PawlClient.await(PawlClient.collectEffects(senderErasures, partialEffect));
     try {
-      senderErasures.forEach(PawlClient::await);
       PawlClient.await(client.call(owner, request));
     } catch (PawlException e) {
-      if (senderErasures.isEmpty()) {
-        throw e;
-      }
-      throw new PawlException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the key may be erased in only some partitions; repeat the erasure. Cause: "
-              + e.getMessage());
+      throw senderErasures.isEmpty() ? e : e.toUnknownOutcome(partialEffect);
     }
   }
 }

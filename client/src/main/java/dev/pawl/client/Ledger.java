@@ -1,16 +1,16 @@
 package dev.pawl.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ledger {
   /** The buffer space that one tenant's unanswered messages take. */
-  private static final class Share { long pendingBytes; }
+  private static final class Share {
+    long pendingBytes;
+  }
 
   /** Longer than a throttled message waits in its partition. */
   private static final long MAX_ANSWER_MILLIS = 6_000;
@@ -34,10 +36,11 @@ final class Ledger {
 
   private final ProducerOptions options;
   private final Set<Chain> backloggedChains = new LinkedHashSet<>();
+
   /** Has only the owners with pending messages. */
   private final Map<Integer, Share> sharesByOwnerId = new HashMap<>();
 
- private Completions completions = new Completions();
+  private Completions completions = new Completions();
   private long pendingBytes;
 
   /** Only a gateway's producer pays for {@link #collectTokenIds}. Set without the lock. */
@@ -52,8 +55,8 @@ final class Ledger {
    * buffer, the next one half of the rest, and some is always left for the others.
    */
   boolean hasCapacity(Chain chain, SendCallback callback) {
- Share share = sharesByOwnerId.get(getOwnerId(chain, callback));
- return (share == null ? 0 : share.pendingBytes) < options.bufferBytes() - pendingBytes
+    Share share = sharesByOwnerId.get(getOwnerId(chain, callback));
+    return (share == null ? 0 : share.pendingBytes) < options.bufferBytes() - pendingBytes
         && completions.getSize() < MAX_QUEUED_COMPLETIONS;
   }
 
@@ -71,7 +74,8 @@ final class Ledger {
     return collected;
   }
 
-  void reserve(Chain chain, SendCallback callback, int length) { addPendingBytes(getOwnerId(chain, callback), length + MESSAGE_OVERHEAD_BYTES);
+  void reserve(Chain chain, SendCallback callback, int length) {
+    addPendingBytes(getOwnerId(chain, callback), length + MESSAGE_OVERHEAD_BYTES);
   }
 
   void complete(SendCallback callback, long tag, SendStatus status, @Nullable Failure failure) {
@@ -253,7 +257,8 @@ final class Ledger {
             .formatted(cause.code(), cause.message()));
   }
 
-  void release(Chain chain, SendCallback callback, int length) { addPendingBytes(getOwnerId(chain, callback), -length - MESSAGE_OVERHEAD_BYTES);
+  void release(Chain chain, SendCallback callback, int length) {
+    addPendingBytes(getOwnerId(chain, callback), -length - MESSAGE_OVERHEAD_BYTES);
   }
 
   private static Integer getOwnerId(Chain chain, SendCallback callback) {
@@ -263,7 +268,9 @@ final class Ledger {
   private void addPendingBytes(Integer ownerId, int byteCount) {
     Share share = sharesByOwnerId.computeIfAbsent(ownerId, id -> new Share());
     share.pendingBytes += byteCount;
-    if (share.pendingBytes == 0) { sharesByOwnerId.remove(ownerId); }
+    if (share.pendingBytes == 0) {
+      sharesByOwnerId.remove(ownerId);
+    }
     pendingBytes += byteCount;
   }
 }

@@ -6,8 +6,6 @@ import dev.pawl.client.Admin.DeadLetterList;
 import dev.pawl.client.Admin.InstanceList;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.DeadLetter;
-import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PartitionRequest.DeadLetters;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.EvictionPage;
@@ -15,6 +13,7 @@ import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PartitionRequest.InstancePage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
+import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.NotRebuilt;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
 import dev.pawl.protocol.PartitionRequest.RebuildPage;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
@@ -63,14 +61,16 @@ final class Listings {
     forEachPage(
         token -> new ListInstances(streamId, module, token),
         InstancePage::nextPageToken,
+        /* partialEffect= */ null,
         page -> page.instances().forEach(action));
   }
 
-  long evictInstances(int streamId, ModuleDefinition module) {
+  long evictInstances(ModuleId target, String module) {
     LongAdder count = new LongAdder();
     forEachPage(
-        token -> new EvictInstances(streamId, module.name(), token, module.id()),
+        token -> new EvictInstances(target.streamId(), module, token, target.moduleId()),
         EvictionPage::nextPageToken,
+        "the eviction stopped, and may have evicted some instances",
         page -> count.add(page.evictedCount()));
     return count.sum();
   }
@@ -86,39 +86,33 @@ final class Listings {
     return (Rebuilt) page.results().get(0);
   }
 
-  /** One partition's error says that it had no effect, which is not true of the whole rebuild. */
   RebuildSummary rebuildInstances(
-      int streamId, ModuleDefinition module, boolean isDryRun, Consumer<RebuildResult> action) {
+      ModuleId target, String module, boolean isDryRun, Consumer<RebuildResult> action) {
     AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
-    AtomicBoolean mayHaveEffect = new AtomicBoolean();
-    try {
-      forEachPage(
-          new RebuildInstances(streamId, module.name(), null, isDryRun, Bytes.EMPTY, module.id())
-              ::withPageToken,
-          RebuildPage::nextPageToken,
-          page -> {
-            mayHaveEffect.set(!isDryRun);
-            for (RebuildResult result : page.results()) {
-              summary.updateAndGet(counts -> counts.add(result));
-              action.accept(result);
-            }
-          });
-    } catch (PawlException e) {
-      if (!mayHaveEffect.get()) {
-        throw e;
-      }
-      throw new PawlException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the rebuild stopped, and may have replaced some instances; %s: %s"
-              .formatted(e.getCode(), e.toFailure().message()));
-    }
+
+    forEachPage(
+        new RebuildInstances(target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId())::withPageToken,
+        RebuildPage::nextPageToken,
+        isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
+        page -> {
+          for (RebuildResult result : page.results()) {
+            summary.updateAndGet(counts -> counts.add(result));
+            action.accept(result);
+          }
+        });
+
     return requireNonNull(summary.get());
   }
 
-  /** Requests every page of every partition, from a few partitions at a time. */
+  /**
+   * Requests every page of every partition, from a few partitions at a time.
+   *
+   * @param partialEffect what other pages may have done when one fails, or null if they only read
+   */
   private <P extends Record> void forEachPage(
       Function<byte[], Request<P>> createRequest,
       Function<P, byte[]> getNextToken,
+      @Nullable String partialEffect,
       Consumer<P> action) {
     record PageRead<T>(int partition, CompletableFuture<T> page) {}
     BiFunction<Integer, byte[], PageRead<P>> startRead =
@@ -126,12 +120,23 @@ final class Listings {
             new PageRead<>(partition, client.call(partition, createRequest.apply(pageToken)));
     int partitionCount = getPartitionCount();
     Queue<PageRead<P>> reads = new ArrayDeque<>();
+    boolean hasPage = false;
     for (int partition = 1; partition <= partitionCount || !reads.isEmpty(); ) {
       while (partition <= partitionCount && reads.size() < LISTED_PARTITION_CONCURRENCY) {
         reads.add(startRead.apply(partition++, Bytes.EMPTY));
       }
       PageRead<P> read = reads.remove();
-      P page = PawlClient.await(read.page());
+      P page;
+      try {
+        page = PawlClient.await(read.page());
+      } catch (PawlException e) {
+        throw partialEffect != null
+                && (hasPage
+                    || reads.stream().anyMatch(other -> PawlClient.mayHaveEffect(other.page())))
+            ? e.toUnknownOutcome(partialEffect)
+            : e;
+      }
+      hasPage = true;
       if (getNextToken.apply(page).length > 0) {
         reads.add(startRead.apply(read.partition(), getNextToken.apply(page)));
       }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Sequences must rise, and may have gaps. After a restart, the caller opens the same name and
  * sends the same messages again from any point that is not after its first unacknowledged one.
- * Those at or below their partition's mark end as {@link SendStatus#DUPLICATE} at once. The exception is one that failed in this {@link Producer}, and that the caller skipped after a reopen: it is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}.
+ * Those at or below their partition's mark end as {@link SendStatus#DUPLICATE} at once. The
+ * exception is one that failed in this {@link Producer}, and that the caller skipped after a
+ * reopen: it is rejected with {@link ErrorCode#SEQUENCE_EXPIRED}.
  *
  * <p>A message that was overtaken would later pass as a duplicate. So when a message fails, when
  * {@link #trySend} returns false, or when {@link #send} is interrupted, later messages for the same
@@ -173,15 +175,20 @@ public final class NamedSource extends Source {
     compareWithMark(chain.partition - 1, mark, sequence, checksum);
     if (fatalFailure != null) {
       refuse(chain, sequence, fatalFailure, callback, tag);
-    } else if (sequence < mark.sequence() && sender.getSkippedSequences().isSkipped(chain, sequence)) {
-      String reason = "sequence %d failed and was then skipped, so it cannot apply after sequence %d".formatted(sequence, mark.sequence());
-      sender.complete(callback, tag, SendStatus.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
- } else if (sequence <= mark.sequence()) {
+    } else if (sequence < mark.sequence()
+        && sender.getSkippedSequences().isSkipped(chain, sequence)) {
+      String reason =
+          "sequence %d failed and was then skipped, so it cannot apply after sequence %d"
+              .formatted(sequence, mark.sequence());
+      sender.complete(
+          callback, tag, SendStatus.REJECTED, Failure.of(ErrorCode.SEQUENCE_EXPIRED, reason));
+    } else if (sequence <= mark.sequence()) {
       sender.complete(callback, tag, SendStatus.DUPLICATE, null);
     } else if (chain.unapplied != null && chain.unapplied.hasAnyThrough(sequence)) {
       admitAfterFailure(chain, chain.unapplied, sequence, checksum, message, callback, tag);
     } else if (sequence > chain.lastSequence) {
-      chain.unapplied = null; sender.getSkippedSequences().onSend(chain, chain.lastSequence, sequence);
+      chain.unapplied = null;
+      sender.getSkippedSequences().onSend(chain, chain.lastSequence, sequence);
       sender.append(chain, epoch, chain.lastSequence, sequence, checksum, message, callback, tag);
     } else if (chain.unapplied != null
         && chain.unapplied.isAcknowledgedRepeat(sequence, chain.lastSequence)) {
@@ -274,8 +281,8 @@ public final class NamedSource extends Source {
       chain.fault = null;
       unappliedCount--;
       long previousSequence = unapplied.removeFirst();
- sender.getSkippedSequences().onSend(chain, previousSequence, sequence);
- sender.append(chain, epoch, previousSequence, sequence, checksum, message, callback, tag);
+      sender.getSkippedSequences().onSend(chain, previousSequence, sequence);
+      sender.append(chain, epoch, previousSequence, sequence, checksum, message, callback, tag);
       return;
     }
     reservePosition(chain, sequence);
@@ -297,7 +304,8 @@ public final class NamedSource extends Source {
     }
   }
 
-  private void addUnapplied(Chain chain, long sequence, long previousSequence) { sender.getSkippedSequences().onFailure(chain, sequence);
+  private void addUnapplied(Chain chain, long sequence, long previousSequence) {
+    sender.getSkippedSequences().onFailure(chain, sequence);
     if (fatalFailure != null) {
       return;
     }

@@ -182,8 +182,8 @@ public final class OutputConsumer implements AutoCloseable {
    * Returns the position after the outputs that {@link #poll} has returned.
    *
    * <p>A consumer that was given no cursor learns from each partition where it starts, and waits
-   * for that here in its first 5 seconds. Until a partition has answered, the cursor is before its
-   * very first output, so that it cannot skip any.
+   * for that here in its first 5 seconds. Until a partition has answered, the cursor stands for the
+   * subscription's committed one there or, with no subscription, precedes the very first output.
    */
   public Cursor getCursor() {
     if (Arrays.stream(partitionIndexes)
@@ -196,10 +196,12 @@ public final class OutputConsumer implements AutoCloseable {
         }
       }
     }
+    long minSequence = committer == null ? 0 : PartitionRequest.STORED_CURSOR;
     return new Cursor(
         scope,
+        getSubscriptionId(),
         options.shard(),
-        Arrays.stream(sequences).map(sequence -> Math.max(sequence, 0)).toArray(),
+        Arrays.stream(sequences).map(sequence -> Math.max(sequence, minSequence)).toArray(),
         checkedPositions.clone());
   }
 
@@ -314,7 +316,19 @@ public final class OutputConsumer implements AutoCloseable {
         options.subscription(),
         sequences[index],
         waitMillis,
-        checkedPositions[index]);
+        checkedPositions[index],
+        getSubscriptionId());
+  }
+
+  private int getSubscriptionId() {
+    return committer == null ? PartitionRequest.UNCHECKED : committer.getSubscriptionId();
+  }
+
+  /** The first reads name no id, so partitions may answer them for different subscriptions. */
+  private boolean tryBindSubscription(OutputPage page) {
+    return committer == null
+        || page.subscriptionId() == PartitionRequest.UNCHECKED
+        || committer.bindSubscription(page.subscriptionId()) == page.subscriptionId();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -331,11 +345,21 @@ public final class OutputConsumer implements AutoCloseable {
     page.whenComplete(
         (value, error) -> {
           activeReadsByIndex.remove(index);
-          if (value != null) {
+          if (value != null && tryBindSubscription(value)) {
             finishedReads.add(admitPage(index, startedAtMillis, value, reservedBytes));
           } else if (!page.isCancelled()) {
             account.release(reservedBytes);
-            finishedReads.add(new Read(index, startedAtMillis, page, 0));
+            finishedReads.add(
+                new Read(
+                    index,
+                    startedAtMillis,
+                    value == null
+                        ? page
+                        : CompletableFuture.failedFuture(
+                            new PawlException(
+                                ErrorCode.NOT_FOUND,
+                                "subscription " + options.subscription() + " was deleted")),
+                    0));
           }
           if (isFirst) {
             unfinishedFirstReads.countDown();
@@ -350,7 +374,13 @@ public final class OutputConsumer implements AutoCloseable {
     }
     long cursor = page.startCursor();
     OutputPage empty =
-        new OutputPage(List.of(), cursor, page.lastSequence(), cursor, page.checkedPosition());
+        new OutputPage(
+            List.of(),
+            cursor,
+            page.lastSequence(),
+            cursor,
+            page.checkedPosition(),
+            page.subscriptionId());
     return new Read(
         index,
         startedAtMillis,

@@ -1,11 +1,11 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.MessageCursor;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.SendResults;
 import java.time.Duration;
@@ -100,7 +100,8 @@ final class PartitionQueue {
 
   void append(DetachedMessage message) {
     if (message.callback() instanceof SequencedSend send) {
-      MessageCursor cursor = new MessageCursor().wrap(message.encoded(), 0, message.encoded().length);
+      MessageCursor cursor =
+          new MessageCursor().wrap(message.encoded(), 0, message.encoded().length);
       cursor.advance();
       cursor.setChecksum(send.createOrderTag());
     }

@@ -1,14 +1,19 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.Streams;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.Operation;
+import dev.pawl.protocol.PartitionRequest.ReadOutputs;
+import dev.pawl.protocol.PartitionRequest.WatchOutputs;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Routing;
@@ -39,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PawlClient implements AutoCloseable {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
+  private static final long STATUS_WAIT_MILLIS = 2_000;
   private static final Failure CLOSED = Failure.of(ErrorCode.UNAVAILABLE, "the client is closed");
 
   private final Duration timeout;
@@ -196,13 +202,15 @@ public final class PawlClient implements AutoCloseable {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "group " + groupId + " is not in 0.." + (groupCount - 1));
     }
-    return startCall(groupId, () -> router.routeToGroup(groupId), request, timeout);
+    return startCall(
+        groupId, () -> router.routeToGroup(groupId), request, timeout, getOverdueMillis(request));
   }
 
   /** Sends a request to one replica of a group, and retries it until the client's timeout. */
   public <R extends Record> CompletableFuture<R> callReplica(
       int nodeId, int groupId, Request<R> request) {
-    return startCall(groupId, () -> router.routeToNode(nodeId), request, timeout);
+    return startCall(
+        groupId, () -> router.routeToNode(nodeId), request, timeout, Connection.NEVER_OVERDUE);
   }
 
   /** Sends a request that one node answers by itself, and retries it until the client's timeout. */
@@ -213,7 +221,12 @@ public final class PawlClient implements AutoCloseable {
   /** Like {@link #callNode(int, Request)}, with its own timeout. */
   public <R extends Record> CompletableFuture<R> callNode(
       int nodeId, Request<R> request, Duration timeout) {
-    return startCall(Frames.NO_GROUP, () -> router.routeToNode(nodeId), request, timeout);
+    return startCall(
+        Frames.NO_GROUP,
+        () -> router.routeToNode(nodeId),
+        request,
+        timeout,
+        Connection.NEVER_OVERDUE);
   }
 
   /** Sends a request to whichever node answers, and retries it until the client's timeout. */
@@ -224,15 +237,19 @@ public final class PawlClient implements AutoCloseable {
   /** Like {@link #callAnyNode(NodeRequest)}, with its own timeout. */
   public <R extends Record> CompletableFuture<R> callAnyNode(
       NodeRequest<R> request, Duration timeout) {
-    return startCall(Frames.NO_GROUP, router::routeToAnyNode, request, timeout);
+    return startCall(
+        Frames.NO_GROUP, router::routeToAnyNode, request, timeout, getOverdueMillis(request));
   }
 
   /** Sends a request to every partition. Index 0 of the result is from partition 1. */
   public <R extends Record> CompletableFuture<List<R>> callPartitions(Request<R> request) {
-    return collectResults(
-        IntStream.rangeClosed(1, getRouting().partitioner().partitionCount())
-            .mapToObj(partition -> call(partition, request))
-            .toList());
+    return collectResults(startPartitionCalls(request));
+  }
+
+  <R extends Record> List<CompletableFuture<R>> startPartitionCalls(Request<R> request) {
+    return IntStream.rangeClosed(1, getRouting().partitioner().partitionCount())
+        .mapToObj(partition -> call(partition, request))
+        .toList();
   }
 
   /** Closes all connections and fails pending calls. Close producers first, to flush them. */
@@ -263,24 +280,92 @@ public final class PawlClient implements AutoCloseable {
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private <R extends Record> CompletableFuture<R> startCall(
-      int groupId, Supplier<Router.Route> routeSupplier, Request<R> request, Duration timeout) {
+  /**
+   * Like {@link #collectResults}, for calls with an effect. It fails with {@link
+   * ErrorCode#OUTCOME_UNKNOWN} and {@code partialEffect}, unless all succeeded or none had an
+   * effect.
+   */
+  static <T> CompletableFuture<List<T>> collectEffects(
+      List<CompletableFuture<T>> calls, String partialEffect) {
+    return collectResults(calls)
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    error.getCause() instanceof PawlException cause
+                            && calls.stream().anyMatch(PawlClient::mayHaveEffect)
+                        ? cause.toUnknownOutcome(partialEffect)
+                        : error));
+  }
+
+  /** Waits for {@code call}, and returns false if it was refused. */
+  static boolean mayHaveEffect(CompletableFuture<?> call) {
+    try {
+      await(call);
+      return true;
+    } catch (PawlException e) {
+      return Retries.isIndefinite(e.getCode());
+    }
+  }
+
+  /** Sends a change under an id that the catalog issued earlier. See {@link Call#setChangeId}. */
+  <R extends Record> CompletableFuture<R> callWithChangeId(
+      CatalogRequest<R> request, ChangeId changeId, boolean isShared) {
     Call<R> call =
-        new Call<>(
-            new RoutedCallEnvironment(router, scheduler, groupId, routeSupplier, delegation),
-            request);
+        createCall(
+            Frames.CATALOG_GROUP,
+            () -> router.routeToGroup(Frames.CATALOG_GROUP),
+            request,
+            Connection.OVERDUE_MILLIS);
+    call.setChangeId(changeId, isShared);
+    return startCall(call, timeout);
+  }
+
+  private <R extends Record> Call<R> createCall(
+      int groupId, Supplier<Router.Route> routeSupplier, Request<R> request, long overdueMillis) {
+    return new Call<>(
+        new RoutedCallEnvironment(
+            router, scheduler, groupId, routeSupplier, delegation, overdueMillis),
+        request);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private <R extends Record> CompletableFuture<R> startCall(Call<R> call, Duration timeout) {
     activeCalls.add(call);
     if (isClosed()) {
       call.abort(CLOSED);
     }
     CompletableFuture<R> result = call.start(timeout);
     result.whenComplete((value, error) -> activeCalls.remove(call));
+    return result;
+  }
+
+  private <R extends Record> CompletableFuture<R> startCall(
+      int groupId,
+      Supplier<Router.Route> routeSupplier,
+      Request<R> request,
+      Duration timeout,
+      long overdueMillis) {
+    CompletableFuture<R> result =
+        startCall(createCall(groupId, routeSupplier, request, overdueMillis), timeout);
     return request instanceof DescribeStream
             || request instanceof FindStream
             || request instanceof ListStreams
         ? result.thenCompose(reply -> learnOrigins(listStreams(reply)).thenApply(done -> reply))
         : result;
+  }
+
+  /** Adds the time for which a healthy node may hold {@code request}. */
+  private static long getOverdueMillis(Request<?> request) {
+    if (request instanceof ReadOutputs read) {
+      return Connection.OVERDUE_MILLIS + read.waitMillis();
+    } else if (request instanceof WatchOutputs watch) {
+      return Connection.OVERDUE_MILLIS + watch.waitMillis();
+    } else if (request instanceof NodeRequest.GetClusterStatus) {
+      return Connection.OVERDUE_MILLIS + STATUS_WAIT_MILLIS;
+    }
+    boolean changesANode =
+        request instanceof NodeRequest && request.getOperation().effect() != Operation.Effect.NONE;
+    return changesANode ? Connection.NEVER_OVERDUE : Connection.OVERDUE_MILLIS;
   }
 
   private static List<StreamDefinition> listStreams(Record reply) {
@@ -289,9 +374,11 @@ public final class PawlClient implements AutoCloseable {
 
   /**
    * Completes once the routing table has the hash keys of {@code streams}, which are new if one was
-   * restored. It also records their tenants, among which producers divide their buffers. This client does so by itself for the streams that it finds or lists.
+   * restored. It also records their tenants, among which producers divide their buffers. This
+   * client does so by itself for the streams that it finds or lists.
    */
-  public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) { streams.forEach(router.getStreamOwners()::addStream);
+  public CompletableFuture<?> learnOrigins(List<StreamDefinition> streams) {
+    streams.forEach(router.getStreamOwners()::addStream);
     return knowsOrigins(streams)
         ? CompletableFuture.completedFuture(streams)
         : callAnyNode(new GetRouting())

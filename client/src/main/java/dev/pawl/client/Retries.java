@@ -34,6 +34,9 @@ final class Retries {
 
   /** Returns the failure of a message that was never transmitted, whatever the cause's outcome. */
   static Failure describeUnsent(PawlException cause) {
+    if (cause.getCause() instanceof PawlException refusal) {
+      return describeUnsent(refusal);
+    }
     ErrorCode code = isIndefinite(cause.getCode()) ? ErrorCode.UNAVAILABLE : cause.getCode();
     return Failure.of(code, cause.toFailure().message());
   }

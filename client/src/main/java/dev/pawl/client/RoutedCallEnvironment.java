@@ -19,7 +19,8 @@ record RoutedCallEnvironment(
     Scheduler scheduler,
     int groupId,
     Supplier<Router.Route> routeSupplier,
-    @Nullable Delegation delegation)
+    @Nullable Delegation delegation,
+    long overdueMillis)
     implements CallEnvironment {
   @Override
   public Link selectLink() {
@@ -79,6 +80,11 @@ record RoutedCallEnvironment(
       @Override
       public void onClose(Failure cause) {
         onFailure(Failure.of(ErrorCode.OUTCOME_UNKNOWN, cause.message()));
+      }
+
+      @Override
+      public long getOverdueMillis() {
+        return overdueMillis;
       }
 
       private void onFailure(Failure failure) {

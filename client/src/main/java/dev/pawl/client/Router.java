@@ -32,6 +32,7 @@ final class Router {
   private record Table(Routing routing, Map<Integer, String> addressesByNodeId) {}
 
   private static final int UNKNOWN_NODE_ID = 0;
+  private static final long AVOIDANCE_MILLIS = 30_000;
 
   private final ClientOptions options;
   private final Dialer dialer;
@@ -42,7 +43,8 @@ final class Router {
   private final Map<String, Endpoint> endpointsByAddress = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> leaderIdsByGroup = new ConcurrentHashMap<>();
   private final StreamOwners streamOwners = new StreamOwners();
- private final AtomicInteger rotation = new AtomicInteger();
+  private final LeaderProbes probes = new LeaderProbes();
+  private final AtomicInteger rotation = new AtomicInteger();
   private final DialOrder dialOrder = new DialOrder(RandomIds.createLong());
   private volatile @Nullable Table table;
   private volatile boolean isClosed;
@@ -60,9 +62,11 @@ final class Router {
     return loop.getLinkQuality();
   }
 
-  StreamOwners getStreamOwners() { return streamOwners; }
+  StreamOwners getStreamOwners() {
+    return streamOwners;
+  }
 
- Routing getRouting() {
+  Routing getRouting() {
     return requireNonNull(table).routing();
   }
 
@@ -112,9 +116,15 @@ final class Router {
     List<Connection> connections = getReadyConnections();
     if (!connections.isEmpty()) {
       dialOrder.onConnected();
+      List<Connection> preferred = connections.stream().filter(Router::isPreferred).toList();
+      connections = preferred.isEmpty() ? connections : preferred;
       int index = Math.floorMod(rotation.getAndIncrement(), connections.size());
       return new Route(UNKNOWN_NODE_ID, connections.get(index), null);
     }
+    return dialAnyNode();
+  }
+
+  private Route dialAnyNode() {
     Set<String> addresses = new LinkedHashSet<>(options.addresses());
     Table current = table;
     if (current != null) {
@@ -141,6 +151,46 @@ final class Router {
     // A late answer from a node that the group has already left must not move it again.
     leaderIdsByGroup.compute(
         groupId, (id, leaderId) -> leaderId == null || leaderId == nodeId ? nextId : leaderId);
+    refreshAfterHint(replicaIds, hintedId);
+  }
+
+  /**
+   * Leaves a node that does not answer, once another one can serve the group. A leader that is only
+   * slow gets no resends.
+   */
+  private void onOverdueRequest(Connection overdue, int groupId) {
+    if (groupId == Frames.NO_GROUP) {
+      if (!getLinkQuality().isTransferSlow()) {
+        overdue.avoidedUntilMillis = Threads.getMonotonicMillis() + AVOIDANCE_MILLIS;
+        if (getReadyConnections().stream().anyMatch(Router::isPreferred)) {
+          overdue.abandonRequests(groupId);
+        } else {
+          dialAnyNode();
+        }
+      }
+      return;
+    }
+    List<Integer> replicaIds = getRouting().replicaIdsByGroup().get(groupId);
+    for (int nodeId : replicaIds) {
+      Connection other = routeToNode(nodeId).connection();
+      if (other != null && !other.equals(overdue)) {
+        probes.probeReplica(
+            other,
+            groupId,
+            () -> {
+              leaderIdsByGroup.put(groupId, nodeId);
+              overdue.abandonRequests(groupId);
+            },
+            failure -> refreshAfterHint(replicaIds, failure.leaderId()));
+      }
+    }
+  }
+
+  private static boolean isPreferred(Connection connection) {
+    return Threads.getMonotonicMillis() >= connection.avoidedUntilMillis;
+  }
+
+  private void refreshAfterHint(List<Integer> replicaIds, int hintedId) {
     if (hintedId == UNKNOWN_NODE_ID) {
       refresher.onUnreachableLeader();
     } else if (!replicaIds.contains(hintedId)) {
@@ -191,7 +241,13 @@ final class Router {
             new Endpoint(
                 failureCount ->
                     Connection.open(
-                        key, failureCount, createHello(), dialer, loop, this::onWelcome)));
+                        key,
+                        failureCount,
+                        createHello(),
+                        dialer,
+                        loop,
+                        this::onWelcome,
+                        this::onOverdueRequest)));
   }
 
   private Hello createHello() {

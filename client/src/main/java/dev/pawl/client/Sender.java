@@ -54,7 +54,7 @@ final class Sender {
   // Guarded by this object's monitor.
   private final Ledger ledger;
   private final SkippedSequences skippedSequences = new SkippedSequences();
- private final Linger linger;
+  private final Linger linger;
   private final BatchPool pool;
   private final List<PartitionQueue> queues = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(RandomIds.createLong());
@@ -100,12 +100,16 @@ final class Sender {
     return router.getRouting().partitioner();
   }
 
-  Integer getOwnerId(int streamId) { return router.getStreamOwners().getOwnerId(streamId); }
+  Integer getOwnerId(int streamId) {
+    return router.getStreamOwners().getOwnerId(streamId);
+  }
 
   /** Needs the lock. */
-  SkippedSequences getSkippedSequences() { return skippedSequences; }
+  SkippedSequences getSkippedSequences() {
+    return skippedSequences;
+  }
 
- SourceEpochs getEpochs() {
+  SourceEpochs getEpochs() {
     return epochs;
   }
 
@@ -280,7 +284,9 @@ final class Sender {
     batch.noteHeader(epoch, previousSequence);
     int flags = chain.mayBeApplied(sequence) ? Batch.MAY_BE_APPLIED : 0;
     ledger.reserve(
-        chain, callback, batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
+        chain,
+        callback,
+        batch.add(chain, callback, tag, submitTimeMillis + deliveryTimeoutMillis, flags));
     chain.lastSequence = Math.max(chain.lastSequence, sequence);
     chain.batchedCount++;
     if (backlog != null) {

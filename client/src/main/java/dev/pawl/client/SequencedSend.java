@@ -1,10 +1,10 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.OrderTag;
 import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Sources;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +51,8 @@ final class SequencedSend implements SendCallback {
   final int streamId;
   final long keyHash;
 
- /** See {@link StreamOwners}. */
- final Integer ownerId;
+  /** See {@link StreamOwners}. */
+  final Integer ownerId;
 
   private final SequencedSource source;
   final SendCallback callback;
@@ -60,8 +60,8 @@ final class SequencedSend implements SendCallback {
   /** Rises in the order of sending, which a key's sequences need not. */
   long ordinal;
 
- /** See {@link OrderTag}. */
- long position;
+  /** See {@link OrderTag}. */
+  long position;
 
   /** Null until the message is appended to a chain. */
   @Nullable Key key;
@@ -69,7 +69,8 @@ final class SequencedSend implements SendCallback {
   SequencedSend(SequencedSource source, int streamId, long keyHash, SendCallback callback) {
     this.source = source;
     this.streamId = streamId;
-    this.keyHash = keyHash; ownerId = source.sender.getOwnerId(streamId);
+    this.keyHash = keyHash;
+    ownerId = source.sender.getOwnerId(streamId);
     this.callback = callback;
   }
 

@@ -101,20 +101,27 @@ public final class SequencedSource extends Source {
       return;
     }
     SequencedSend.Key key =
-        keysByHash.computeIfAbsent(send.keyHash, hash -> new SequencedSend.Key((int) sender.createRandomBits()));
+        keysByHash.computeIfAbsent(
+            send.keyHash, hash -> new SequencedSend.Key((int) sender.createRandomBits()));
     if (key.failure != null) {
       sender.complete(send, tag, SendStatus.REJECTED, key.describeForLaterMessage());
       return;
     }
     send.key = key;
     send.ordinal = sender.createSequence();
-    send.position = key.nextPosition++; key.pendingCount++;
+    send.position = key.nextPosition++;
+    key.pendingCount++;
     sender.append(
         chain,
         send.streamId,
         key.highestSequence,
         key.lastSequence,
-        sequence, send.createOrderTag(), message, send, tag); key.lastSequence = sequence;
+        sequence,
+        send.createOrderTag(),
+        message,
+        send,
+        tag);
+    key.lastSequence = sequence;
     key.highestSequence = Math.max(key.highestSequence, sequence);
   }
 
@@ -126,8 +133,8 @@ public final class SequencedSource extends Source {
   /** Learns that a message of {@code key} that was appended to a chain has ended. */
   void onEnded(SequencedSend send, SequencedSend.Key key, @Nullable Failure failure) {
     if (failure == null || failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
-  key.answeredPosition = Math.max(key.answeredPosition, send.position);
-} else if (send.ordinal < key.failedOrdinal) {
+      key.answeredPosition = Math.max(key.answeredPosition, send.position);
+    } else if (send.ordinal < key.failedOrdinal) {
       failedKeyCount += key.failure == null ? 1 : 0;
       key.failure = failure;
       key.failedOrdinal = send.ordinal;

@@ -1,11 +1,12 @@
 package dev.pawl.client;
 
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.LinkedHashMap;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The sequences of a producer's named sources that failed, across reopens. A mark cannot show that
  * the caller has skipped one, which would then pass as a duplicate. The producer's lock guards it.
@@ -31,7 +32,10 @@ final class SkippedSequences {
       failureCount -= oldest.next().size();
       oldest.remove();
     }
-    if (failuresByMark.computeIfAbsent(new MarkId(chain), id -> new TreeMap<>()).putIfAbsent(sequence, false) == null) {
+    if (failuresByMark
+            .computeIfAbsent(new MarkId(chain), id -> new TreeMap<>())
+            .putIfAbsent(sequence, false)
+        == null) {
       failureCount++;
     }
   }
@@ -42,7 +46,9 @@ final class SkippedSequences {
     if (failures == null) {
       return;
     }
-    failures.subMap(previousSequence, false, sequence, false).replaceAll((failed, wasSkipped) -> true);
+    failures
+        .subMap(previousSequence, false, sequence, false)
+        .replaceAll((failed, wasSkipped) -> true);
     if (failures.remove(sequence) != null) {
       failureCount--;
     }

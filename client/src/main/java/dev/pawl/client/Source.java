@@ -13,11 +13,12 @@ abstract sealed class Source
   private final @Nullable Chain[] chains;
 
   /** See {@link StreamOwners}. It is boxed once, because it is a key for each message. */
- final Integer ownerId;
+  final Integer ownerId;
 
   Source(Sender sender, int streamId) {
     this.sender = sender;
-    this.streamId = streamId; ownerId = sender.getOwnerId(streamId);
+    this.streamId = streamId;
+    ownerId = sender.getOwnerId(streamId);
     chains = new Chain[sender.getPartitioner().partitionCount()];
   }
 

@@ -5,6 +5,7 @@ import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.ListSources;
 import dev.pawl.protocol.PartitionRequest.ListedSource;
 import dev.pawl.protocol.PartitionRequest.ListedSources;
+import dev.pawl.protocol.PartitionRequest.OpenMarks;
 import dev.pawl.protocol.PartitionRequest.OpenedMarks;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
@@ -57,25 +58,50 @@ record SourceAdmin(PawlClient client, int streamId) {
   }
 
   /**
-   * First fences the source's producers in every partition, so an unavailable one leaves all marks.
+   * Reads the source's epoch, and fences that producer in every partition before it deletes a mark.
+   * A producer that opens the name after the read has a higher epoch, and keeps its marks.
    */
   void deleteSource(long sourceId, String description) {
-    // A token that may not delete must not fence a producer either.
-    PawlClient.await(client.call(1, new DeleteSource(streamId, UNUSED, UNUSED)));
-    SourceOpen.Opened<OpenedMarks> opened =
-        PawlClient.await(new SourceOpen(client, streamId, sourceId, null).openExistingMarks());
+    List<OpenedMarks> marks = readMarks(sourceId);
     // A restored source may have only filters, which no open reports.
     boolean isRestored = client.getRouting().partitioner().findOrigin(streamId) != null;
-    if (!isRestored && opened.joinReplies().stream().allMatch(reply -> reply.marks().isEmpty())) {
+    if (!isRestored && marks.stream().allMatch(reply -> reply.marks().isEmpty())) {
       throw new PawlException(ErrorCode.NOT_FOUND, "the stream has no source " + description);
     }
+    long epoch = marks.stream().mapToLong(OpenedMarks::highestEpoch).max().orElseThrow() + 1;
+    String partialEffect =
+        "source %s may be fenced or deleted in only some partitions".formatted(description);
+    List<OpenedMarks> fenced =
+        PawlClient.await(
+            PawlClient.collectEffects(
+                client.startPartitionCalls(new OpenMarks(streamId, sourceId, epoch, null)),
+                partialEffect));
+    if (fenced.stream().anyMatch(reply -> reply.highestEpoch() > epoch)) {
+      PawlException refusal =
+          new PawlException(
+              ErrorCode.SOURCE_FENCED,
+              "a producer opened source %s after this request began".formatted(description));
+      throw fenced.stream()
+              .allMatch(reply -> reply.highestEpoch() > epoch || reply.marks().isEmpty())
+          ? refusal
+          : refusal.toUnknownOutcome(partialEffect);
+    }
     try {
-      PawlClient.await(client.callPartitions(new DeleteSource(streamId, sourceId, opened.epoch())));
+      PawlClient.await(client.callPartitions(new DeleteSource(streamId, sourceId, epoch)));
     } catch (PawlException e) {
-      throw new PawlException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "source %s may be deleted in only some partitions, so delete it again: %s"
-              .formatted(description, e.getMessage()));
+      throw e.toUnknownOutcome(partialEffect);
+    }
+  }
+
+  /** Neither request has an effect with {@link #UNUSED}, so no outcome is unknown. */
+  private List<OpenedMarks> readMarks(long sourceId) {
+    try {
+      // A token that may not delete must not fence a producer either.
+      PawlClient.await(client.call(1, new DeleteSource(streamId, UNUSED, UNUSED)));
+      return PawlClient.await(
+          client.callPartitions(new OpenMarks(streamId, sourceId, UNUSED, null)));
+    } catch (PawlException e) {
+      throw Retries.describeUnsent(e).toException();
     }
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,13 @@ record SourceOpen(PawlClient client, int streamId, long sourceId, @Nullable Stri
         IntStream.rangeClosed(1, getPartitionCount())
             .mapToObj(partition -> request.start(partition, epoch))
             .toList();
-    return (needsAll ? PawlClient.collectResults(replies) : collectAvailable(replies))
+    Supplier<CompletableFuture<List<R>>> collectAll =
+        () ->
+            PawlClient.collectEffects(
+                replies, "an earlier producer of the source may be fenced in some partitions");
+    return (needsAll
+            ? collectAll.get()
+            : collectAvailable(replies).exceptionallyCompose(error -> collectAll.get()))
         .thenCompose(
             arrived -> {
               long highestEpoch = arrived.stream().mapToLong(replyEpoch).max().orElseThrow();

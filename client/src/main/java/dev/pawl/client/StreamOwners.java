@@ -3,6 +3,7 @@ package dev.pawl.client;
 import dev.pawl.protocol.StreamDefinition;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+
 /** The tenants of the streams that a client has looked up, which share buffers. Thread-safe. */
 final class StreamOwners {
   /** Bounds the memory at about 7 MB. */

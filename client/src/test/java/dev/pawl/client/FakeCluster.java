@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.CatalogRequest.BeginCatalogChange;
@@ -10,11 +9,13 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.NodeRequest.FindStream;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.Ping;
 import dev.pawl.protocol.NodeRequest.Welcome;
+import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
@@ -120,7 +121,7 @@ final class FakeCluster implements AutoCloseable {
   private final Map<MarkKey, SourceMark> marks = new HashMap<>();
   private final Map<String, Set<Long>> sequencesByKey = new HashMap<>();
   private final Set<String> verifiedPositions = new HashSet<>();
- private final List<List<Output>> outputsByPartition = new ArrayList<>();
+  private final List<List<Output>> outputsByPartition = new ArrayList<>();
   private final long[] committedCursors = new long[PARTITION_COUNT + 1];
 
   FakeCluster(long seed) throws IOException {
@@ -139,7 +140,14 @@ final class FakeCluster implements AutoCloseable {
   }
 
   static StreamDefinition createStream(int streamId) {
-    return new StreamDefinition(streamId, 1, "tenant", "stream", false, List.of(), List.of());
+    return new StreamDefinition(
+        streamId,
+        1,
+        "tenant",
+        "stream",
+        false,
+        List.of(new ModuleDefinition(1, "module", List.of())),
+        List.of());
   }
 
   ClientOptions getOptions() {
@@ -196,7 +204,8 @@ final class FakeCluster implements AutoCloseable {
         sendFrameCount.incrementAndGet();
       }
       if (group != Frames.NO_GROUP && drawFault()) {
-        leaderIds[group] = 1 + random.nextInt(NODE_COUNT); verifiedPositions.clear();
+        leaderIds[group] = 1 + random.nextInt(NODE_COUNT);
+        verifiedPositions.clear();
       }
       if (unavailablePartitions.contains(group)) {
         throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
@@ -312,7 +321,9 @@ final class FakeCluster implements AutoCloseable {
     int tag = message.getChecksum();
     if (message.getPreviousSequence() != Sources.NO_SEQUENCE
         && (!sequences.containsAll(List.of(message.getPreviousSequence(), message.getEpoch()))
-          || (OrderTag.requiresVerifiedPredecessor(tag) && !verifiedPositions.contains(key + "/" + OrderTag.getPredecessorPosition(tag))))) {
+            || (OrderTag.requiresVerifiedPredecessor(tag)
+                && !verifiedPositions.contains(
+                    key + "/" + OrderTag.getPredecessorPosition(tag))))) {
       throw new PawlException(ErrorCode.OUT_OF_ORDER, "out of order");
     }
     verifiedPositions.add(key + "/" + OrderTag.getPosition(tag));
@@ -373,6 +384,8 @@ final class FakeCluster implements AutoCloseable {
       return lookupScript.apply(request);
     } else if (request instanceof CheckStream && unreadablePartitions.contains(group)) {
       throw new PawlException(ErrorCode.UNAVAILABLE, "no majority");
+    } else if (request.equals(new CheckStream(0))) {
+      throw new PawlException(ErrorCode.NOT_FOUND, "there is no stream with id 0");
     } else if (request instanceof OpenSource open) {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);
@@ -409,6 +422,12 @@ final class FakeCluster implements AutoCloseable {
       throw new PawlException(ErrorCode.CURSOR_EXPIRED, "no such cursor");
     }
     int end = Math.min(outputs.size(), start + PAGE_SIZE);
-    return new OutputPage(List.copyOf(outputs.subList(start, end)), end, outputs.size(), start, 0);
+    return new OutputPage(
+        List.copyOf(outputs.subList(start, end)),
+        end,
+        outputs.size(),
+        start,
+        0,
+        read.subscription() == null ? PartitionRequest.UNCHECKED : 1);
   }
 }

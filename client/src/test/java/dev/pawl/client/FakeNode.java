@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.WireWriter;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -9,14 +10,17 @@ import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The sockets of one scripted node, which passes each frame to its {@link FakeCluster}. */
 final class FakeNode {
   /** A client's connection. */
-  static final class Session {
+  final class Session {
     private final Socket socket;
+    private final BlockingQueue<Byte> unsentBytes = new LinkedBlockingQueue<>();
 
     Session(Socket socket) {
       this.socket = socket;
@@ -25,8 +29,29 @@ final class FakeNode {
     synchronized void send(byte[] frame) {
       WireWriter writer = new WireWriter().writeInt(frame.length).writeRaw(frame, 0, frame.length);
       try {
-        socket.getOutputStream().write(writer.getArray(), 0, writer.getSize());
+        if (segmentBytes == 0) {
+          socket.getOutputStream().write(writer.getArray(), 0, writer.getSize());
+        } else {
+          for (byte value : writer.toByteArray()) {
+            unsentBytes.add(value);
+          }
+        }
       } catch (IOException e) {
+        close();
+      }
+    }
+
+    private void writeSegments() {
+      try {
+        while (!socket.isClosed()) {
+          WireWriter segment = new WireWriter();
+          while (segment.getSize() < segmentBytes && !unsentBytes.isEmpty()) {
+            segment.writeByte(unsentBytes.remove());
+          }
+          socket.getOutputStream().write(segment.toByteArray());
+          Thread.sleep(10);
+        }
+      } catch (IOException | InterruptedException e) {
         close();
       }
     }
@@ -40,6 +65,10 @@ final class FakeNode {
   final AtomicInteger acceptedCount = new AtomicInteger();
   volatile boolean isPaused;
 
+  /** Whether it answers only handshakes and pings, as a node whose loops are blocked does. */
+  volatile boolean isBlocked;
+
+  private volatile int segmentBytes;
   private final FakeCluster cluster;
   private final ServerSocket listener;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
@@ -59,6 +88,12 @@ final class FakeNode {
     closeSocket(listener);
     isPaused = false;
     closeSessions();
+  }
+
+  /** Makes the open sessions write {@code byteCount} bytes every 10 ms. */
+  void limitRate(int byteCount) {
+    segmentBytes = byteCount;
+    sessions.forEach(session -> Threads.startDaemon("fake-writer-" + id, session::writeSegments));
   }
 
   void closeSessions() {
@@ -90,7 +125,9 @@ final class FakeNode {
         while (isPaused) {
           Thread.sleep(5);
         }
-        cluster.handleFrame(id, session, frame);
+        if (!isBlocked || Frames.getRequestId(frame) == 0) {
+          cluster.handleFrame(id, session, frame);
+        }
       }
     } catch (IOException | InterruptedException e) {
       session.close();

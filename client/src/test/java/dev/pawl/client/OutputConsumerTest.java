@@ -80,10 +80,14 @@ class OutputConsumerTest extends FakeClusterTestBase {
   }
 
   @Test
-  void unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn() {
+  void unavailablePartitionDelaysNoOutputAndResumesAtTheCommittedCursor() {
+    ConsumerOptions options = TO_END.withSubscription("alerts");
     sendMessages(200);
+    OutputConsumer earlier = client.createConsumer(options);
     long unreadableCount =
-        cluster.getOutputs().stream().filter(output -> output.partition() == 1).count();
+        readAll(earlier).stream().filter(output -> output.partition() == 1).count();
+    earlier.commit();
+    sendMessages(200);
     cluster.unreadablePartitions.add(1);
     Cursor cursor;
     try (OutputConsumer consumer =
@@ -91,13 +95,9 @@ class OutputConsumerTest extends FakeClusterTestBase {
       for (int count = 0; count < 200 - unreadableCount; ) {
         count += consumer.poll(POLL_TIMEOUT).size();
       }
-      cursor = consumer.getCursor();
+      cursor = Cursor.parse(consumer.getCursor().encode());
     }
     cluster.unreadablePartitions.clear();
-    ConsumerOptions options = TO_END.withSubscription("alerts");
-    OutputConsumer other = client.createConsumer(options);
-    readAll(other);
-    other.commit();
 
     assertThat(readAll(client.createConsumer(options.withCursor(cursor))))
         .hasSize((int) unreadableCount)
@@ -119,7 +119,7 @@ class OutputConsumerTest extends FakeClusterTestBase {
   @Test
   void cursorTextKeepsCheckedPositionsAndIsRefusedIfCutShort() {
     Cursor cursor =
-        new Cursor(7, Shard.ALL, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
+        new Cursor(7, 8, Shard.ALL, new long[] {1L << 52, 0, 5}, new long[] {0, 1L << 52, 9});
     String text = cursor.encode();
 
     assertThat(Cursor.parse(text)).isEqualTo(cursor);

@@ -318,7 +318,12 @@ class ProducerTest extends FakeClusterTestBase {
       cluster.lookupScript = request -> FakeCluster.createStream(streamId);
       cluster.stalledStreamIds.add(client.findStream("tenant", "stream").id());
       SequencedSource source = producer.createSequencedSource();
-      while (source.trySend(streamId, 0, Message.of("key-" + acceptedBytes, new byte[1000]), (tag, status, failure) -> {}, 0)) {
+      while (source.trySend(
+          streamId,
+          0,
+          Message.of("key-" + acceptedBytes, new byte[1000]),
+          (tag, status, failure) -> {},
+          0)) {
         acceptedBytes += 1000;
       }
     }
@@ -330,9 +335,16 @@ class ProducerTest extends FakeClusterTestBase {
   @Test
   void errorInACallbackStopsNoLaterSend() {
     EphemeralSource source = client.createProducer().createSource(1);
-    source.send(createMessage("key", 1), (tag, status, failure) -> { throw new NoClassDefFoundError("expected by the test"); }, 0);
+    source.send(
+        createMessage("key", 1),
+        (tag, status, failure) -> {
+          throw new NoClassDefFoundError("expected by the test");
+        },
+        0);
 
-    assertThat(source.send(createMessage("key", 2))).succeedsWithin(Duration.ofSeconds(20)).matches(SendResult::isAcknowledged);
+    assertThat(source.send(createMessage("key", 2)))
+        .succeedsWithin(Duration.ofSeconds(20))
+        .matches(SendResult::isAcknowledged);
   }
 
   private static List<Message> createMessages(String... payloads) {

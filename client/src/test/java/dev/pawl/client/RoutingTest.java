@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.Ping;
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import java.io.IOException;
@@ -27,6 +28,38 @@ class RoutingTest extends FakeClusterTestBase {
 
     assertEnds(source.send(createMessage("key", "b")), SendStatus.APPLIED, null);
     assertThat(client.findStream("tenant", "stream").id()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesAFormerLeaderThatAnswersOnlyPings() {
+    cluster.setLeader(1);
+    EphemeralSource source = client.createProducer().createSource(1);
+    assertEnds(source.send(createMessage("key", "a")), SendStatus.APPLIED, null);
+
+    cluster.getNode(1).isBlocked = true;
+    cluster.setLeader(3);
+    CompletableFuture<SendResult> send = source.send(createMessage("key", "b"));
+    var epochs = client.callPartitions(new GetSourceEpoch());
+    var routings =
+        IntStream.range(0, 3).mapToObj(index -> client.callAnyNode(new GetRouting())).toList();
+
+    Duration timeout = Duration.ofSeconds(15);
+    assertThat(send).succeedsWithin(timeout).matches(SendResult::isAcknowledged);
+    assertThat(epochs).succeedsWithin(timeout);
+    assertThat(PawlClient.collectResults(routings)).succeedsWithin(timeout);
+  }
+
+  @Test
+  void callsDoNotTimeOutWhileShortRepliesQueueOnTheLink() {
+    client.callNode(1, new GetRouting()).join();
+    cluster.getNode(1).limitRate(211);
+
+    var calls =
+        IntStream.range(0, 400)
+            .mapToObj(index -> client.callNode(1, new GetRouting(), Duration.ofSeconds(2)))
+            .toList();
+
+    assertThat(PawlClient.collectResults(calls)).succeedsWithin(Duration.ofSeconds(50));
   }
 
   @Test

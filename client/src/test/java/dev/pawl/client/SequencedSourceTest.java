@@ -111,7 +111,8 @@ class SequencedSourceTest extends FakeClusterTestBase {
 
   @Test
   void messageAfterDuplicatesOvertakesNoPendingOne() {
-    try (Producer producer = client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true))) {
+    try (Producer producer =
+        client.createProducer(ProducerOptions.DEFAULT.withQuotaRetries(true))) {
       SequencedSource source = producer.createSequencedSource();
       source.send(1, 20, createMessage("k", 20)).join();
       source.send(1, 21, createMessage("k", 21)).join();

@@ -1,6 +1,5 @@
 package dev.pawl.engine;
 
-import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -13,6 +12,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
@@ -212,7 +212,13 @@ final class PartitionFixture implements Clock, ClientSession, ForwardTransport {
     return submitSequenced(key, previousSequence, highestSequence, sequence, OrderTag.NONE, script);
   }
 
-  long submitSequenced(String key, long previousSequence, long highestSequence, long sequence, int orderTag, String script) {
+  long submitSequenced(
+      String key,
+      long previousSequence,
+      long highestSequence,
+      long sequence,
+      int orderTag,
+      String script) {
     WireWriter frame = Frames.writeHeader(new WireWriter(), Frames.SEND, ++lastRequestId, 1);
     MessageCursor.writeHeader(
         frame, 1, Sources.SEQUENCED_ID, highestSequence, previousSequence, sequence, orderTag);

@@ -1,10 +1,10 @@
 package dev.pawl.engine;
 
-import dev.pawl.protocol.OrderTag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.PartitionRequest;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
@@ -84,9 +84,13 @@ class SequencesTest {
     assertThat(fixture.getState("k")).isEqualTo("xy103040");
   }
 
-  private String sendTagged(long previousSequence, long sequence, int position, boolean requiresVerifiedPredecessor) {
+  private String sendTagged(
+      long previousSequence, long sequence, int position, boolean requiresVerifiedPredecessor) {
     int tag = OrderTag.encodeTag(position, requiresVerifiedPredecessor);
-    return fixture.getOutcome(fixture.await(fixture.submitSequenced("k", previousSequence, previousSequence, sequence, tag, "append " + sequence)));
+    return fixture.getOutcome(
+        fixture.await(
+            fixture.submitSequenced(
+                "k", previousSequence, previousSequence, sequence, tag, "append " + sequence)));
   }
 
   @Test

@@ -35,9 +35,14 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
     String module();
   }
 
-  /** Issues the id for one change. */
+  /** Issues the id for one change. The names are those of a deploy, and otherwise empty. */
   @Operation(roles = READ, effect = NONE)
-  record BeginCatalogChange() implements CatalogRequest<ChangeId> {}
+  record BeginCatalogChange(String tenant, String stream, String module)
+      implements CatalogRequest<ChangeId> {
+    public BeginCatalogChange() {
+      this("", "", "");
+    }
+  }
 
   /** Succeeds, with no change, if the tenant exists. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE, awaitsEarlierChanges = false)
@@ -150,6 +155,11 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
       this(tenant, stream, module, wasm, resetState, config, null);
     }
 
+    @Override
+    public Request<ChangeId> createBeginRequest() {
+      return new BeginCatalogChange(tenant, stream, module);
+    }
+
     /** Every node compiles the module, so a large one costs more. */
     @Override
     public int getCost() {
@@ -230,8 +240,19 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   record RemoveModule(String tenant, String stream, String module)
       implements CatalogRequest<Done>, ModuleChange {}
 
+  /**
+   * Removes a stream with its modules, instances, outputs and sources.
+   *
+   * @param checksForwarded whether to fail with {@link ErrorCode#CONFIRMATION_REQUIRED} while
+   *     messages that it has forwarded to other streams are not delivered
+   */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record RemoveStream(String tenant, String stream) implements CatalogRequest<Done>, StreamChange {}
+  record RemoveStream(String tenant, String stream, boolean checksForwarded)
+      implements CatalogRequest<Done>, StreamChange {
+    public RemoveStream(String tenant, String stream) {
+      this(tenant, stream, false);
+    }
+  }
 
   @Operation(
       roles = {SEND, READ},
@@ -261,19 +282,16 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * Deletes the subscription that had this name when the change began.
    *
-   * @param checkedStreams the only streams that the deletion may leave with no subscription, or
-   *     null for any
+   * @param checksUnread whether to fail with {@link ErrorCode#CONFIRMATION_REQUIRED} if no other
+   *     subscription retains the outputs that it has not committed
    */
   @Operation(roles = ADMIN, effect = CHANGE)
-  record DeleteSubscription(int streamId, String name, @Nullable CheckedStreams checkedStreams)
+  record DeleteSubscription(int streamId, String name, boolean checksUnread)
       implements CatalogRequest<Done> {
     public DeleteSubscription(int streamId, String name) {
-      this(streamId, name, null);
+      this(streamId, name, false);
     }
   }
-
-  /** The streams in which a client found no output that a deletion would discard. */
-  record CheckedStreams(List<Integer> streamIds) {}
 
   @Operation(roles = READ, effect = NONE)
   record ListSubscriptions(int streamId) implements CatalogRequest<Subscriptions> {}

@@ -10,10 +10,34 @@ package dev.pawl.protocol;
  * @param lastStreamId the catalog's highest stream id at that time. Ids only rise, so a name whose
  *     object has a higher id belongs to a namesake of the object that the caller meant
  * @param lastObjectId likewise, for tenants, modules and subscriptions
+ * @param didStreamExist whether a deploy's stream existed then, so that it must not create one
+ * @param didModuleExist likewise, for its module
  */
-public record ChangeId(long nonce, long position, int lastStreamId, int lastObjectId) {
+public record ChangeId(
+    long nonce,
+    long position,
+    int lastStreamId,
+    int lastObjectId,
+    boolean didStreamExist,
+    boolean didModuleExist) {
+  public ChangeId(long nonce, long position, int lastStreamId, int lastObjectId) {
+    this(nonce, position, lastStreamId, lastObjectId, false, false);
+  }
+
   public ChangeId withNonce(long newNonce) {
-    return new ChangeId(newNonce, position, lastStreamId, lastObjectId);
+    return new ChangeId(
+        newNonce, position, lastStreamId, lastObjectId, didStreamExist, didModuleExist);
+  }
+
+  /** Returns this id for the objects that had the change's names when {@code first} was issued. */
+  public ChangeId withTargetsOf(ChangeId first) {
+    return new ChangeId(
+        nonce,
+        position,
+        first.lastStreamId,
+        first.lastObjectId,
+        first.didStreamExist,
+        first.didModuleExist);
   }
 
   /** Returns the refusal of a change whose first result the group may have forgotten. */

@@ -21,7 +21,8 @@ public final class OrderTag {
 
   /** Returns a tag other than {@link #NONE}. {@code position} wraps around. */
   public static int encodeTag(long position, boolean requiresVerifiedPredecessor) {
-    return (Math.floorMod(position, POSITION_COUNT) + 1) << 1 | (requiresVerifiedPredecessor ? 1 : 0);
+    return (Math.floorMod(position, POSITION_COUNT) + 1) << 1
+        | (requiresVerifiedPredecessor ? 1 : 0);
   }
 
   public static int getPosition(int tag) {

@@ -115,9 +115,19 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
 
   record SourceEpoch(long elapsedMillis) {}
 
+  /**
+   * Reads an instance linearizably.
+   *
+   * @param omitsState whether the reply has no state and timers, and so needs no conversion that a
+   *     quota has paused
+   */
   @Operation(roles = READ, effect = NONE)
-  record GetInstance(int streamId, String module, String key)
-      implements PartitionRequest<Instance> {}
+  record GetInstance(int streamId, String module, String key, boolean omitsState)
+      implements PartitionRequest<Instance> {
+    public GetInstance(int streamId, String module, String key) {
+      this(streamId, module, key, false);
+    }
+  }
 
   record Instance(
       String key, long generation, int moduleVersion, byte[] state, List<Timer> timers) {}
@@ -401,13 +411,15 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * @param lastSequence the partition's newest output; all are read once the cursor reaches it
    * @param startCursor the request's cursor, or what {@link #STORED_CURSOR} stood for
    * @param checkedPosition to pass with any cursor from {@code startCursor} to {@code nextCursor}
+   * @param subscriptionId that of the request's subscription, or {@link #UNCHECKED}
    */
   record OutputPage(
       List<Output> outputs,
       long nextCursor,
       long lastSequence,
       long startCursor,
-      long checkedPosition) {}
+      long checkedPosition,
+      int subscriptionId) {}
 
   /**
    * Waits up to {@code waitMillis} for an output after {@code cursor}, and tells which streams have
@@ -438,6 +450,24 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
       implements PartitionRequest<SoleBacklog> {}
 
   record SoleBacklog(long sizeBytes) {}
+
+  /**
+   * Finds what a removal would discard, for the catalog's leader.
+   *
+   * @param streamId a stream, or {@link #ALL_STREAMS}
+   * @param subscriptionId a subscription of that scope, or {@link #UNCHECKED}
+   */
+  @Operation(roles = ADMIN, isClusterWide = true, effect = NONE)
+  record FindUndelivered(int streamId, int subscriptionId)
+      implements PartitionRequest<Undelivered> {}
+
+  /**
+   * What one partition has yet to deliver.
+   *
+   * @param unreadStreamIds the streams with outputs that the subscription has not committed
+   * @param forwardedCount the messages that the stream has forwarded to other streams
+   */
+  record Undelivered(List<Integer> unreadStreamIds, long forwardedCount) {}
 
   /** Declares that a subscription has processed all outputs up to {@code cursor}. */
   @Operation(roles = CONSUME, effect = IDEMPOTENT)

@@ -13,6 +13,15 @@ public final class PawlException extends RuntimeException {
     return code;
   }
 
+  /** Returns the error of a command that this error stopped after {@code partialEffect}. */
+  public PawlException toUnknownOutcome(String partialEffect) {
+    PawlException unknown =
+        new PawlException(
+            ErrorCode.OUTCOME_UNKNOWN, partialEffect + "; " + code + ": " + getMessage());
+    unknown.initCause(this);
+    return unknown;
+  }
+
   public Failure toFailure() {
     return new Failure(code, String.valueOf(getMessage()), 0);
   }

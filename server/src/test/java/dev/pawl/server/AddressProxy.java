@@ -22,7 +22,7 @@ final class AddressProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final int nodePort;
 
-  private interface Transfer {
+  interface Transfer {
     void run() throws IOException;
   }
 
@@ -65,7 +65,7 @@ final class AddressProxy implements AutoCloseable {
     }
   }
 
-  private static void startThread(Transfer transfer, AutoCloseable destination) {
+  static void startThread(Transfer transfer, AutoCloseable destination) {
     Thread.ofPlatform()
         .daemon()
         .start(

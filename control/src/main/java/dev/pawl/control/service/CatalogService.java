@@ -61,7 +61,9 @@ import dev.pawl.protocol.NodeRequest.PreloadModule;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.StreamDefinition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,6 +92,7 @@ public final class CatalogService {
   private final RevisionRounds rounds;
   private final Enforcer enforcer;
   private final ChangeExecutor changes;
+  private final CheckedRemovals removals;
   private final ChangeLimiter limiter;
   private final UnfinishedRestore unfinishedRestore;
 
@@ -113,6 +116,7 @@ public final class CatalogService {
     rounds = new RevisionRounds(writer, barrier);
     enforcer = new Enforcer(writer, timers, barrier, new NodeBarrier(writer, timers, peers));
     changes = new ChangeExecutor(writer, enforcer);
+    removals = new CheckedRemovals(writer, poller, rounds, changes);
     limiter = new ChangeLimiter(clock);
     unfinishedRestore = new UnfinishedRestore(writer, timers);
     new VersionCollector(writer, clock, timers, peers).start();
@@ -135,6 +139,7 @@ public final class CatalogService {
   /** Answers every request that is still waiting, when the term has ended. */
   public void close() {
     rounds.close();
+    removals.close();
     enforcer.close();
   }
 
@@ -163,6 +168,10 @@ public final class CatalogService {
         unfinishedRestore.onRequest();
         changes.execute(attempt, command);
       }
+      case RemoveStream remove when remove.checksForwarded() && wouldChange(command) ->
+          removals.removeStream(attempt, remove, command);
+      case DeleteSubscription delete when delete.checksUnread() && wouldChange(command) ->
+          removals.deleteSubscription(attempt, delete, command);
       default -> changes.execute(attempt, command);
     }
   }
@@ -173,7 +182,7 @@ public final class CatalogService {
     NodeCommands nodes = new NodeCommands(transaction);
     BackupCommands backups = new BackupCommands(transaction);
     return switch (request) {
-      case BeginCatalogChange _ -> issueChangeId(transaction.getCatalog().getCounters());
+      case BeginCatalogChange begin -> issueChangeId(transaction.getCatalog(), principal, begin);
       case CreateTenant(String tenant) -> tenants.createTenant(tenant);
       case RemoveTenant(String tenant) -> tenants.removeTenant(tenant);
       case ListTenants _ -> tenants.listTenants();
@@ -190,7 +199,7 @@ public final class CatalogService {
       case PromoteRollout promote -> modules.promoteRollout(promote);
       case AbortRollout abort -> modules.abortRollout(abort, null, clock.getEpochMillis());
       case RemoveModule remove -> modules.removeModule(remove);
-      case RemoveStream(String tenant, String stream) -> modules.removeStream(tenant, stream);
+      case RemoveStream(String tenant, String stream, _) -> modules.removeStream(tenant, stream);
       case DescribeStream(String tenant, String stream) -> modules.describeStream(tenant, stream);
       case ListStreams list -> modules.listStreams(list.tenant());
       case CreateSubscription(int streamId, String name, boolean replacesDefault) ->
@@ -216,9 +225,18 @@ public final class CatalogService {
     };
   }
 
-  private ChangeId issueChangeId(CountersRow counters) {
+  private ChangeId issueChangeId(Catalog catalog, Principal principal, BeginCatalogChange begin) {
+    CountersRow counters = catalog.getCounters();
+    Optional<StreamDefinition> stream =
+        Optional.ofNullable(catalog.findStream(begin.tenant(), begin.stream()))
+            .filter(found -> principal.canReach(found.tenantId()));
     return new ChangeId(
-        random.nextLong(), counters.version(), counters.lastStreamId(), counters.lastObjectId());
+        random.nextLong(),
+        counters.version(),
+        counters.lastStreamId(),
+        counters.lastObjectId(),
+        stream.isPresent(),
+        stream.map(found -> Namesakes.findModule(found, begin.module())).isPresent());
   }
 
   private void deployModule(Attempt attempt, DeployModule request) {
@@ -300,7 +318,7 @@ public final class CatalogService {
             Record result = command.apply(transaction);
             if (transaction.getCatalog().findStream(streamId) == null) {
               throw new PawlException(
-                  ErrorCode.CHANGE_EXPIRED, "the stream was removed during the change");
+                  ErrorCode.GENERATION_MISMATCH, "the stream was removed during the change");
             }
             return result;
           };
@@ -368,7 +386,7 @@ public final class CatalogService {
     return transaction -> {
       Catalog before = transaction.getCatalog();
       Record result = command.apply(transaction);
-      Namesakes.requireOriginals(before, attempt.request(), attempt.changeId());
+      Namesakes.requireOriginals(before, attempt.request(), attempt.changeId(), result);
       return result;
     };
   }

@@ -9,7 +9,7 @@ final class RevisionBarrier {
   static final long TIMEOUT_MILLIS = 2_000;
 
   /** It is short, so that a dead leader does not prolong a hold. */
-  private static final long HEDGE_INTERVAL_MILLIS = 40;
+  static final long HEDGE_INTERVAL_MILLIS = 40;
 
   private static final int MAX_NAMED_PARTITIONS = 8;
 

@@ -17,14 +17,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Commit a revision in which the streams are held.
- *   <li>Wait until every partition has logged that revision.
+ *   <li>Wait until every partition has logged that revision, and then for the checks that changes
+ *       need.
  *   <li>Commit the changes, or drop them after a timeout, and release the streams.
  * </ol>
  *
  * <p>The changes are only in this leader's memory, so the next leader aborts by releasing.
  */
 final class RevisionRounds {
-  private record HeldChange(int streamId, Consumer<Failure> onFailure, Runnable onHeld) {}
+  /** Reads a held stream, and then passes {@code onChecked} the action that decides the change. */
+  interface Check {
+    void start(Consumer<Runnable> onChecked);
+  }
+
+  private record HeldChange(int streamId, Consumer<Failure> onFailure, Check check) {}
 
   private final CatalogWriter writer;
   private final RevisionBarrier barrier;
@@ -41,7 +47,12 @@ final class RevisionRounds {
 
   /** Runs {@code onHeld} while no partition can work on the stream, or else {@code onFailure}. */
   void changeWhileHeld(int streamId, Consumer<Failure> onFailure, Runnable onHeld) {
-    next.add(new HeldChange(streamId, onFailure, onHeld));
+    checkWhileHeld(streamId, onFailure, onChecked -> onChecked.accept(onHeld));
+  }
+
+  /** Like {@link #changeWhileHeld}, for a change that first reads the held stream. */
+  void checkWhileHeld(int streamId, Consumer<Failure> onFailure, Check check) {
+    next.add(new HeldChange(streamId, onFailure, check));
     startRound();
   }
 
@@ -67,11 +78,24 @@ final class RevisionRounds {
 
   private void decideRound(List<HeldChange> round, Set<Integer> laggingPartitions) {
     if (laggingPartitions.isEmpty()) {
-      round.forEach(change -> change.onHeld().run());
+      List<Runnable> decisions = new ArrayList<>();
+      Consumer<Runnable> onChecked =
+          decision -> {
+            decisions.add(decision);
+            if (decisions.size() == round.size()) {
+              decisions.forEach(Runnable::run);
+              finishRound(round);
+            }
+          };
+      round.forEach(change -> change.check().start(onChecked));
     } else {
-      String reason = "nothing was changed: " + RevisionBarrier.describeLag(laggingPartitions);
-      round.forEach(change -> change.onFailure().accept(Failure.of(ErrorCode.UNAVAILABLE, reason)));
+      Failure failure = createLagFailure(laggingPartitions);
+      round.forEach(change -> change.onFailure().accept(failure));
+      finishRound(round);
     }
+  }
+
+  private void finishRound(List<HeldChange> round) {
     setHold(getStreamIds(round), false);
     // The next round waits for the release to commit, so that partitions see it.
     running = List.of();
@@ -96,6 +120,12 @@ final class RevisionRounds {
       }
     }
     writer.propose(transaction);
+  }
+
+  static Failure createLagFailure(Set<Integer> laggingPartitions) {
+    return Failure.of(
+        ErrorCode.UNAVAILABLE,
+        "nothing was changed: " + RevisionBarrier.describeLag(laggingPartitions));
   }
 
   private static List<Integer> getStreamIds(List<HeldChange> round) {

@@ -8,6 +8,7 @@ import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.PartitionState;
+import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PartitionRequest;
@@ -16,6 +17,7 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Instance;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and administrative writes of single instances. */
@@ -40,8 +42,18 @@ final class InstanceRequests {
         request.module(),
         PartitionRequest.UNCHECKED,
         request.key(),
-        /* isRead= */ true,
+        /* isRead= */ !request.omitsState(),
         (stream, module, key, instance) -> {
+          if (request.omitsState()) {
+            call.replyAfterConfirmation(
+                new Instance(
+                    request.key(),
+                    leader.state().getPublishedGeneration(instance),
+                    Instances.getModuleVersion(instance),
+                    Bytes.EMPTY,
+                    List.of()));
+            return;
+          }
           call.reserveReply(instance.length);
           call.replyAfterConfirmation(describe(leader.state(), key, instance));
         });

@@ -61,6 +61,7 @@ final class OutputReads {
   }
 
   void readOutputs(Call call, ReadOutputs request) {
+    resolveSubscriptionId(request);
     long cursor = resolveCursor(request);
     if (isLinearizable(request) || retained.mayHaveOutputsAfter(request.streamId(), cursor)) {
       answer(call, request, cursor);
@@ -119,6 +120,13 @@ final class OutputReads {
     return request.waitMillis() <= 0 || request.cursor() == PartitionRequest.STORED_CURSOR;
   }
 
+  private int resolveSubscriptionId(ReadOutputs request) {
+    String name = request.subscription();
+    return name == null
+        ? PartitionRequest.UNCHECKED
+        : subscriptions.getId(request.streamId(), name, request.subscriptionId());
+  }
+
   /** Returns the sequence to read after, or throws if outputs that follow it are gone. */
   private long resolveCursor(ReadOutputs request) {
     int streamId = request.streamId();
@@ -172,6 +180,7 @@ final class OutputReads {
       // The outputs of a stream that was removed meanwhile are gone without a trim.
       leader.loop().directory().get(request.streamId());
     }
+    int subscriptionId = resolveSubscriptionId(request);
     long startCursor = resolveCursor(request);
     if (startCursor < listedCursor) {
       // The subscription was created again meanwhile.
@@ -202,7 +211,8 @@ final class OutputReads {
                     page.throughSequence(),
                     lastSequence,
                     startCursor,
-                    checkedPosition)));
+                    checkedPosition,
+                    subscriptionId)));
   }
 
   /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */

@@ -17,6 +17,7 @@ import dev.pawl.protocol.PartitionRequest.DeleteSource;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.EvictInstances;
 import dev.pawl.protocol.PartitionRequest.ExchangeQuotaUse;
+import dev.pawl.protocol.PartitionRequest.FindUndelivered;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
@@ -186,6 +187,7 @@ final class RequestRouter {
         authorizeScope(call, request.streamId());
         subscriptions.getSoleBacklog(call, request);
       }
+      case FindUndelivered request -> usage.findUndelivered(call, request);
       case ListDeadLetters request ->
           deadLetters.listDeadLetters(call, authorize(call, request.streamId()), request.cursor());
       case ResubmitDeadLetter request ->

@@ -1,7 +1,5 @@
 package dev.pawl.engine.leader;
 
-import dev.pawl.protocol.OrderTag;
-import org.agrona.collections.LongHashSet;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.SequenceRanges;
@@ -11,8 +9,10 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.MessageCursor;
+import dev.pawl.protocol.OrderTag;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Sources;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a sequenced message against the applied sequences of its key. */
@@ -69,14 +69,17 @@ final class SequenceCheck {
 
   /** Reads {@code row}, for this call and the next of {@link #checkMessage}. */
   boolean isDuplicate(MessageCursor message, byte[] row) {
-    SequenceRanges.Status status = SequenceRows.decode(row, ranges).getStatus(message.getSequence());
+    SequenceRanges.Status status =
+        SequenceRows.decode(row, ranges).getStatus(message.getSequence());
     isOutOfOrder = message.getChecksum() != OrderTag.NONE && !tryVerifyOrder(message);
     return !isOutOfOrder && status == SequenceRanges.Status.APPLIED;
   }
 
   /** Returns why a message that is no duplicate must be refused, or null. */
   @Nullable Failure checkMessage(MessageCursor message) {
-    if (isOutOfOrder) { return OUT_OF_ORDER; } else if (ranges.getStatus(message.getSequence()) == SequenceRanges.Status.UNDECIDABLE) {
+    if (isOutOfOrder) {
+      return OUT_OF_ORDER;
+    } else if (ranges.getStatus(message.getSequence()) == SequenceRanges.Status.UNDECIDABLE) {
       return Failure.of(
           ErrorCode.SEQUENCE_EXPIRED,
           "sequence %d may have been applied before: its key's sequences have more than %d ranges, and those around it were merged"
@@ -95,7 +98,9 @@ final class SequenceCheck {
     long messageId = keyHash + OrderTag.getPosition(tag);
     long predecessorId = keyHash + OrderTag.getPredecessorPosition(tag);
     if (isOvertaking(message)
-        || (OrderTag.requiresVerifiedPredecessor(tag) && !isVerified(predecessorId) && !isVerified(messageId))) {
+        || (OrderTag.requiresVerifiedPredecessor(tag)
+            && !isVerified(predecessorId)
+            && !isVerified(messageId))) {
       return false;
     }
     verifiedIds.remove(predecessorId);
@@ -114,7 +119,7 @@ final class SequenceCheck {
 
   private boolean isOvertaking(MessageCursor message) {
     return message.getPreviousSequence() != Sources.NO_SEQUENCE
-            && (isUnapplied(message.getPreviousSequence()) || isUnapplied(message.getEpoch()));
+        && (isUnapplied(message.getPreviousSequence()) || isUnapplied(message.getEpoch()));
   }
 
   private boolean isUnapplied(long sequence) {

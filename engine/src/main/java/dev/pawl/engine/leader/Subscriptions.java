@@ -44,7 +44,7 @@ final class Subscriptions {
   /** Answers once the outputs that the commit releases no longer count toward the backlog. */
   void commitCursor(Call call, CommitCursor request) {
     int streamId = request.streamId();
-    int subscriptionId = getId(streamId, request.subscription());
+    int subscriptionId = getId(streamId, request.subscription(), request.subscriptionId());
     checkCursor(request.cursor());
     StreamState scope = streams.find(streamId);
     long oldCursor = scope == null ? 0 : scope.getCursor(subscriptionId);
@@ -110,6 +110,18 @@ final class Subscriptions {
     int subscriptionId = getId(streamId, name);
     StreamState scope = streams.find(streamId);
     return scope == null ? 0 : scope.getCursor(subscriptionId);
+  }
+
+  /** Throws {@link ErrorCode#NOT_FOUND} if the subscription does not have {@code expectedId}. */
+  int getId(int streamId, String name, int expectedId) {
+    int subscriptionId = getId(streamId, name);
+    if (expectedId != PartitionRequest.UNCHECKED && subscriptionId != expectedId) {
+      throw new PawlException(
+          ErrorCode.NOT_FOUND,
+          "subscription %s with id %d was deleted; the subscription with id %d has taken its name"
+              .formatted(name, expectedId, subscriptionId));
+    }
+    return subscriptionId;
   }
 
   private int getId(int streamId, String name) {

@@ -1,11 +1,14 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.engine.state.Streams;
 import dev.pawl.engine.state.VersionCounts;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PartitionRequest.FindUndelivered;
 import dev.pawl.protocol.PartitionRequest.GetModuleUsage;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.PartitionRequest.ModuleUsage;
@@ -13,6 +16,7 @@ import dev.pawl.protocol.PartitionRequest.ModuleUsages;
 import dev.pawl.protocol.PartitionRequest.StreamTotals;
 import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PartitionRequest.Totals;
+import dev.pawl.protocol.PartitionRequest.Undelivered;
 import dev.pawl.protocol.PartitionRequest.Usage;
 import dev.pawl.protocol.PartitionRequest.VersionUsage;
 import dev.pawl.protocol.PawlException;
@@ -41,6 +45,28 @@ final class UsageRequests {
     streams.select(streamId).forEach(housekeeping::dropUndefined);
     call.replyAfterConfirmation(
         new Usage(streams.select(streamId).stream().map(this::describeUsage).toList()));
+  }
+
+  void findUndelivered(Call call, FindUndelivered request) {
+    int streamId = request.streamId();
+    Streams streams = leader.state().getStreams();
+    StreamState scope = streams.find(streamId);
+    long cursor = scope == null ? 0 : scope.getCursor(request.subscriptionId());
+    List<Integer> unreadStreamIds =
+        streams.select(streamId).stream()
+            .filter(stream -> stream.getUsage().get(Resource.BACKLOG_BYTES) > 0)
+            .map(StreamState::getId)
+            .filter(id -> leader.state().getRetained().mayHaveOutputsAfter(id, cursor))
+            .toList();
+    Definitions definitions = leader.loop().directory().getDefinitions();
+    long forwardedCount =
+        leader.state().getOutboxes().getQueues().stream()
+            .filter(queue -> queue.getId().streamId() == streamId)
+            .filter(queue -> queue.getId().destinationStreamId() != streamId)
+            .filter(queue -> definitions.findStream(queue.getId().destinationStreamId()) != null)
+            .mapToLong(OutboxQueue::getCount)
+            .sum();
+    call.replyAfterConfirmation(new Undelivered(unreadStreamIds, forwardedCount));
   }
 
   void getTotals(Call call, int tenantId) {

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.ErrorCode;
-import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.config.Pools;
@@ -119,12 +118,14 @@ final class Api {
                 "DELETE",
                 "/v1" + SUBSCRIPTION,
                 bindClient(SubscriptionEndpoints::deleteSubscription),
-                "discard_unread"),
+                "discard_unread",
+                "change_id"),
             Route.of(
                 "DELETE",
                 STREAM + SUBSCRIPTION,
                 bindClient(SubscriptionEndpoints::deleteSubscription),
-                "discard_unread"),
+                "discard_unread",
+                "change_id"),
             Route.of(
                     "PUT",
                     "/v1" + SUBSCRIPTION + "/cursor",
@@ -178,10 +179,12 @@ final class Api {
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
+            Route.of("POST", "/v1/change-ids", bindAdmin(CatalogEndpoints::createChangeId))
+                .allowRepeat(),
             Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, PAGE_BYTES)),
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
-            Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant)),
+            Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant), "change_id"),
             Route.of("GET", TENANT + "/quotas", bindAdmin(QuotaEndpoints::getQuotas)),
             Route.of("PATCH", TENANT + "/quotas", bindAdmin(QuotaEndpoints::changeQuotas))
                 .withInputs(BODY)
@@ -203,7 +206,8 @@ final class Api {
                     bindAdmin(CatalogEndpoints::deployModule),
                     "reset_state",
                     "percent",
-                    "warm_up")
+                    "warm_up",
+                    "change_id")
                 .withInputs(BODY)
                 .allowRepeatIf(
                     exchange -> !"true".equals(exchange.findQueryParameter("reset_state"))),
@@ -212,7 +216,8 @@ final class Api {
                     MODULE + "/rollback",
                     bindAdmin(CatalogEndpoints::rollBackModule),
                     "version",
-                    "force")
+                    "force",
+                    "change_id")
                 .allowRepeatIf(hasParameter("version")),
             Route.of(
                     "POST",
@@ -233,8 +238,13 @@ final class Api {
             Route.of("PUT", MODULE + "/config", bindAdmin(CatalogEndpoints::setModuleConfig))
                 .withInputs(BODY)
                 .allowRepeat(),
-            Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule)),
-            Route.of("DELETE", STREAM, bindAdmin(CatalogEndpoints::removeStream)),
+            Route.of("DELETE", MODULE, bindAdmin(CatalogEndpoints::removeModule), "change_id"),
+            Route.of(
+                "DELETE",
+                STREAM,
+                bindAdmin(CatalogEndpoints::removeStream),
+                "discard_forwarded",
+                "change_id"),
             Route.of(
                 "GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions, PAGE_BYTES)),
             Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage, PAGE_BYTES)),
@@ -331,7 +341,7 @@ final class Api {
       dispatch(exchange, routes);
     } catch (RuntimeException e) {
       // No handler has run, so the request had no effect.
-      reportFailure(exchange, e, /* isRepeatable= */ true);
+      reportFailure(exchange, toPawlException(e), /* isRepeatable= */ true);
     }
   }
 
@@ -375,7 +385,12 @@ final class Api {
       try {
         route.handler().handle(exchange);
       } catch (RuntimeException e) {
-        reportFailure(exchange, e, route.isRepeatable().test(exchange));
+        PawlException error = toPawlException(e);
+        if (error.getCode() == ErrorCode.INTERNAL && !route.isRead()) {
+          error = error.toUnknownOutcome("the request may have taken effect");
+        }
+        reportFailure(
+            exchange, error, route.isRepeatable().or(hasParameter("change_id")).test(exchange));
       }
       return;
     }
@@ -388,16 +403,17 @@ final class Api {
                     .formatted(precondition))));
   }
 
-  private static void reportFailure(Exchange exchange, RuntimeException error, boolean isRepeatable)
-      throws IOException {
-    Failure failure;
+  private static PawlException toPawlException(RuntimeException error) {
     if (error instanceof PawlException expected) {
-      failure = expected.toFailure();
-    } else {
-      LOG.error("An HTTP request failed unexpectedly", error);
-      failure = Failure.of(ErrorCode.INTERNAL, "the node's log has the cause");
+      return expected;
     }
-    ObjectNode problem = Problems.describeFailure(failure, isRepeatable);
+    LOG.error("An HTTP request failed unexpectedly", error);
+    return new PawlException(ErrorCode.INTERNAL, "the node's log has the cause");
+  }
+
+  private static void reportFailure(Exchange exchange, PawlException error, boolean isRepeatable)
+      throws IOException {
+    ObjectNode problem = Problems.describeFailure(error.toFailure(), isRepeatable);
     if (exchange.isStreaming()) {
       exchange.writeEvents("event: problem\ndata: " + problem + "\n\n");
     } else {
@@ -421,7 +437,7 @@ final class Api {
             responses.respond(
                 exchange,
                 reservedBytes,
-                () -> handler.handle(exchange, client.getClient().getAdmin())));
+                () -> handler.handle(exchange, client.getAdmin(exchange))));
   }
 
   /** Checks the request's token, and admits the request within its tenant's share. */

@@ -23,6 +23,10 @@ import java.util.List;
 final class CatalogEndpoints {
   private CatalogEndpoints() {}
 
+  static FullHttpResponse createChangeId(Exchange exchange, Admin admin) throws IOException {
+    return Responses.createJson(new Row().add("change_id", admin.createChangeId()));
+  }
+
   static FullHttpResponse listTenants(Exchange exchange, Admin admin) throws IOException {
     List<Row> tenants = admin.listTenants().stream().map(CatalogEndpoints::describeTenant).toList();
     return Responses.createJson(new Row().add("tenants", tenants));
@@ -87,7 +91,10 @@ final class CatalogEndpoints {
   }
 
   static FullHttpResponse removeStream(Exchange exchange, Admin admin) {
-    admin.removeStream(exchange.getPathParameter("tenant"), exchange.getPathParameter("stream"));
+    admin.removeStream(
+        exchange.getPathParameter("tenant"),
+        exchange.getPathParameter("stream"),
+        exchange.getBooleanParameter("discard_forwarded", false));
     return Responses.createEmpty();
   }
 

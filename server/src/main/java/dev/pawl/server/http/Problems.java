@@ -23,9 +23,9 @@ final class Problems {
 
   static ObjectNode describeFailure(Failure failure, boolean isRepeatable) {
     ErrorCode code = failure.code();
-    boolean mayHaveEffect = code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.INTERNAL;
+
     HttpResponseStatus status =
-        mayHaveEffect && !isRepeatable ? UNREPEATABLE_STATUS : getStatus(code);
+        code == ErrorCode.OUTCOME_UNKNOWN && !isRepeatable ? UNREPEATABLE_STATUS : getStatus(code);
     return describeProblem(status, code.name(), failure.message());
   }
 

@@ -108,7 +108,7 @@ record Route(
     return parameters;
   }
 
-  private boolean isRead() {
+  boolean isRead() {
     return method.equals("GET");
   }
 

@@ -40,8 +40,7 @@ final class SubscriptionEndpoints {
   static void deleteSubscription(Exchange exchange, TokenClient client) throws IOException {
     boolean discardsUnread = exchange.getBooleanParameter("discard_unread", false);
     client
-        .getClient()
-        .getAdmin()
+        .getAdmin(exchange)
         .deleteSubscription(findScope(exchange, client), getName(exchange), discardsUnread);
     exchange.respond(Responses.createEmpty());
   }

@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import dev.pawl.client.Admin;
 import dev.pawl.client.Delegation;
 import dev.pawl.client.OutputWatcher;
 import dev.pawl.client.PawlClient;
@@ -43,6 +44,12 @@ final class TokenClient implements Delegation {
   PawlClient getClient() {
     PawlClient client = gateway.getConnected().client();
     return isOperator() ? client : client.delegate(this);
+  }
+
+  Admin getAdmin(Exchange exchange) {
+    String changeId = exchange.findQueryParameter("change_id");
+    Admin admin = getClient().getAdmin();
+    return changeId == null ? admin : admin.withChangeId(changeId);
   }
 
   OutputWatcher getWatcher() {

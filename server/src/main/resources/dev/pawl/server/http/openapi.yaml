@@ -113,6 +113,7 @@ paths:
       summary: Deletes a subscription, and releases its outputs.
       parameters:
         - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Deletes it even if no other subscription retains its uncommitted outputs." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
@@ -166,6 +167,7 @@ paths:
       summary: Deletes a subscription, and releases its outputs.
       parameters:
         - { name: discard_unread, in: query, schema: { type: boolean, default: false }, description: "Deletes it even if no other subscription retains its uncommitted outputs." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
@@ -319,6 +321,16 @@ paths:
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Caller" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/change-ids:
+    post:
+      operationId: createChangeId
+      summary: Creates an id under which a removal, deploy or rollback applies at most once.
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: { schema: { type: object, required: [change_id], properties: { change_id: { type: string } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/tenants:
     get:
       operationId: listTenants
@@ -347,6 +359,8 @@ paths:
       operationId: removeTenant
       x-commands: [tenant remove]
       summary: Removes a tenant with its streams, instances, outputs and tokens.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -428,6 +442,7 @@ paths:
       x-commands: [module deploy]
       summary: Deploys a new version of a module, and creates its stream if needed. Without reset_state, the current binary changes nothing.
       parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
         - { name: reset_state, in: query, schema: { type: boolean, default: false }, description: "Deletes the module's instances." }
         - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "Below 100, starts a rollout to this share of the keys." }
         - { name: warm_up, in: query, schema: { type: string }, description: "The payload of a message that runs before the module's image is taken, with no effect." }
@@ -443,6 +458,8 @@ paths:
       operationId: removeModule
       x-commands: [module remove]
       summary: Removes a module and its instances.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -481,6 +498,7 @@ paths:
       summary: Returns to an earlier version's binary and configuration, as a new version. A repeat changes nothing.
       description: Without `force`, an instance that a later layout converted or created stays on the last version of that layout.
       parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
         - { name: version, in: query, schema: { type: integer, minimum: 1 }, description: "By default, the version before the last deploy or change of configuration." }
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have a later layout, with their state unchanged." }
       responses:
@@ -495,6 +513,9 @@ paths:
       operationId: removeStream
       x-commands: [stream remove]
       summary: Removes a stream with its modules, instances and outputs.
+      parameters:
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
+        - { name: discard_forwarded, in: query, schema: { type: boolean, default: false }, description: "Removes it even if messages that it has forwarded are not delivered yet." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }

@@ -92,10 +92,19 @@ class DelayedChangeTest {
     List<Record> expected = describeObjects();
 
     assertFails(
-        ErrorCode.CHANGE_EXPIRED,
+        ErrorCode.GENERATION_MISMATCH,
         "after this request began",
         () -> cluster.attemptChange(cluster.createDeploy("s", true), abandonedId));
     assertThat(describeObjects()).isEqualTo(expected);
+  }
+
+  @Test
+  void concurrentFirstDeploysOfOneBinaryBothSucceed() {
+    DeployModule deploy = cluster.createDeploy("other", false);
+    ChangeId concurrentId = cluster.beginChange();
+    cluster.callCatalog(deploy);
+
+    assertThat(cluster.attemptChange(deploy, concurrentId).isChanged()).isFalse();
   }
 
   @Test

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.sandbox.WatCompiler;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -199,5 +202,32 @@ class AdministrationApiTest extends HttpTestBase {
     }
     assertProblem(operator.call("PUT", "/v1/nodes/1/address", spec), 400, "INVALID_ARGUMENT");
     assertProblem(tenant.call("DELETE", "/v1/nodes/1", ""), 403, "PERMISSION_DENIED");
+  }
+
+  @Test
+  void changeThatIsRepeatedWithItsChangeIdAppliesOnce() throws Exception {
+    Caller admin = createTenant("repeating");
+    String changeId =
+        JSON.readTree(admin.withPrefix("").callSuccessfully("POST", "/v1/change-ids", ""))
+            .get("change_id")
+            .asText();
+    HttpRequest reset =
+        admin.createRequest(
+            "PUT",
+            "/modules/echo?reset_state=true&change_id=" + changeId,
+            WatCompiler.compile(ECHO_WAT));
+    String expected = HTTP.send(reset, BodyHandlers.ofString()).body();
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    assertThat(HTTP.send(reset, BodyHandlers.ofString()).body())
+        .isEqualTo(expected)
+        .contains("\"version\":2");
+    assertThat(getState(admin, "k")).asString().isEqualTo("v");
+    assertProblem(
+        admin.call("DELETE", "/modules/echo?change_id=" + changeId, ""),
+        409,
+        "GENERATION_MISMATCH");
+    assertProblem(
+        admin.call("DELETE", "/modules/echo?change_id=invalid", ""), 400, "INVALID_ARGUMENT");
   }
 }

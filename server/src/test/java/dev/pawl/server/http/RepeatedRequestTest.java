@@ -52,12 +52,13 @@ class RepeatedRequestTest {
     "POST, " + MODULE + "/rollback?version=1",
     "PUT, " + STREAM + "/subscriptions/default/cursor",
     "PUT, /v1/tenants/t",
+    "DELETE, /v1/tenants/t?change_id=x",
     "PATCH, /v1/tenants/t/quotas",
     "DELETE, /v1/tokens/1"
   })
   void requestThatIsSafeToRepeatIsRetried(String method, String uri) throws IOException {
     assertStatus(createRequest(method, uri), ErrorCode.OUTCOME_UNKNOWN, 504);
-    assertStatus(createRequest(method, uri), ErrorCode.INTERNAL, 500);
+    assertStatus(createRequest(method, uri), ErrorCode.INTERNAL, method.equals("GET") ? 500 : 504);
   }
 
   @Test
@@ -87,7 +88,9 @@ class RepeatedRequestTest {
         createFailingRoutes(code));
 
     FullHttpResponse response = channel.readOutbound();
-    assertThat(response.content().toString(UTF_8)).contains("\"code\":\"" + code + "\"");
+    boolean mayHaveEffect = code == ErrorCode.INTERNAL && !request.method().equals(HttpMethod.GET);
+    ErrorCode expectedCode = mayHaveEffect ? ErrorCode.OUTCOME_UNKNOWN : code;
+    assertThat(response.content().toString(UTF_8)).contains("\"code\":\"" + expectedCode + "\"");
     assertThat(response.status().code()).as(code.name()).isEqualTo(expectedStatus);
   }
 

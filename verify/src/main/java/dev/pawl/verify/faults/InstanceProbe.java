@@ -65,7 +65,9 @@ final class InstanceProbe {
       admin.changeInstance(workload.tenant(), STREAM, MODULE, key, change, null);
       return true;
     } catch (PawlException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
+      // Another probe may have reset the instance since this one read its generation.
+      boolean isConflict = change == Change.RESET && e.getCode() == ErrorCode.GENERATION_MISMATCH;
+      if (e.getCode() != ErrorCode.NOT_FOUND && !isConflict) {
         Workload.requireTransient(e);
       }
       return false;

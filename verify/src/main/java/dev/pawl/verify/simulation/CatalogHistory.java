@@ -1,5 +1,6 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -56,6 +57,8 @@ final class CatalogHistory {
                 recordCall(createCommand(caller, step, null), startNanos, null);
               } else if (MODELED_CODES.contains(failure.code())) {
                 recordCall(createCommand(caller, step, null), startNanos, failure.code().name());
+              } else if (mayConflict(step.request())) {
+                Client.requireExpected(step.request(), failure, ErrorCode.GENERATION_MISMATCH);
               } else {
                 Client.requireExpected(step.request(), failure);
               }
@@ -83,6 +86,13 @@ final class CatalogHistory {
           Client.requireExpected(request, failure);
           onEnd.run();
         });
+  }
+
+  /** Returns whether a concurrent change can replace an object that {@code request} replaces. */
+  private static boolean mayConflict(CatalogRequest<?> request) {
+    return request instanceof CatalogRequest.ModuleChange
+        || (request instanceof CatalogRequest.CreateSubscription create
+            && create.replacesDefault());
   }
 
   boolean hasOpenCalls() {

@@ -82,7 +82,8 @@ final class OutputConsumer {
             page.nextCursor(),
             page.lastSequence(),
             page.startCursor(),
-            page.checkedPosition());
+            page.checkedPosition(),
+            page.subscriptionId());
     for (Output output : outputs) {
       workload.history.addDelivery(workload.topology.getStream(output.stream()).id(), output);
     }

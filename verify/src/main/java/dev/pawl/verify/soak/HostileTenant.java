@@ -76,7 +76,7 @@ final class HostileTenant {
         } finally {
           producer.abort();
           if (removesStream) {
-            client.getAdmin().removeStream(tenant, abuse.name());
+            client.getAdmin().removeStream(tenant, abuse.name(), /* discardsForwarded= */ true);
           }
         }
       } catch (PawlException e) {
