@@ -494,8 +494,9 @@ public final class Admin {
       @Nullable Long ifGeneration,
       @Nullable StateCondition ifState) {
     instance.checkSize();
-    int streamId = findStreamId(tenant, stream);
-    ModuleDefinition definition = getModule(tenant, stream, module);
+    StreamDefinition target = client.findStream(tenant, stream);
+    int streamId = target.id();
+    ModuleDefinition definition = getModule(target, module);
     call(
         getPartition(streamId, instance.key()),
         new PartitionRequest.PutInstances(
@@ -510,8 +511,8 @@ public final class Admin {
 
   /** Starts to do {@link #putInstance} for many keys. */
   public InstanceImport startImport(String tenant, String stream, String module) {
-    return new InstanceImport(
-        client, findStreamId(tenant, stream), getModule(tenant, stream, module));
+    StreamDefinition target = client.findStream(tenant, stream);
+    return new InstanceImport(client, target.id(), getModule(target, module));
   }
 
   /**
@@ -549,9 +550,11 @@ public final class Admin {
    */
   public Rebuilt rebuildInstance(
       String tenant, String stream, String module, String key, boolean isDryRun) {
-    int streamId = findStreamId(tenant, stream);
+    ModuleId target = findModuleId(tenant, stream, module);
     return listings.rebuildInstance(
-        getPartition(streamId, key), new RebuildInstances(streamId, module, key, isDryRun));
+        getPartition(target.streamId(), key),
+        new RebuildInstances(
+            target.streamId(), module, key, isDryRun, Bytes.EMPTY, target.moduleId()));
   }
 
   /**
@@ -565,7 +568,7 @@ public final class Admin {
       boolean isDryRun,
       Consumer<RebuildResult> action) {
     return listings.rebuildInstances(
-        findStreamId(tenant, stream), getModule(tenant, stream, module), isDryRun, action);
+        findModuleId(tenant, stream, module), module, isDryRun, action);
   }
 
   /** Passes every dead letter of a stream to {@code action}, ordered by partition and sequence. */

@@ -64,6 +64,11 @@ final class Endpoint {
         && Threads.getMonotonicMillis() - openedAtMillis < HANDSHAKE_GRACE_MILLIS;
   }
 
+  /** Returns why the last connection ended, unless a later one has been used. */
+  synchronized @Nullable Failure findLastFailure() {
+    return lastFailure;
+  }
+
   /** Explains why there is no connection. The code is retriable unless the node keeps refusing. */
   synchronized Failure getFailure() {
     if (lastFailure == null) {

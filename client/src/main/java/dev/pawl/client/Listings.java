@@ -91,7 +91,9 @@ final class Listings {
     AtomicReference<RebuildSummary> summary = new AtomicReference<>(RebuildSummary.EMPTY);
 
     forEachPage(
-        new RebuildInstances(target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId())::withPageToken,
+        new RebuildInstances(
+                target.streamId(), module, null, isDryRun, Bytes.EMPTY, target.moduleId())
+            ::withPageToken,
         RebuildPage::nextPageToken,
         isDryRun ? null : "the rebuild stopped, and may have replaced some instances",
         page -> {

@@ -69,6 +69,9 @@ public final class NamedSource extends Source {
   /** The total size of the chains' {@link UnappliedSequences}. */
   private int unappliedCount;
 
+  /** Null unless a mark has filters. */
+  private @Nullable FilterCheck filterCheck;
+
   /** Why every further send fails. */
   private @Nullable Failure fatalFailure;
 
@@ -78,6 +81,7 @@ public final class NamedSource extends Source {
     this.epoch = epoch;
     this.marks = marks;
     isReplaying = new boolean[marks.size()];
+    marks.forEach(this::addFilters);
   }
 
   static NamedSource of(Sender sender, SourceOpen open, SourceOpen.Opened<SourceMark> opened) {
@@ -167,6 +171,9 @@ public final class NamedSource extends Source {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence " + sequence + " must not be negative");
     }
+    if (filterCheck != null) {
+      compareWithFilters(filterCheck, chain, sequence, checksum, message);
+    }
     if (fatalFailure == null && isDeferring(chain)) {
       defer(chain).add(sequence, checksum, message, callback, tag);
       return;
@@ -201,6 +208,9 @@ public final class NamedSource extends Source {
 
   @Override
   void onBufferFull(Chain chain, long sequence) {
+    if (filterCheck != null) {
+      filterCheck.onSequence(sequence);
+    }
     if (fatalFailure == null && isDeferring(chain)) {
       defer(chain).addUnsent(sequence);
     } else {
@@ -261,6 +271,7 @@ public final class NamedSource extends Source {
   private void setFirstMark(int partition, SourceMark mark) {
     if (!isOpen(partition)) {
       marks.set(partition - 1, mark);
+      addFilters(mark);
       getChain(partition).lastSequence = mark.sequence();
     }
   }
@@ -329,12 +340,43 @@ public final class NamedSource extends Source {
         sequence == mark.sequence()
             ? checksum != mark.checksum()
             : sequence > mark.sequence() && isReplaying[index];
-    if (isDifferent && fatalFailure == null) {
+    if (isDifferent) {
+      failWithMismatch(mark.sequence());
+    }
+    isReplaying[index] = sequence < mark.sequence();
+  }
+
+  private void addFilters(SourceMark mark) {
+    if (!mark.filters().isEmpty()) {
+      if (filterCheck == null) {
+        filterCheck = new FilterCheck();
+      }
+      filterCheck.addFilters(mark.filters());
+    }
+  }
+
+  private void compareWithFilters(
+      FilterCheck check, Chain chain, long sequence, int checksum, Message message) {
+    check.onSequence(sequence);
+    // A group's log may be compacted, and deferred messages arrive here out of order.
+    if (open == null && (epoch & Sources.OPEN_ON_DEMAND) == 0) {
+      check.awaitFilters(
+          marks.get(chain.partition - 1).filters(),
+          message.computeKeyHash(sender.getPartitioner(), streamId),
+          sequence);
+    }
+    Long mismatch = check.findMismatch(sequence, checksum);
+    if (mismatch != null) {
+      failWithMismatch(mismatch);
+    }
+  }
+
+  private void failWithMismatch(long sequence) {
+    if (fatalFailure == null) {
       fatalFailure =
           Failure.of(
               ErrorCode.SOURCE_MISMATCH,
-              "this source sent other content at sequence " + mark.sequence() + " before");
+              "this source sent other content at sequence " + sequence + " before");
     }
-    isReplaying[index] = sequence < mark.sequence();
   }
 }

@@ -371,7 +371,8 @@ final class PartitionQueue {
       if (Retries.isRetriable(failure.code())) {
         router.onFailure(partition, route.nodeId(), failure);
       }
-      requeueOrFail(batch, failure, sentInRound, Threads.getMonotonicMillis());
+      requeueOrFail(
+          batch, router.explainFailure(failure), sentInRound, Threads.getMonotonicMillis());
     }
 
     private void finish() {

@@ -91,7 +91,7 @@ record RoutedCallEnvironment(
         if (groupId != Frames.NO_GROUP && Retries.isRetriable(failure.code())) {
           router.onFailure(groupId, nodeId, failure);
         }
-        handler.onFailure(failure);
+        handler.onFailure(router.explainFailure(failure));
       }
     };
   }

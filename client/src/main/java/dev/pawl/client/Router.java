@@ -198,6 +198,20 @@ final class Router {
     }
   }
 
+  /** Adds to a follower's answer why the leader that it names cannot be reached. */
+  Failure explainFailure(Failure failure) {
+    Endpoint leader =
+        failure.leaderId() == UNKNOWN_NODE_ID ? null : findEndpoint(failure.leaderId());
+    Failure cause = leader == null ? null : leader.findLastFailure();
+    return cause == null
+        ? failure
+        : new Failure(
+            failure.code(),
+            "%s, and node %d is unreachable: %s"
+                .formatted(failure.message(), failure.leaderId(), cause.message()),
+            failure.leaderId());
+  }
+
   List<Connection> getReadyConnections() {
     return getConnections().filter(Connection::isReady).toList();
   }

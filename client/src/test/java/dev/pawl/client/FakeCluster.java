@@ -37,6 +37,7 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Routing;
 import dev.pawl.protocol.SendResults;
 import dev.pawl.protocol.SendResults.Outcome;
+import dev.pawl.protocol.SourceFilter;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.WireWriter;
@@ -107,6 +108,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** Answers the requests that resolve a stream's name. */
   volatile Function<Request<?>, Record> lookupScript = request -> createStream(1);
+
+  /** Every open of a source reports these. They filter no message. */
+  volatile List<SourceFilter> restoredFilters = List.of();
 
   volatile boolean areRefusalsFinal;
   volatile double faultProbability;
@@ -390,7 +394,7 @@ final class FakeCluster implements AutoCloseable {
       MarkKey key = new MarkKey(group, open.streamId(), open.sourceId());
       SourceMark mark = marks.getOrDefault(key, NO_MARK);
       long epoch = Math.max(open.epoch(), mark.epoch());
-      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0, List.of()));
+      marks.put(key, new SourceMark(epoch, mark.sequence(), mark.checksum(), 0, restoredFilters));
       return marks.get(key);
     } else if (request instanceof ClaimIdempotencyKey claim) {
       MarkKey key = new MarkKey(group, claim.streamId(), claim.keyId());

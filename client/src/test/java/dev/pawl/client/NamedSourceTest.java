@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.SourceFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +180,26 @@ class NamedSourceTest extends FakeClusterTestBase {
     assertEnds(send(producer.openSource(1, "file"), 3), APPLIED, null);
 
     assertEnds(send(producer.openSource(1, "file"), 1), SendStatus.DUPLICATE, null);
+  }
+
+  @Test
+  void otherContentAtARestoredFilterIsRefused() {
+    cluster.restoredFilters = List.of(new SourceFilter(1, 1, 2, 7));
+    Producer producer = client.createProducer();
+    assertEnds(
+        producer.openSource(1, "changed").send(2, 8, createMessage("key", 2)),
+        REJECTED,
+        ErrorCode.SOURCE_MISMATCH);
+
+    NamedSource skipping = producer.openSource(1, "skipping");
+    send(skipping, 1).join();
+    assertEnds(send(skipping, 3), REJECTED, ErrorCode.SOURCE_MISMATCH);
+
+    NamedSource unchanged = producer.openSource(1, "unchanged");
+    send(unchanged, 1).join();
+    unchanged.send(2, 7, createMessage("other", 2)).join();
+    assertEnds(send(unchanged, 3), APPLIED, null);
+    assertEnds(send(producer.openSource(1, "resumed"), 3), APPLIED, null);
   }
 
   private static CompletableFuture<SendResult> send(NamedSource source, int sequence) {

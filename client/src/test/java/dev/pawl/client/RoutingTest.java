@@ -1,6 +1,7 @@
 package dev.pawl.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetRouting;
@@ -189,5 +190,16 @@ class RoutingTest extends FakeClusterTestBase {
     assertFails(
         () -> PawlClient.connect(cluster.getOptions().withTimeout(Duration.ofMillis(300))),
         ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void timeoutNamesTheCauseOfAnUnreachableLeader() {
+    cluster.setLeader(1);
+    cluster.getNode(1).kill();
+    client.callNode(2, new Ping()).join();
+
+    assertThatThrownBy(
+            () -> PawlClient.await(client.call(1, new GetSourceEpoch(), Duration.ofSeconds(2))))
+        .hasMessageContaining("node 1 is unreachable");
   }
 }
