@@ -60,10 +60,8 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Rollout;
-import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
@@ -110,12 +108,17 @@ public final class Admin {
   private final PawlClient client;
   private final Listings listings;
   private final @Nullable ChangeId sharedChangeId;
+  private final @Nullable IdempotentChange idempotentChange;
 
   Admin(PawlClient client) {
-    this(client, null);
+    this(client, null, null);
   }
 
-  private Admin(PawlClient client, @Nullable ChangeId sharedChangeId) {
+  private Admin(
+      PawlClient client,
+      @Nullable ChangeId sharedChangeId,
+      @Nullable IdempotentChange idempotentChange) {
+    this.idempotentChange = idempotentChange;
     this.client = client;
     this.sharedChangeId = sharedChangeId;
     listings = new Listings(client);
@@ -133,7 +136,18 @@ public final class Admin {
    * created.
    */
   public Admin withChangeId(String changeId) {
-    return new Admin(client, TextCodec.decode(ChangeId.class, changeId, "change id"));
+    return new Admin(
+        client, TextCodec.decode(ChangeId.class, changeId, "change id"), idempotentChange);
+  }
+
+  /**
+   * Returns a view whose {@link #changeInstance} applies at most once, however often any client
+   * repeats it with the same arguments within {@link Sources#EPHEMERAL_RETENTION_MILLIS}.
+   *
+   * @param secret any text that no other tenant knows, such as the caller's token
+   */
+  public Admin withIdempotencyKey(String idempotencyKey, String secret) {
+    return new Admin(client, sharedChangeId, new IdempotentChange(client, idempotencyKey, secret));
   }
 
   /** Creates a tenant, or returns the existing one. */
@@ -443,9 +457,14 @@ public final class Admin {
           call(partition, new GetInstance(target.streamId(), module, key, /* omitsState= */ true))
               .generation();
     }
-    call(
-        partition,
-        new ChangeInstance(target.streamId(), module, key, change, generation, target.moduleId()));
+    var request =
+        new ChangeInstance(target.streamId(), module, key, change, generation, target.moduleId());
+    if (idempotentChange == null) {
+      call(partition, request);
+    } else {
+      var arguments = new ChangeInstance(target.streamId(), module, key, change, ifGeneration);
+      idempotentChange.applyChange(target.streamId(), partition, arguments, request);
+    }
   }
 
   /**
@@ -711,15 +730,14 @@ public final class Admin {
       return call(Frames.CATALOG_GROUP, request);
     }
     ChangeId changeId = sharedChangeId.withNonce(sharedChangeId.nonce() ^ hashArguments(request));
-    return PawlClient.await(client.callWithChangeId(request, changeId, /* isShared= */ true));
+    return PawlClient.await(
+        client.callWithChangeId(Frames.CATALOG_GROUP, request, changeId, /* isShared= */ true));
   }
 
   /** Omits the version that a rollback has read, which its first attempt changes. */
   private static long hashArguments(CatalogRequest<?> request) {
-    WireWriter writer = new WireWriter();
-    RecordCodec.write(
-        writer,
-        Request.class,
+    return IdempotentChange.hashRequest(
+        new WireWriter(),
         request instanceof RollBackModule rollBack
             ? new RollBackModule(
                 rollBack.tenant(),
@@ -728,7 +746,6 @@ public final class Admin {
                 rollBack.version(),
                 rollBack.isForced())
             : request);
-    return Bytes.getLong(Sha256.createDigest().digest(writer.toByteArray()), 0);
   }
 
   private ChangeId beginChange() {
@@ -744,7 +761,8 @@ public final class Admin {
     }
     ChangeId changeId = beginChange();
     return PawlClient.await(
-        client.callWithChangeId(createRequest.get(), changeId, /* isShared= */ false));
+        client.callWithChangeId(
+            Frames.CATALOG_GROUP, createRequest.get(), changeId, /* isShared= */ false));
   }
 
   private <R extends Record> R call(int groupId, Request<R> request) {

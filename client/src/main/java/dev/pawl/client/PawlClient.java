@@ -1,6 +1,5 @@
 package dev.pawl.client;
 
-import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.Streams;
@@ -307,15 +306,11 @@ public final class PawlClient implements AutoCloseable {
     }
   }
 
-  /** Sends a change under an id that the catalog issued earlier. See {@link Call#setChangeId}. */
+  /** Sends a change under an id that its group issued earlier. See {@link Call#setChangeId}. */
   <R extends Record> CompletableFuture<R> callWithChangeId(
-      CatalogRequest<R> request, ChangeId changeId, boolean isShared) {
+      int groupId, Request<R> request, ChangeId changeId, boolean isShared) {
     Call<R> call =
-        createCall(
-            Frames.CATALOG_GROUP,
-            () -> router.routeToGroup(Frames.CATALOG_GROUP),
-            request,
-            Connection.OVERDUE_MILLIS);
+        createCall(groupId, () -> router.routeToGroup(groupId), request, Connection.OVERDUE_MILLIS);
     call.setChangeId(changeId, isShared);
     return startCall(call, timeout);
   }

@@ -253,7 +253,7 @@ class CommandTargetTest {
 
     assertThat(sentTypes)
         .containsAll(
-            Stream.of(CatalogRequest.class, PartitionRequest.class)
+            Stream.<Class<?>>of(CatalogRequest.class, PartitionRequest.class)
                 .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
                 .filter(
                     type -> type.getAnnotation(Operation.class).effect() != Operation.Effect.NONE)

@@ -80,8 +80,7 @@ final class Api {
                     bindClient(SendEndpoint::sendMessages),
                     "key_field",
                     "sequence_field")
-                .withInputs(BODY, IDEMPOTENCY_KEY)
-                .allowRepeatIf(exchange -> exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)),
+                .withInputs(BODY, IDEMPOTENCY_KEY),
             Route.of(
                 "GET",
                 STREAM + "/outputs",
@@ -154,12 +153,14 @@ final class Api {
                     INSTANCE,
                     bindAdmin(InstanceEndpoints::deleteInstance),
                     "if_generation")
+                .withInputs(IDEMPOTENCY_KEY)
                 .allowRepeatIf(hasParameter("if_generation")),
             Route.of(
                     "POST",
                     INSTANCE + "/reset",
                     bindAdmin(InstanceEndpoints::resetInstance),
                     "if_generation")
+                .withInputs(IDEMPOTENCY_KEY)
                 .allowRepeatIf(hasParameter("if_generation")),
             Route.of(
                 "GET",
@@ -389,8 +390,10 @@ final class Api {
         if (error.getCode() == ErrorCode.INTERNAL && !route.isRead()) {
           error = error.toUnknownOutcome("the request may have taken effect");
         }
-        reportFailure(
-            exchange, error, route.isRepeatable().or(hasParameter("change_id")).test(exchange));
+        boolean hasIdentity =
+            exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)
+                || hasParameter("change_id").test(exchange);
+        reportFailure(exchange, error, hasIdentity || route.isRepeatable().test(exchange));
       }
       return;
     }
@@ -448,7 +451,7 @@ final class Api {
     return authentication;
   }
 
-  private static String getBearerToken(Exchange exchange) {
+  static String getBearerToken(Exchange exchange) {
     String header = exchange.findHeader("Authorization");
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

@@ -74,7 +74,8 @@ record Route(
         && !inputs.contains(Input.IDEMPOTENCY_KEY)
         && exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)) {
       throw Problems.createInvalidArgument(
-          "only a send to one stream supports the header " + SendEndpoint.IDEMPOTENCY_KEY_HEADER);
+          "this operation does not support the header %s; %s"
+              .formatted(SendEndpoint.IDEMPOTENCY_KEY_HEADER, describeQueryParameters()));
     }
     if (!inputs.contains(Input.BODY) && exchange.hasBody()) {
       throw Problems.createInvalidArgument(

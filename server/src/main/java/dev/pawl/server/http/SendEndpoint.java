@@ -169,7 +169,7 @@ final class SendEndpoint {
   }
 
   /** Returns the same key for its quoted and its unquoted form. */
-  private static String parseIdempotencyKey(String header) {
+  static String parseIdempotencyKey(String header) {
     Matcher quoted = QUOTED_KEY.matcher(header);
     String key =
         quoted.matches() ? requireNonNull(quoted.group(1)).replaceAll("\\\\(.)", "$1") : header;

@@ -49,6 +49,12 @@ final class TokenClient implements Delegation {
   Admin getAdmin(Exchange exchange) {
     String changeId = exchange.findQueryParameter("change_id");
     Admin admin = getClient().getAdmin();
+    String header = exchange.findHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER);
+    if (header != null && !exchange.getMethod().equals("GET")) {
+      admin =
+          admin.withIdempotencyKey(
+              SendEndpoint.parseIdempotencyKey(header), Api.getBearerToken(exchange));
+    }
     return changeId == null ? admin : admin.withChangeId(changeId);
   }
 

@@ -242,6 +242,7 @@ paths:
       x-commands: [instance delete]
       summary: Deletes an instance.
       parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token applies at most once within 10 minutes." }
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
       responses:
         "204": { description: Success }
@@ -258,6 +259,7 @@ paths:
       x-commands: [instance reset]
       summary: Replaces an instance with an empty one.
       parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token applies at most once within 10 minutes." }
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
       responses:
         "204": { description: Success }

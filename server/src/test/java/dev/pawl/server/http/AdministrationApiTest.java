@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.PawlClient;
+import dev.pawl.engine.state.ChangeResults;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdministrationApiTest extends HttpTestBase {
@@ -229,5 +234,32 @@ class AdministrationApiTest extends HttpTestBase {
         "GENERATION_MISMATCH");
     assertProblem(
         admin.call("DELETE", "/modules/echo?change_id=invalid", ""), 400, "INVALID_ARGUMENT");
+  }
+
+  @Test
+  void resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce() throws Exception {
+    Caller admin = createTenant("resetting");
+    String reset = "/modules/echo/instances/k/reset";
+    String[] header = {"Idempotency-Key", "reset-1"};
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+    admin.callSuccessfully("POST", reset, "", header);
+    assertThat(getState(admin, "k")).isEmpty();
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    admin.callSuccessfully("POST", reset, "", header);
+    assertProblem(
+        admin.call("DELETE", "/modules/echo/instances/k", "", header), 422, "SOURCE_MISMATCH");
+    try (PawlClient client = cluster.connect()) {
+      int streamId = client.findStream("resetting", "gps").id();
+      int partition = client.getRouting().partitioner().getPartition(streamId, new byte[] {'k'});
+      var eviction = new ChangeInstance(streamId, "echo", "k", Change.EVICT, null);
+      for (int count = 0; count <= ChangeResults.MAX_COUNT; count += 64) {
+        PawlClient.await(
+            PawlClient.collectResults(
+                Stream.generate(() -> client.call(partition, eviction)).limit(64).toList()));
+      }
+    }
+    assertProblem(admin.call("POST", reset, "", header), 409, "CHANGE_EXPIRED");
+    assertThat(getState(admin, "k")).asString().isEqualTo("v");
   }
 }

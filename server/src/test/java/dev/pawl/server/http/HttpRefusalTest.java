@@ -113,7 +113,7 @@ class HttpRefusalTest extends HttpTestBase {
         caller.call("GET", INSTANCES + "k", "", "If-Match", "\"0\""), 412, "PRECONDITION_FAILED");
     assertInvalid(caller.call("POST", reset, "{\"if_generation\": 0}"));
     assertInvalid(postChunked(caller, reset, "{\"if_generation\": 0}"));
-    assertInvalid(caller.call("POST", reset, "", "Idempotency-Key", "reset-1"));
+    assertInvalid(caller.call("POST", INSTANCES + "k/evict", "", "Idempotency-Key", "evict-1"));
     assertInvalid(caller.call("POST", reset + "?if_generation=0&if_generation=999999", ""));
     assertInvalid(operator.call("PUT", "/v1/tenants/ignored", "{\"quotas\": {}}"));
     assertThat(getState(caller, "k")).asString(UTF_8).isEqualTo("v");
