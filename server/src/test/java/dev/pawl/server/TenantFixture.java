@@ -69,9 +69,10 @@ final class TenantFixture {
             (call $state_resize (i32.add (call $state_size) (i32.const 1)))
             (call $emit (i32.const 0) (i32.const 4)))
           %s)
-        """;
+        """
+            .formatted(extraFunction);
     try {
-      return WatCompiler.compile(wat.formatted(extraFunction));
+      return WatCompiler.compile(wat);
     } catch (InvalidModuleException e) {
       throw new AssertionError(e);
     }
