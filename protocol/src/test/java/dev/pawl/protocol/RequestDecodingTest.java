@@ -3,9 +3,9 @@ package dev.pawl.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import dev.pawl.protocol.CatalogRequest.CheckedStreams;
-import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.protocol.PartitionRequest.InstanceState;
+import dev.pawl.protocol.PartitionRequest.PutInstances;
 import dev.pawl.protocol.Principal.Role;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
@@ -24,15 +24,17 @@ class RequestDecodingTest {
 
   @Test
   void aPermittedRequestHasALimitOnItsElements() {
-    Request<?> largest = createDeletion(Limits.MAX_REQUEST_ELEMENTS);
+    Request<?> largest = createPut(Limits.MAX_REQUEST_ELEMENTS);
 
-    assertThat(decodeRequest(largest, TENANT_ADMIN)).isEqualTo(largest);
-    assertThat(getErrorCode(createDeletion(Limits.MAX_REQUEST_ELEMENTS + 1), TENANT_ADMIN))
+    assertThat(Frames.encodeCall(1, 0, decodeRequest(largest, TENANT_ADMIN)))
+        .isEqualTo(Frames.encodeCall(1, 0, largest));
+    assertThat(getErrorCode(createPut(Limits.MAX_REQUEST_ELEMENTS + 1), TENANT_ADMIN))
         .isEqualTo(ErrorCode.TOO_LARGE);
   }
 
-  private static Request<?> createDeletion(int elementCount) {
-    return new DeleteSubscription(1, "s", new CheckedStreams(Collections.nCopies(elementCount, 1)));
+  private static Request<?> createPut(int elementCount) {
+    return new PutInstances(
+        1, "m", Collections.nCopies(elementCount, new InstanceState("k", Bytes.EMPTY)), null);
   }
 
   private static Request<?> decodeRequest(Request<?> request, Principal principal) {

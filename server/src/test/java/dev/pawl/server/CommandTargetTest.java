@@ -47,12 +47,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class CommandTargetTest {
   /** Prepares a tenant, and returns the command for a client that goes through the proxy. */
-  private interface Command {
+  interface Command {
     Consumer<PawlClient> prepare(TenantFixture tenant);
   }
 
   /** {@code lookupCount} is the number of requests that the command needs to resolve its target. */
-  private record Scenario(
+  record Scenario(
       String name, int lookupCount, Consumer<TenantFixture> replaceTarget, Command command) {
     @Override
     public String toString() {

@@ -98,7 +98,7 @@ final class RequestProxy implements AutoCloseable {
     void forwardRequests() throws IOException {
       while (true) {
         byte[] frame = readFrame(client);
-        Request<?> request = Frames.decodeRequest(frame).request();
+        Request<?> request = Frames.decodeCall(frame);
         if (request instanceof GetRouting) {
           answerEditsByRequestId.put(Frames.getRequestId(frame), this::replaceAddress);
         }
