@@ -15,8 +15,10 @@ import dev.pawl.protocol.CatalogRequest.ModuleIds;
 import dev.pawl.protocol.CatalogRequest.RestoreIds;
 import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.StreamDefinition;
@@ -25,6 +27,7 @@ import dev.pawl.protocol.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 final class CatalogRestore {
   private static final int MAX_REQUEST_BYTES = 2 << 20;
   private static final int MAX_OBJECTS_PER_REQUEST = 128;
+
+  /** The catalog's leader loads a request's new modules before it answers, so each has few. */
+  private static final int NEW_CODE_COST_BYTES = MAX_REQUEST_BYTES / 8;
+
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
   /** The ids between two streams of an origin are reserved too, unless there are more. */
@@ -58,6 +65,7 @@ final class CatalogRestore {
   private boolean includesSettings;
 
   private boolean lacksClusterSubscription;
+  private boolean canDiscard;
 
   CatalogRestore(
       ClusterAccess cluster, BackupContext context, Manifest manifest, List<SavedTenant> tenants) {
@@ -79,8 +87,13 @@ final class CatalogRestore {
             && !catalog.clusterSubscriptions().isEmpty()
             && current.clusterSubscriptions().isEmpty();
     // A cluster that would ignore the settings refuses this request.
-    boolean hasMore =
+    canDiscard =
         includesSettings || current.clusterVersion() >= ClusterFeature.ATOMIC_RESTORE.getVersion();
+    discardRestore();
+  }
+
+  private void discardRestore() {
+    boolean hasMore = canDiscard;
     while (hasMore) {
       hasMore = cluster.callCatalog(new DiscardRestore()).hasMore();
     }
@@ -208,8 +221,12 @@ final class CatalogRestore {
   }
 
   private void restoreStreams(List<StreamDefinition> streams) {
-    for (List<StreamDefinition> part :
-        splitList(streams, stream -> RecordCodec.encode(StreamDefinition.class, stream).length)) {
+    Set<String> seenHashes = new HashSet<>();
+    ToIntFunction<StreamDefinition> measureCost =
+        stream ->
+            RecordCodec.encode(StreamDefinition.class, stream).length
+                + (seenHashes.addAll(stream.listBinaryHashes()) ? NEW_CODE_COST_BYTES : 0);
+    for (List<StreamDefinition> part : splitList(streams, measureCost)) {
       List<StreamDefinition> moved = part.stream().map(this::moveStream).toList();
       Iterator<Integer> moduleIds = restoreObjects(List.of(), moved, List.of()).ids().iterator();
       part.forEach(
@@ -236,7 +253,15 @@ final class CatalogRestore {
 
   private ModuleIds restoreObjects(
       List<byte[]> binaries, List<StreamDefinition> streams, List<SavedToken> tokens) {
-    return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens));
+    try {
+      return cluster.callCatalog(new RestoreObjects(firstTenantId, binaries, streams, tokens));
+    } catch (PawlException e) {
+      if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
+        // Its modules would keep other tenants from deploying.
+        discardRestore();
+      }
+      throw e;
+    }
   }
 
   /** Divides {@code objects} into the contents of requests. */

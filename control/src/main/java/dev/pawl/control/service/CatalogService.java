@@ -87,6 +87,7 @@ public final class CatalogService {
   private final Clock clock;
   private final RandomGenerator random;
   private final ModuleValidator validator;
+  private final RestoreAdmission restoreAdmission;
   private final ModulePreloader preloader;
   private final NodeProbe nodeProbe;
   private final RevisionRounds rounds;
@@ -109,6 +110,7 @@ public final class CatalogService {
     this.clock = clock;
     this.random = random;
     this.validator = validator;
+    restoreAdmission = new RestoreAdmission(validator);
     this.nodeProbe = nodeProbe;
     preloader = new ModulePreloader(writer, peers);
     PartitionPoller poller = new PartitionPoller(writer, timers, peers);
@@ -164,14 +166,16 @@ public final class CatalogService {
       case AbortRollout abort -> changeModule(attempt, abort, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
-      case BeginRestore _, RestoreObjects _ -> {
+      case BeginRestore _ -> {
         unfinishedRestore.onRequest();
+        restoreAdmission.onRestoreBegun();
         changes.execute(attempt, command);
       }
       case RemoveStream remove when remove.checksForwarded() && wouldChange(command) ->
           removals.removeStream(attempt, remove, command);
       case DeleteSubscription delete when delete.checksUnread() && wouldChange(command) ->
           removals.deleteSubscription(attempt, delete, command);
+      case RestoreObjects restore -> restoreObjects(attempt, restore, command);
       default -> changes.execute(attempt, command);
     }
   }
@@ -237,6 +241,23 @@ public final class CatalogService {
         counters.lastObjectId(),
         stream.isPresent(),
         stream.map(found -> Namesakes.findModule(found, begin.module())).isPresent());
+  }
+
+  private void restoreObjects(
+      Attempt attempt, RestoreObjects request, Function<Transaction, Record> command) {
+    unfinishedRestore.onRequest();
+    restoreAdmission.measureModules(
+        request,
+        writer.getCatalog(),
+        refusal ->
+            changes.execute(
+                attempt,
+                transaction -> {
+                  if (refusal != null) {
+                    throw refusal.toException();
+                  }
+                  return command.apply(transaction);
+                }));
   }
 
   private void deployModule(Attempt attempt, DeployModule request) {

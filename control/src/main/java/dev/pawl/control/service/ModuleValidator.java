@@ -8,6 +8,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.ExecutionLevel;
 import dev.pawl.sandbox.GuestModule;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,8 @@ public final class ModuleValidator {
   public interface LoadedModules {
     /** Returns null unless the tenant itself has used {@code code}. */
     @Nullable GuestModule findTenantModule(int tenantId, CodeId code);
+
+    @Nullable GuestModule findModule(CodeId code);
   }
 
   /** What a version is loaded from. */
@@ -109,6 +113,34 @@ public final class ModuleValidator {
     backlog.unvalidated.add(new Upload(tenantId, source, responder.whenAnswered(release), onValid));
     if (backlog.unvalidated.size() == 1) {
       validateFirst(backlog.unvalidated);
+    }
+  }
+
+  Pool getPool() {
+    return pool;
+  }
+
+  boolean isLoaded(CodeId code) {
+    return loadedModules.findModule(code) != null;
+  }
+
+  /**
+   * Passes what the pool would be charged for {@code source} to {@code onMeasured}, on the loop.
+   */
+  void measureModule(Source source, LongConsumer onMeasured) {
+    backgroundExecutor.execute(
+        Principal.ALL_TENANTS,
+        () -> {
+          long sizeBytes = source.getSizeBytes() + measureLoadedBytes(source);
+          loopExecutor.execute(() -> onMeasured.accept(sizeBytes));
+        });
+  }
+
+  private long measureLoadedBytes(Source source) {
+    try {
+      return runtime.load(source.wasm(), source.level(), source.config()).getLoadedBytes();
+    } catch (InvalidModuleException _) {
+      return 0; // No node loads it, and each logs why.
     }
   }
 

@@ -54,9 +54,10 @@ final class ModuleCache implements ModuleProvider, ModuleValidator.LoadedModules
     }
 
     synchronized void setModule(GuestModule loaded, int sourceBytes) {
-      module = loaded;
+
       chargedBytes = isRemoved ? 0 : sourceBytes + loaded.getLoadedBytes();
       pool.charge(tenantId, chargedBytes);
+      module = loaded;
     }
 
     synchronized boolean isRemoved() {

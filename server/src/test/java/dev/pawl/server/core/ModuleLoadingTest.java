@@ -2,10 +2,19 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogBackup;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
+import dev.pawl.protocol.CatalogRequest.ExportCatalog;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
+import dev.pawl.protocol.CatalogRequest.RestoreIds;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Pool;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ModuleLoadingTest {
@@ -45,5 +54,44 @@ class ModuleLoadingTest {
 
     assertThat(cluster.events.getMonotonicNanos() - startNanos)
         .isLessThan(25 * cluster.backgroundTaskNanos);
+  }
+
+  @Test
+  void aRestoreIsRefusedIfItsModulesExceedThePool() {
+    cluster.callCatalog(new CreateTenant("acme"));
+    DeployModule deploy = cluster.createDeploy("gps", false);
+    cluster.callCatalog(deploy);
+    CatalogBackup backup = cluster.callCatalog(new ExportCatalog());
+    Pool pool = cluster.findProcess(1).modulePool;
+    long moduleBytes = pool.getUsedAmount();
+    cluster.callCatalog(new RemoveTenant("acme"));
+    cluster.waitUntil(_ -> pool.getUsedAmount() == 0);
+    RestoreIds ids =
+        cluster.callCatalog(
+            new BeginRestore(
+                backup.tenants(), List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of()))));
+    StreamDefinition stream =
+        new StreamDefinition(
+            ids.firstStreamIds().getFirst(),
+            ids.firstTenantId(),
+            "acme",
+            "gps",
+            false,
+            backup.streams().getFirst().modules(),
+            List.of());
+    RestoreObjects binaries =
+        new RestoreObjects(ids.firstTenantId(), List.of(deploy.wasm()), List.of(), List.of());
+    RestoreObjects streams =
+        new RestoreObjects(ids.firstTenantId(), List.of(), List.of(stream), List.of());
+
+    pool.charge(UNRELATED_TENANT_ID, pool.getCapacity());
+    TestCluster.assertFails(
+        ErrorCode.QUOTA_EXCEEDED, "module_bytes", () -> cluster.callCatalog(binaries));
+    pool.release(UNRELATED_TENANT_ID, moduleBytes - 1);
+    cluster.callCatalog(binaries);
+    TestCluster.assertFails(
+        ErrorCode.QUOTA_EXCEEDED, "module_bytes", () -> cluster.callCatalog(streams));
+    pool.release(UNRELATED_TENANT_ID, 1);
+    assertThat(cluster.callCatalog(streams).ids()).hasSize(1);
   }
 }

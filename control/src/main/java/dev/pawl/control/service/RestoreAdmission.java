@@ -1,0 +1,119 @@
+package dev.pawl.control.service;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.Secrets;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
+import dev.pawl.protocol.CodeId;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.Pool;
+import dev.pawl.sandbox.ExecutionLevel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a restore whose modules do not fit in the pool, before any node has to load them. Only
+ * the control loop calls it.
+ */
+final class RestoreAdmission {
+  private final ModuleValidator validator;
+  private final Map<String, Integer> binarySizesBySha256 = new HashMap<>();
+
+  /** The restore's modules that the pool does not count yet. */
+  private final Set<CodeId> unloadedCodes = new HashSet<>();
+
+  /** Outlives a restore that timed out, so that the next one does not measure them again. */
+  private final Map<CodeId, Long> loadedBytesByCode = new HashMap<>();
+
+  RestoreAdmission(ModuleValidator validator) {
+    this.validator = validator;
+  }
+
+  void onRestoreBegun() {
+    binarySizesBySha256.clear();
+    unloadedCodes.clear();
+  }
+
+  /**
+   * Loads the request's modules in the background, one at a time, and then passes the refusal or
+   * null to {@code onMeasured}.
+   */
+  void measureModules(
+      RestoreObjects request, Catalog catalog, Consumer<@Nullable Failure> onMeasured) {
+    request
+        .binaries()
+        .forEach(binary -> binarySizesBySha256.put(Secrets.computeSha256(binary), binary.length));
+    measureCodes(
+        request.streams().stream()
+            .flatMap(stream -> stream.modules().stream())
+            .flatMap(module -> module.versions().stream())
+            .filter(version -> !version.isExpired())
+            .map(ModuleDefinition.Version::getCodeId)
+            .iterator(),
+        catalog,
+        onMeasured);
+  }
+
+  private void measureCodes(
+      Iterator<CodeId> codes, Catalog catalog, Consumer<@Nullable Failure> onMeasured) {
+    while (codes.hasNext()) {
+      CodeId code = codes.next();
+      var binary = catalog.findBinary(code.sha256());
+      if (binary == null
+          || Integer.compareUnsigned(code.executionLevel(), ExecutionLevel.values().length) >= 0
+          || (code.hasConfig() && catalog.findBinary(code.configSha256()) == null)) {
+        continue; // No node can load it.
+      }
+      binarySizesBySha256.remove(code.sha256());
+      binarySizesBySha256.remove(code.configSha256());
+      unloadedCodes.add(code);
+      if (!loadedBytesByCode.containsKey(code) && !validator.isLoaded(code)) {
+        ModuleValidator.Source source =
+            new ModuleValidator.Source(
+                binary.wasm(),
+                ExecutionLevel.values()[code.executionLevel()],
+                catalog.getConfig(code));
+        validator.measureModule(
+            source,
+            sizeBytes -> {
+              loadedBytesByCode.put(code, sizeBytes);
+              Failure refusal = checkRoom();
+              if (refusal != null) {
+                onMeasured.accept(refusal);
+              } else {
+                measureCodes(codes, catalog, onMeasured);
+              }
+            });
+        return;
+      }
+    }
+    onMeasured.accept(checkRoom());
+  }
+
+  /** Returns a refusal if the modules so far, with those of other tenants, exceed the pool. */
+  private @Nullable Failure checkRoom() {
+    Pool pool = validator.getPool();
+    long requiredBytes = getRequiredBytes();
+    if (requiredBytes > pool.getCapacity() && requiredBytes > pool.getUsedAmount()) {
+      return Failure.of(
+          ErrorCode.QUOTA_EXCEEDED,
+          ("with the backup's modules, the node's pool %s needs at least %d bytes, but it has %d;"
+                  + " raise memory-mib, or restore fewer tenants")
+              .formatted(pool.getName(), requiredBytes, pool.getCapacity()));
+    }
+    return null;
+  }
+
+  private long getRequiredBytes() {
+    unloadedCodes.removeIf(validator::isLoaded);
+    return validator.getPool().getUsedAmount()
+        + binarySizesBySha256.values().stream().mapToLong(Integer::longValue).sum()
+        + unloadedCodes.stream().mapToLong(code -> loadedBytesByCode.getOrDefault(code, 0L)).sum();
+  }
+}
