@@ -197,6 +197,9 @@ public final class Backups {
               partition -> restorePartition(cluster, manifest, partition, translator));
       catalog.releaseTenants();
     } catch (PawlException | UncheckedIOException | DamagedBackupException e) {
+      if (catalog.isRefused() && e instanceof PawlException refusal) {
+        throw refusal;
+      }
       throw new PawlException(
           ErrorCode.OUTCOME_UNKNOWN,
           "the restore was interrupted, so run it again: " + e.getMessage());

@@ -66,6 +66,7 @@ final class CatalogRestore {
 
   private boolean lacksClusterSubscription;
   private boolean canDiscard;
+  private boolean isRefused;
 
   CatalogRestore(
       ClusterAccess cluster, BackupContext context, Manifest manifest, List<SavedTenant> tenants) {
@@ -133,6 +134,11 @@ final class CatalogRestore {
         streams,
         manifest.indexes().size(),
         new Partitioner(0, 0, cluster.getPartitionCount(), origins));
+  }
+
+  /** Returns whether the cluster has refused this restore, and discarded all that it created. */
+  boolean isRefused() {
+    return isRefused;
   }
 
   void releaseTenants() {
@@ -259,6 +265,7 @@ final class CatalogRestore {
       if (e.getCode() == ErrorCode.QUOTA_EXCEEDED) {
         // Its modules would keep other tenants from deploying.
         discardRestore();
+        isRefused = canDiscard;
       }
       throw e;
     }
