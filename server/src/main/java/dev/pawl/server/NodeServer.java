@@ -99,6 +99,7 @@ public final class NodeServer implements AutoCloseable {
           LocalPlatform.openStorage(
               config.dataDirectory(),
               createStorageConfig(config),
+              clock,
               IdentityStore::checkCatalogCluster,
               onFatalError);
     } catch (IOException e) {

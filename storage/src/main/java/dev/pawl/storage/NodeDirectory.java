@@ -167,8 +167,11 @@ final class NodeDirectory implements Closeable {
   }
 
   private @Nullable FileOwner findRecordedOwner() throws IOException {
-    return files.exists(ownerPath)
-        ? FileOwner.findInLabel(FileOperations.readFile(files, ownerPath, FileOwner.LABEL_BYTES))
-        : null;
+    try {
+      return FileOwner.findInLabel(
+          FileOperations.readFile(files, ownerPath, FileOwner.LABEL_BYTES));
+    } catch (DamagedDataException missingOrUnreadable) {
+      return null;
+    }
   }
 }

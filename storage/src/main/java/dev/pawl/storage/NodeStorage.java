@@ -94,7 +94,7 @@ public final class NodeStorage implements Closeable {
 
   /**
    * Locks and recovers the existing directory {@code path}. A damaged group opens empty. So do all
-   * groups, if the damage is in the manifest or in the newest WAL segment.
+   * groups, if the damage is in both copies of the manifest, or follows the WAL's last checkpoint.
    *
    * @param onFatalError called at most once, on a storage thread, after a failed I/O; it must stop
    *     the node, and must not call {@link #close} on that thread
@@ -114,9 +114,15 @@ public final class NodeStorage implements Closeable {
             error ->
                 onFatalError.accept(
                     new IOException("storage in " + path + " failed: " + error, error)));
+    if (context.volume().getTotalBytes() == 0) {
+      throw new IOException(
+          "the file system of "
+              + path
+              + " reports a size of 0 bytes, so its free space is unknown; put the node's directory on one that reports its size, such as ext4, XFS or a tmpfs with a size limit");
+    }
     StorageConfig sizes = config.resolveSizes(context.volume().getTotalBytes());
     Quarantine quarantine = new Quarantine(platform.files(), path);
-    NodeDirectory directory = new NodeDirectory(platform.files(), path);
+    NodeDirectory directory = new NodeDirectory(context.files(), path);
     try {
       directory.adjustReserve(context.volume());
       directory.createDataIfAbsent(platform.random(), context);

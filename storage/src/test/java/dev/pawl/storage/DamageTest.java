@@ -93,6 +93,15 @@ class DamageTest {
   }
 
   @Test
+  void damagedLastCommitOfAKilledProcessIsQuarantinedAndNotTruncated() {
+    node.kill();
+    node.flipBit("data/wal", getPayload(ENTRY_COUNT));
+
+    assertThat(node.getStorage().getRecoveredGroupIds()).isEmpty();
+    assertThat(node.getDisk().getStorage().hasQuarantinedData()).isTrue();
+  }
+
+  @Test
   void scrubberRewritesADamagedManifest() {
     node.getDisk().flipBit(node.listFiles("data/state", "MANIFEST").getFirst(), 30);
 
@@ -209,6 +218,9 @@ class DamageTest {
     Path run = node.listFiles("data/state", ".run").getFirst();
     Path damaged = part.equals("manifest") ? run.resolveSibling("MANIFEST") : run;
     node.getDisk().flipBit(damaged, part.equals("index") ? 65 : 40);
+    if (part.equals("manifest")) {
+      node.getDisk().flipBit(run.resolveSibling("MANIFEST.new"), 40);
+    }
     byte[] damagedBytes = node.getDisk().readFile(damaged);
     SimulatedDisk.Copy damagedDisk = node.getDisk().copy();
     for (int trial = 0; trial < 1000; trial++) {

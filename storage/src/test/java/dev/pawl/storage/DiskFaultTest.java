@@ -57,7 +57,12 @@ class DiskFaultTest {
   void quarantinesDamagedLastCommitInsteadOfTruncatingIt() throws IOException {
     node.close();
     flipBitOfEntry(ENTRY_COUNT);
-    checkOpensEmptyWithQuarantine();
+
+    node.open();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+    node.getLog(1).read(ENTRY_COUNT, 1, _ -> {});
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
+    checkGroupIsEmptyWithQuarantine();
   }
 
   @Test
@@ -140,17 +145,24 @@ class DiskFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"wal", "state", "state/MANIFEST"})
+  @ValueSource(strings = {"wal", "state"})
   void quarantinesDataWithMissingFile(String name) throws IOException {
     node.close();
     LocalPlatform.deleteRecursively(findFile(name));
     checkOpensEmptyWithQuarantine();
   }
 
-  @Test
-  void quarantinesDataWithTruncatedManifest() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void quarantinesDataWithoutAnIntactCopyOfTheManifest(boolean isMissing) throws IOException {
     node.close();
-    truncateFile(findFile("state/MANIFEST"));
+    for (Path manifest : node.listFiles("state", "MANIFEST")) {
+      if (isMissing) {
+        Files.delete(manifest);
+      } else {
+        truncateFile(manifest);
+      }
+    }
     checkOpensEmptyWithQuarantine();
   }
 

@@ -4,7 +4,6 @@ import static dev.pawl.storage.TestNode.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +38,6 @@ class LostFileTest {
 
   @ParameterizedTest
   @ValueSource(strings = {".wal", ".spare"})
-  @ExpectedFailure(value = "storage/06", message = "is missing")
   void runsOnWithoutAFileThatHoldsNoData(String suffix) throws IOException {
     node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), 0));
     node.restart();
@@ -55,7 +53,6 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage/07", message = "reported damage")
   void reportsAMissingHistorySegmentAndKeepsOlderOnes() throws IOException {
     node.kill();
     List<Path> segments = node.listFiles("data/wal", ".wal");
@@ -68,7 +65,6 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage/08", message = "Input/output error")
   void startsWithAnUnreadableRunAndEmptiesOnlyItsGroup() {
     node.kill();
     node.getDisk()
@@ -81,7 +77,6 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "known/15", message = "recovered groups")
   void keepsItsGroupsAfterOneFlippedBitInTheManifest() {
     node.kill();
     node.getDisk().flipBit(node.listFiles("data/state", "MANIFEST").getFirst(), 30);
@@ -93,6 +88,14 @@ class LostFileTest {
     assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
     assertThat(node.readRows(1)).isEqualTo(ROWS);
     assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void reportsTheOldestSegmentIfItIsMissing() throws IOException {
+    node.kill();
+    deleteFile(node.listFiles("data/wal", ".wal").getFirst());
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
   }
 
   private void appendAndReleaseEntries() {

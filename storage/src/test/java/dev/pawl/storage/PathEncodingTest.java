@@ -3,7 +3,6 @@ package dev.pawl.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +46,6 @@ class PathEncodingTest {
   }
 
   @Test
-  @ExpectedFailure(value = "X4", message = "open failed")
   void opensANonAsciiDirectoryInALatin1Locale() throws IOException, InterruptedException {
     String output =
         runCommand(

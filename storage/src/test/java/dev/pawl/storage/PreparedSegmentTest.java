@@ -3,7 +3,6 @@ package dev.pawl.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.disk.FileHandle;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +27,6 @@ class PreparedSegmentTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(value = "D12", message = "last index")
   void flippedBitInTheHeaderLosesNothing(boolean isRunning) {
     checkFlippedBitLosesNothing(0, isRunning);
   }

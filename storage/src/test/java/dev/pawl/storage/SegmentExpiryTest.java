@@ -2,7 +2,6 @@ package dev.pawl.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,16 +30,32 @@ class SegmentExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "leads/11", message = "files with the expired payload")
   void entryExpiresAfterSegmentsWithAFutureModificationTime() throws IOException {
+    setFutureModificationTimes();
+
+    checkNewEntryExpires();
+  }
+
+  @Test
+  void clockThatIsBrieflyBehindAtStartBackdatesNoSegment() throws IOException {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    setFutureModificationTimes();
+
+    node.getStorage();
+    node.runFor(Duration.ofMinutes(15));
+
+    Path segment = node.listFiles("data/wal", ".wal").getFirst();
+    assertThat(node.getDisk().createPlatform().files().findAttributes(segment).modifiedMillis())
+        .isGreaterThan(node.getEpochMillis());
+  }
+
+  private void setFutureModificationTimes() throws IOException {
     for (Path segment : node.listFiles("data/wal", ".wal")) {
       node.getDisk()
           .createPlatform()
           .files()
           .setModifiedMillis(segment, node.getEpochMillis() + Duration.ofDays(1).toMillis());
     }
-
-    checkNewEntryExpires();
   }
 
   private void checkNewEntryExpires() {

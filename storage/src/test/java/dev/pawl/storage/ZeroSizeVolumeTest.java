@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.local.LocalFileSystem;
 import dev.pawl.storage.local.LocalPlatform;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Some file systems, such as ramfs, report 0 as their size and as their free space. */
 class ZeroSizeVolumeTest {
   @Test
-  @ExpectedFailure(value = "X5", message = "hasFreeSpace")
   void storageAcceptsWritesOrRefusesToOpen(@TempDir Path directory) throws IOException {
     LocalFileSystem files =
         new LocalFileSystem(directory) {

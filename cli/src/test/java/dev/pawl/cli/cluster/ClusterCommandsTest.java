@@ -224,10 +224,12 @@ class ClusterCommandsTest {
   }
 
   private void damageManifest(int nodeId) throws IOException {
-    Path file = directory.resolve("node-" + nodeId + "/data/state/MANIFEST");
-    byte[] content = Files.readAllBytes(file);
-    content[content.length / 2] ^= 1;
-    Files.write(file, content);
+    for (String name : List.of("MANIFEST", "MANIFEST.new")) {
+      Path file = directory.resolve("node-" + nodeId + "/data/state/" + name);
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
   }
 
   private void assertFails(String commandLine, int expectedStatus, String expectedMessage) {

@@ -128,6 +128,9 @@ class LocalClusterTest {
         flipBit(segment, FIRST_RECORD_OFFSET);
       }
     }
+    // The checkpoint of the stop makes that damage harmless.
+    flipBit(directory.resolve("data/state/MANIFEST"), 0);
+    flipBit(directory.resolve("data/state/MANIFEST.new"), 0);
 
     healCluster();
 

@@ -1,5 +1,6 @@
 package dev.pawl.storage.disk;
 
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,15 @@ public final class DamageCounter {
   public void record(DamagedDataException damage, String response) {
     count.incrementAndGet();
     logResponse(damage, response);
+  }
+
+  /** Records that {@code path}, which held no data, is missing or truncated. */
+  public void recordUnusedFile(Path path) {
+    recordUnusedFile(new DamagedDataException(path + " is missing or truncated"));
+  }
+
+  public void recordUnusedFile(DamagedDataException damage) {
+    record(damage, "A file that holds no data is damaged; it is discarded");
   }
 
   /** Logs a further response to damage that is already counted. */

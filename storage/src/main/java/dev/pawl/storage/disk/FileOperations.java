@@ -38,6 +38,13 @@ public final class FileOperations {
     return true;
   }
 
+  /** Returns whether {@code path} exists and has at least {@code minBytes}. */
+  public static boolean hasMinimumSize(FileSystem files, Path path, long minBytes)
+      throws IOException {
+    FileSystem.Attributes attributes = files.findAttributes(path);
+    return attributes != null && attributes.sizeBytes() >= minBytes;
+  }
+
   /** Opens a file that must exist. */
   public static FileHandle openStored(FileSystem files, Path path, FileSystem.Access access)
       throws IOException {

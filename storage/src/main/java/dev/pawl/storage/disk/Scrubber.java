@@ -18,8 +18,6 @@ public final class Scrubber implements AutoCloseable {
   /** Bounds the rate of small reads. */
   private static final int MIN_CHARGED_BYTES = 32 << 10;
 
-  private static final int MAX_READ_ATTEMPT_COUNT = 3;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration FIRST_PASS_DELAY = Duration.ofSeconds(5);
   private static final Duration PASS_DELAY = Duration.ofMinutes(1);
 
@@ -58,7 +56,7 @@ public final class Scrubber implements AutoCloseable {
     byte[] bytes;
     try (FileHandle file =
         FileOperations.openStored(context.files(), path, FileSystem.Access.DIRECT)) {
-      bytes = readWithRetries(file, path, offset, length);
+      bytes = file.readBytes(offset, length);
     }
     scrubbedBytes.addAndGet(bytes.length);
     long chargedBytes = Math.max(bytes.length, MIN_CHARGED_BYTES);
@@ -73,21 +71,6 @@ public final class Scrubber implements AutoCloseable {
   public void close() {
     isClosed = true;
     thread.close();
-  }
-
-  /** A bad sector fails every read, but a timeout of a network disk must empty no replica. */
-  private byte[] readWithRetries(FileHandle file, Path path, long offset, int length)
-      throws DamagedDataException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return file.readBytes(offset, length);
-      } catch (IOException error) {
-        if (attemptCount == MAX_READ_ATTEMPT_COUNT) {
-          throw new DamagedDataException("cannot read offset " + offset + " of " + path, error);
-        }
-      }
-      context.threads().sleep(RETRY_DELAY);
-    }
   }
 
   private void schedulePass(Duration delay, Pass pass) {

@@ -16,7 +16,7 @@ public record StorageContext(
   public static StorageContext create(Platform platform, Consumer<Throwable> onFatalError)
       throws IOException {
     return new StorageContext(
-        platform.files(),
+        new RetryingFileSystem(platform.files(), platform.threads()),
         platform.threads(),
         platform.clock(),
         new Volume(platform.files()),

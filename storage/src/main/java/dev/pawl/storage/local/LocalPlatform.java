@@ -24,13 +24,28 @@ public final class LocalPlatform {
       Format1Check format1Check,
       Consumer<Throwable> onFatalError)
       throws IOException {
+    return openStorage(directory, config, new SystemClock(), format1Check, onFatalError);
+  }
+
+  /** Opens a storage whose history and quarantine expire by {@code clock}. */
+  public static NodeStorage openStorage(
+      Path directory,
+      StorageConfig config,
+      Clock clock,
+      Format1Check format1Check,
+      Consumer<Throwable> onFatalError)
+      throws IOException {
     Path path = Files.createDirectories(directory).toRealPath();
     return NodeStorage.open(
-        create(new LocalFileSystem(path)), path, config, format1Check, onFatalError);
+        create(new LocalFileSystem(path), clock), path, config, format1Check, onFatalError);
   }
 
   public static Platform create(FileSystem files) {
-    return new Platform(files, new LocalThreads(), new SystemClock(), new SecureRandom());
+    return create(files, new SystemClock());
+  }
+
+  private static Platform create(FileSystem files, Clock clock) {
+    return new Platform(files, new LocalThreads(), clock, new SecureRandom());
   }
 
   /** Deletes a file or a directory tree, if it exists. It follows no symbolic link. */

@@ -1,13 +1,19 @@
 package dev.pawl.storage.local;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 
 /** Allocates the blocks of files with {@code posix_fallocate}. Thread-safe. */
 final class Preallocation {
@@ -17,6 +23,10 @@ final class Preallocation {
   private static final MethodHandle CLOSE = Libc.linkFunction("close", JAVA_INT);
   private static final MethodHandle FALLOCATE =
       Libc.linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
+
+  /** The JDK encodes paths in the character set of the locale. */
+  private static final Charset PATH_CHARSET =
+      Charset.forName(Objects.requireNonNull(System.getProperty("sun.jnu.encoding")));
 
   private Preallocation() {}
 
@@ -32,8 +42,11 @@ final class Preallocation {
 
   private static int callFallocate(Path path, long offset, long length) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
+      byte[] name = (path + "\0").getBytes(PATH_CHARSET);
+      int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(JAVA_BYTE, name), O_WRONLY);
       if (descriptor < 0) {
+        // This call throws an exception that names the cause.
+        FileChannel.open(path, StandardOpenOption.WRITE).close();
         throw new IOException("open failed");
       }
       int errorNumber = (int) FALLOCATE.invokeExact(descriptor, offset, length);
@@ -41,6 +54,8 @@ final class Preallocation {
         throw new IOException("close failed");
       }
       return errorNumber;
+    } catch (FileSystemException error) {
+      throw error;
     } catch (Throwable error) {
       throw new IOException("cannot allocate " + path + ": " + error.getMessage(), error);
     }

@@ -71,7 +71,10 @@ final class SimulatedThreads implements Threads {
 
   @Override
   public void sleep(Duration duration) {
-    block(wakeUp -> scheduler.schedule(duration.toNanos(), wakeUp));
+    // Recovery runs outside the threads, in no time.
+    if (current != null) {
+      block(wakeUp -> scheduler.schedule(duration.toNanos(), wakeUp));
+    }
   }
 
   private void resume(Continuation thread) {

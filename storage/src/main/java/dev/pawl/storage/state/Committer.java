@@ -15,7 +15,7 @@ import java.util.Map;
 final class Committer {
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
-  /** Coalesces requested commits, each of which takes three fsyncs. */
+  /** Coalesces requested commits, each of which takes four fsyncs. */
   private static final Duration REQUESTED_DELAY = Duration.ofMillis(20);
 
   /** See {@link Manifest.Group}. */
@@ -34,6 +34,7 @@ final class Committer {
   private final Map<Integer, GroupState> groups = new HashMap<>();
   private final List<Runnable> callbacks = new ArrayList<>();
   private long nextSequence;
+  private long rewriteSequence;
   private boolean hasChanges;
   private boolean isRequested;
 
@@ -80,8 +81,14 @@ final class Committer {
 
   /** Requests a commit although no group has changed. */
   synchronized void rewriteManifest() {
+    rewriteSequence = nextSequence;
     recordChange();
     requestCommit();
+  }
+
+  /** Returns whether the commit that {@link #rewriteManifest} requested is not durable yet. */
+  synchronized boolean isRewritePending() {
+    return durableSequence < rewriteSequence;
   }
 
   /** Commits on the calling thread. Call it only before the first change. */

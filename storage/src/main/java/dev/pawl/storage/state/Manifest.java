@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * Format 1 has no owner and no data offsets.
  *
+ * <p>A copy is replaced first, so it is never older than the manifest.
+ *
  * @param owner null in format 1
  * @param sequence the count of earlier manifests
  */
@@ -55,8 +57,15 @@ record Manifest(@Nullable FileOwner owner, long sequence, List<Group> groups) {
     return directory.resolve("MANIFEST");
   }
 
-  static Manifest read(FileSystem files, Path directory) throws IOException {
-    Path path = getPath(directory);
+  /**
+   * Releases that keep no copy stage each manifest under this name, so their first commit removes
+   * the copy before it is stale.
+   */
+  static Path getCopyPath(Path directory) {
+    return directory.resolve("MANIFEST.new");
+  }
+
+  static Manifest read(FileSystem files, Path path) throws IOException {
     return decode(FileOperations.readFile(files, path, Integer.MAX_VALUE), path);
   }
 

@@ -1,6 +1,7 @@
 package dev.pawl.storage.state;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
@@ -90,6 +91,7 @@ final class RunFiles {
 
   private final Path directory;
   private final Volume volume;
+  private final DamageCounter damageCounter;
   private final FileSystem files;
   private final Clock clock;
   private final long maxStaleNanos;
@@ -124,6 +126,7 @@ final class RunFiles {
     this.owner = owner;
     this.threads = threads;
     volume = context.volume();
+    damageCounter = context.damageCounter();
     files = context.files();
     clock = context.clock();
     maxStaleNanos = maxStaleAge.toNanos();
@@ -260,6 +263,11 @@ final class RunFiles {
   /** Opens the spare whose size is nearest to {@code expectedBytes}, or else a new file. */
   Output openOutput(long expectedBytes) throws IOException {
     RunFile file = takeSpare(expectedBytes);
+    if (file != null && !FileOperations.hasMinimumSize(files, file.path, file.sizeBytes)) {
+      damageCounter.recordUnusedFile(file.path);
+      shrinkSpare(file, Long.MAX_VALUE);
+      file = null;
+    }
     if (file == null) {
       long number = lastFileNumber.incrementAndGet();
       file = new RunFile(number, getPath(number));
@@ -283,14 +291,23 @@ final class RunFiles {
     }
   }
 
-  /** Replaces the manifest atomically and durably, after the names of its runs are durable. */
+  /**
+   * Replaces the manifest's copy and, once that and the names of the runs are durable, the
+   * manifest.
+   */
   void replaceManifest(byte[] content) throws IOException {
-    Path staged = directory.resolve("MANIFEST.new");
-    awaitSpace(() -> FileOperations.tryWriteFile(files, staged, content));
-    writtenBytes.addAndGet(content.length);
+    files.rename(stageManifest(content), Manifest.getCopyPath(directory));
+    Path staged = stageManifest(content);
     files.syncDirectory(directory);
     files.rename(staged, Manifest.getPath(directory));
     files.syncDirectory(directory);
+  }
+
+  private Path stageManifest(byte[] content) throws IOException {
+    Path staged = directory.resolve("MANIFEST.staged");
+    awaitSpace(() -> FileOperations.tryWriteFile(files, staged, content));
+    writtenBytes.addAndGet(content.length);
+    return staged;
   }
 
   private Path getPath(long number) {
@@ -315,12 +332,20 @@ final class RunFiles {
       }
       budgetBytes -= shrinkSpare(spare, budgetBytes);
     }
+    if (budgetBytes < TRIM_BYTES_PER_INTERVAL && !hasSpares()) {
+      // No commit may follow, and a power loss must not bring erased rows back.
+      files.syncDirectory(directory);
+    }
     synchronized (this) {
       isTrimScheduled = !spares.isEmpty();
       if (isTrimScheduled) {
         threads.schedule(StoreThreads.Pool.COMMIT, TRIM_INTERVAL, this::trimSpares);
       }
     }
+  }
+
+  private synchronized boolean hasSpares() {
+    return !spares.isEmpty();
   }
 
   private synchronized @Nullable RunFile takeExcessSpare(boolean needsSpace) {
@@ -344,6 +369,10 @@ final class RunFiles {
     }
     try (FileHandle handle = files.open(spare.path, FileSystem.Access.WRITE)) {
       handle.truncate(spare.sizeBytes);
+    } catch (NoSuchFileException missing) {
+      damageCounter.recordUnusedFile(spare.path);
+      setSize(spare, 0);
+      return freedBytes;
     }
     synchronized (this) {
       spares.addFirst(spare);

@@ -31,6 +31,9 @@ public final class StateStore implements AutoCloseable {
   private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
   private final List<Integer> recoveredGroupIds = new ArrayList<>();
   private final List<StoreRecovery.Damage> recoveredDamages;
+  private final Path path;
+  private final StorageContext context;
+  private final ManifestRecovery manifestRecovery;
   private final boolean isFormat1;
   private final StoreThreads threads;
   private final RunFiles files;
@@ -59,12 +62,10 @@ public final class StateStore implements AutoCloseable {
       StorageConfig config,
       StorageContext context)
       throws IOException {
-    Manifest manifest = Manifest.read(context.files(), path);
-    if (manifest.sequence() < minSequence) {
-      throw new DamagedDataException(
-          "the state store in %s ends at sequence %d, but %d was durable"
-              .formatted(path, manifest.sequence(), minSequence));
-    }
+    this.path = path;
+    this.context = context;
+    manifestRecovery = ManifestRecovery.recoverManifest(context.files(), path, minSequence);
+    Manifest manifest = manifestRecovery.manifest();
     isFormat1 = manifest.owner() == null;
     threads = new StoreThreads(context);
     files =
@@ -88,7 +89,8 @@ public final class StateStore implements AutoCloseable {
   public static void create(Path path, FileOwner owner, FileSystem files) throws IOException {
     files.createDirectory(path);
     byte[] manifest = new Manifest(owner, 0, List.of()).encode();
-    if (!FileOperations.tryWriteFile(files, Manifest.getPath(path), manifest)) {
+    if (!FileOperations.tryWriteFile(files, Manifest.getPath(path), manifest)
+        || !FileOperations.tryWriteFile(files, Manifest.getCopyPath(path), manifest)) {
       throw new IOException("no space left for the state store in " + path);
     }
     files.syncDirectory(path);
@@ -103,10 +105,11 @@ public final class StateStore implements AutoCloseable {
       throws IOException {
     boolean isFormat1 = false;
     try {
-      FileOwner owner = Manifest.read(files, path).owner();
+      ManifestRecovery recovery = ManifestRecovery.recoverManifest(files, path, 0);
+      FileOwner owner = recovery.manifest().owner();
       isFormat1 = owner == null;
       if (owner != null) {
-        check.addFile(Manifest.getPath(path), owner);
+        check.addFile(recovery.path(), owner);
       }
     } catch (DamagedDataException damage) {
       // Recovery reports it.
@@ -140,8 +143,11 @@ public final class StateStore implements AutoCloseable {
     for (StoreRecovery.Damage damage : recoveredDamages) {
       damagedGroups.quarantineGroup(damage.group(), damage.files(), damage.cause(), false);
     }
+    boolean hasManifestCopy = manifestRecovery.repairManifest(path, context);
     if (isFormat1) {
       committer.commitNow();
+    } else if (!hasManifestCopy) {
+      committer.rewriteManifest();
     }
     files.finishRecovery();
     recoveredGroupIds.forEach(groupId -> getOrCreateGroup(groupId).runs.requestMerge());

@@ -37,9 +37,16 @@ record StorePurger(
   }
 
   private void purgeDueGroups() {
-    long dueMillis = clock.getEpochMillis() - config.historyAge().toMillis() / 2;
+
     purgeNext(
-        groups.get().stream().filter(it -> it.getPurgeMillis() <= dueMillis).toList().iterator());
+        groups.get().stream().filter(it -> isPurgeDue(it.getPurgeMillis())).toList().iterator());
+  }
+
+  /** A {@code purgeMillis} in the future has an unknown age, and an early purge loses nothing. */
+  private boolean isPurgeDue(long purgeMillis) {
+    long ageMillis = clock.getEpochMillis() - purgeMillis;
+    return purgeMillis != WriteBatch.NO_PURGE
+        && (ageMillis < 0 || ageMillis >= config.historyAge().toMillis() / 2);
   }
 
   /** One group at a time leaves a thread to the merges that writes depend on. */

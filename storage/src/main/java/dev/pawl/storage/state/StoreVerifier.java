@@ -31,13 +31,8 @@ final class StoreVerifier implements Scrubber.Pass {
 
   @Override
   public void verifyFiles(Scrubber scrubber) throws IOException {
-    Path manifest = Manifest.getPath(directory);
-    try {
-      Manifest.decode(scrubber.readBytes(manifest, 0, Integer.MAX_VALUE), manifest);
-    } catch (DamagedDataException damage) {
-      damageCounter.record(damage, "The state store's manifest is damaged; writing it again");
-      committer.rewriteManifest();
-    }
+    verifyManifest(scrubber, Manifest.getPath(directory));
+    verifyManifest(scrubber, Manifest.getCopyPath(directory));
     for (GroupRuns group : groups.get()) {
       for (Run run : group.getRuns()) {
         try {
@@ -46,6 +41,18 @@ final class StoreVerifier implements Scrubber.Pass {
           group.recordLatentDamage(run, damage);
         }
       }
+    }
+  }
+
+  private void verifyManifest(Scrubber scrubber, Path path) throws IOException {
+    if (committer.isRewritePending()) {
+      return;
+    }
+    try {
+      Manifest.decode(scrubber.readBytes(path, 0, Integer.MAX_VALUE), path);
+    } catch (DamagedDataException damage) {
+      damageCounter.record(damage, "The state store's manifest is damaged; writing it again");
+      committer.rewriteManifest();
     }
   }
 

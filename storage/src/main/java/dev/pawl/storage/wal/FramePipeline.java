@@ -38,6 +38,7 @@ final class FramePipeline implements AutoCloseable {
   }
 
   private final WalDirectory directory;
+  private final ActiveSegmentFile activeFile;
   private final WalMetrics metrics;
   private final Clock clock;
   private final DiskContention contention;
@@ -49,7 +50,12 @@ final class FramePipeline implements AutoCloseable {
   private final Deque<Write> unconfirmedWrites = new ArrayDeque<>();
   private final Deque<FrameBuffer> freeBuffers = new ArrayDeque<>();
 
-  FramePipeline(WalDirectory directory, WalMetrics metrics, StorageContext context) {
+  FramePipeline(
+      WalDirectory directory,
+      ActiveSegmentFile activeFile,
+      WalMetrics metrics,
+      StorageContext context) {
+    this.activeFile = activeFile;
     this.directory = directory;
     this.metrics = metrics;
     clock = context.clock();
@@ -113,7 +119,7 @@ final class FramePipeline implements AutoCloseable {
    * could consume the error of another's pages, whose own sync would then succeed.
    */
   private void writeAndSync(Frame frame, Write write) throws IOException {
-    try (FileHandle file = directory.openFile(frame.path)) {
+    try (FileHandle file = activeFile.openFile(frame.path)) {
       file.write(frame.blocks, frame.offset);
       file.sync();
     }

@@ -124,6 +124,10 @@ final class GroupCommitter {
     }
     addQueuedBatches(durableStoreSequence);
     commitFrame();
+    if (writer.isWritable()) {
+      // With this checkpoint, the next start depends on no earlier frame.
+      writer.commitCheckpointIfItFits(index);
+    }
     if (!writer.isTailMarked()) {
       writer.markTail();
     }

@@ -105,6 +105,16 @@ final class SegmentFormat {
   }
 
   /**
+   * Returns whether the damaged header block in {@code bytes} has the directory id or the number of
+   * {@code header}.
+   */
+  static boolean isHeaderOf(byte[] bytes, Header header) {
+    WireReader reader = new WireReader(bytes, 2 * Integer.BYTES, bytes.length);
+    return reader.readLong() == header.owner.directoryId()
+        || reader.readLong() == header.segmentNumber;
+  }
+
+  /**
    * Returns the size of the frame at {@code bytes[index]} without its padding, or 0 if no frame
    * with {@code stamp} starts there. It does not verify the frame.
    */

@@ -3,12 +3,15 @@ package dev.pawl.storage.wal;
 import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +28,7 @@ final class SegmentPreparer implements AutoCloseable {
   private final WalDirectory directory;
   private final SparePool spares;
   private final BackgroundTasks tasks;
+  private final DamageCounter damageCounter;
   private final Threads.Pool thread;
   private final Threads.Signal attempts;
   private final ByteBuffer block;
@@ -41,6 +45,7 @@ final class SegmentPreparer implements AutoCloseable {
     this.owner = owner;
     this.spares = spares;
     tasks = context.tasks();
+    damageCounter = context.damageCounter();
     thread = context.threads().createPool("wal-preparer", 1);
     attempts = context.threads().createSignal();
     block = directory.files().allocateBuffer(BLOCK_BYTES);
@@ -79,19 +84,21 @@ final class SegmentPreparer implements AutoCloseable {
       }
       preparedHeader = null;
       takenStaleDeadlineNanos = preparedStaleDeadlineNanos;
-      if (header.owner().equals(owner)) {
+      Path path = directory.getSegmentPath(header.segmentNumber());
+      if (!FileOperations.hasMinimumSize(directory.files(), path, header.capacityBytes())) {
+        damageCounter.recordUnusedFile(path);
+      } else if (header.owner().equals(owner)) {
         requestSegment(header.segmentNumber() + 1);
         return header;
       }
-      spares.recycleOrDelete(
-          directory.getSegmentPath(header.segmentNumber()), takenStaleDeadlineNanos);
+      spares.recycleOrDelete(path, takenStaleDeadlineNanos);
       requestSegment(header.segmentNumber());
     }
   }
 
   /** Creates a segment without frames on the calling thread, or returns null if it does not fit. */
   SegmentFormat.@Nullable Header tryCreateSegment(long number) throws IOException {
-    SparePool.Spare spare = spares.tryTakeSpare();
+    SparePool.Spare spare = spares.tryTakeSpare(damageCounter);
     if (spare == null) {
       return null;
     }

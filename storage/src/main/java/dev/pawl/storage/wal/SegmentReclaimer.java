@@ -8,7 +8,6 @@ import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.disk.Volume;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.OptionalLong;
 
 /** The thread that watches free space and removes expired history. */
 final class SegmentReclaimer {
@@ -16,6 +15,8 @@ final class SegmentReclaimer {
 
   private final WalDirectory directory;
   private final Segments segments;
+  private final FirstSegmentMarker marker;
+  private final FutureSegments futureSegments;
   private final SparePool spares;
   private final SegmentTrimmer trimmer;
   private final Volume volume;
@@ -31,12 +32,15 @@ final class SegmentReclaimer {
   SegmentReclaimer(
       WalDirectory directory,
       Segments segments,
+      FirstSegmentMarker marker,
       SparePool spares,
       SegmentTrimmer trimmer,
       StorageContext context,
       StorageConfig config) {
     this.directory = directory;
     this.segments = segments;
+    this.marker = marker;
+    futureSegments = new FutureSegments(segments, config.historyAge(), context.clock());
     this.spares = spares;
     this.volume = context.volume();
     this.clock = context.clock();
@@ -79,6 +83,7 @@ final class SegmentReclaimer {
 
   void removeExpiredSegments() throws IOException {
     volume.refresh();
+    futureSegments.backdateIfConfirmed();
     long sizeBytes = segments.getSealedSizeBytes();
     long firstByAge =
         segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
@@ -91,12 +96,18 @@ final class SegmentReclaimer {
     }
     long excessBytes = Math.max(sizeBytes - config.historyBytes(), volume.getHistoryDeficitBytes());
     long keptNumber = Math.max(firstByAge, findFirstAfterFreeing(excessBytes));
-    OptionalLong number = segments.removeOldestBefore(keptNumber);
-    while (number.isPresent()) {
+    long oldFirstNumber = segments.getFirstNumber();
+    long firstNumber = segments.removeHistoryBefore(keptNumber);
+    if (firstNumber > oldFirstNumber) {
+      marker.recordNumber(firstNumber);
+    }
+    for (long number = oldFirstNumber; number < firstNumber; number++) {
       spares.recycleOrDelete(
-          directory.getSegmentPath(number.getAsLong()),
-          nowNanos + config.getMaxStaleAge().toNanos());
-      number = segments.removeOldestBefore(keptNumber);
+          directory.getSegmentPath(number), nowNanos + config.getMaxStaleAge().toNanos());
+      if (marker.findNumber().isEmpty()) {
+        // Without a marker, a gap that a power loss leaves would count as damage.
+        directory.sync();
+      }
     }
   }
 

@@ -7,14 +7,17 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.FileOwner;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a segment, and tells a torn tail from damage.
  *
  * <p>The first invalid frame is damage if a later frame confirms it, and a torn tail otherwise. An
- * idle writer appends an empty frame, which confirms its last commit.
+ * idle writer appends an empty frame, which confirms its last commit. The replay resumes at a
+ * checkpoint that follows damage, and fails if there is none.
  */
 final class SegmentScanner {
   /**
@@ -22,8 +25,14 @@ final class SegmentScanner {
    *
    * @param confirmedOffset the frames from here may not be durable
    * @param endOffset the offset that follows that frame
+   * @param damage damage to the segment on which {@code index} does not depend
    */
-  record Result(SegmentFormat.Header header, WalIndex index, int confirmedOffset, int endOffset) {
+  record Result(
+      SegmentFormat.Header header,
+      WalIndex index,
+      int confirmedOffset,
+      int endOffset,
+      @Nullable DamagedDataException damage) {
     /** Returns false for a segment that is only prepared, or whose first frame is torn. */
     boolean hasFrames() {
       return endOffset > FIRST_FRAME_OFFSET;
@@ -33,6 +42,10 @@ final class SegmentScanner {
   private final byte[] bytes;
   private final SegmentFormat.Header header;
   private WalIndex index = new WalIndex();
+  private @Nullable DamagedDataException damage;
+
+  /** Damage to a frame that no checkpoint has followed yet. */
+  private @Nullable DamagedDataException indexDamage;
 
   private SegmentScanner(byte[] bytes, SegmentFormat.Header header) {
     this.bytes = bytes;
@@ -44,31 +57,92 @@ final class SegmentScanner {
     return new SegmentScanner(bytes, SegmentFormat.decodeHeader(bytes, path)).scanFrames(path);
   }
 
+  /**
+   * Scans segment {@code number} of {@code owner}, whose header has {@code headerDamage}. A file
+   * without frames counts as prepared only if its header still identifies it, since an overwritten
+   * active segment has no frames either.
+   */
+  static Result scanWithoutHeader(
+      byte[] bytes, Path path, FileOwner owner, long number, DamagedDataException headerDamage)
+      throws DamagedDataException {
+    SegmentFormat.Header header =
+        new SegmentFormat.Header(
+            SegmentFormat.VERSION,
+            owner,
+            number,
+            Math.max(bytes.length, FIRST_FRAME_OFFSET + BLOCK_BYTES));
+    SegmentScanner scanner = new SegmentScanner(bytes, header);
+    scanner.damage = headerDamage;
+    Result result = scanner.scanFrames(path);
+    if (!result.hasFrames()
+        && (scanner.getFrameBytes(FIRST_FRAME_OFFSET) > 0
+            || !SegmentFormat.isHeaderOf(bytes, header))) {
+      throw headerDamage;
+    }
+    return result;
+  }
+
   private Result scanFrames(Path path) throws DamagedDataException {
+    int syncedOffset = findSyncedOffset();
     int offset = FIRST_FRAME_OFFSET;
     int confirmedOffset = offset;
-    while (isFrameValid(offset)) {
-      int start = offset + header.getFrameHeaderBytes();
-      int end = offset + getFrameBytes(offset);
-      try {
-        replayRecords(new WireReader(bytes, start, end));
-      } catch (MalformedDataException | IllegalArgumentException error) {
-        throw new DamagedDataException(describeFrame(path, offset) + " is malformed", error);
+    while (true) {
+      if (isFrameValid(offset)) {
+        confirmedOffset = getConfirmedOffset(offset);
+        offset = replayFrame(path, offset);
+      } else if (offset < syncedOffset) {
+        if (indexDamage == null) {
+          indexDamage = createFrameDamage(path, offset);
+          damage = indexDamage;
+        }
+        offset += BLOCK_BYTES;
+      } else {
+        break;
       }
-      confirmedOffset = getConfirmedOffset(offset);
-      offset = SegmentFormat.roundUpToBlock(end);
     }
+    if (indexDamage != null) {
+      throw indexDamage;
+    }
+
     // A segment is named once its size is durable, and in format 1 also its first frame.
-    boolean wasSynced =
-        offset == FIRST_FRAME_OFFSET
-            && (header.version() == 1 || bytes.length < header.capacityBytes());
-    for (int later = offset; later < bytes.length; later += BLOCK_BYTES) {
-      wasSynced |= getFrameBytes(later) > 0 && getConfirmedOffset(later) > offset;
+    if (offset == FIRST_FRAME_OFFSET && header.version() == 1) {
+      throw createFrameDamage(path, offset);
     }
-    if (wasSynced) {
-      throw new DamagedDataException(describeFrame(path, offset) + " was synced and is damaged");
+    if (bytes.length < header.capacityBytes()) {
+      damage =
+          new DamagedDataException(
+              path + " has " + bytes.length + " bytes, expected " + header.capacityBytes());
+      if (offset + BLOCK_BYTES > bytes.length || getFrameBytes(offset) > 0) {
+        throw damage;
+      }
     }
-    return new Result(header, index, confirmedOffset, offset);
+    return new Result(header, index, confirmedOffset, offset, damage);
+  }
+
+  /** Returns the highest offset that any frame confirms. */
+  private int findSyncedOffset() {
+    int syncedOffset = FIRST_FRAME_OFFSET;
+    for (int offset = FIRST_FRAME_OFFSET; offset < bytes.length; offset += BLOCK_BYTES) {
+      if (getFrameBytes(offset) > 0) {
+        syncedOffset = Math.max(syncedOffset, getConfirmedOffset(offset));
+      }
+    }
+    return syncedOffset;
+  }
+
+  private static DamagedDataException createFrameDamage(Path path, int offset) {
+    return new DamagedDataException(describeFrame(path, offset) + " was synced and is damaged");
+  }
+
+  /** Returns the offset of the next frame. */
+  private int replayFrame(Path path, int offset) throws DamagedDataException {
+    int end = offset + getFrameBytes(offset);
+    try {
+      replayRecords(new WireReader(bytes, offset + header.getFrameHeaderBytes(), end));
+    } catch (MalformedDataException | IllegalArgumentException error) {
+      throw new DamagedDataException(describeFrame(path, offset) + " is malformed", error);
+    }
+    return SegmentFormat.roundUpToBlock(end);
   }
 
   private void replayRecords(WireReader records) {
@@ -78,7 +152,8 @@ final class SegmentScanner {
       if (offset == FIRST_FRAME_OFFSET + header.getFrameHeaderBytes()
           || RecordCodec.isCheckpoint(body)) {
         index = RecordCodec.decodeCheckpoint(body);
-      } else {
+        indexDamage = null;
+      } else if (indexDamage == null) {
         long position = SegmentFormat.toPosition(header.segmentNumber(), offset);
         WalRecord record = RecordCodec.decode(body, position).record();
         index.getGroup(record.groupId()).apply(record, position);

@@ -4,11 +4,13 @@ import static dev.pawl.storage.wal.SegmentFormat.BLOCK_BYTES;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.WireWriter;
+import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 
 /** Fills frames, and appends them to the active segment. Writer thread only. */
 final class SegmentWriter implements AutoCloseable {
@@ -22,6 +24,7 @@ final class SegmentWriter implements AutoCloseable {
   private final SegmentPreparer preparer;
   private final StorageContext context;
   private final WalMetrics metrics;
+  private final ActiveSegmentFile activeFile;
   private final FramePipeline pipeline;
   private final WireWriter fields = new WireWriter();
   private FrameBuffer frame;
@@ -50,6 +53,7 @@ final class SegmentWriter implements AutoCloseable {
       SegmentFormat.Header lastHeader,
       int endOffset,
       SegmentPreparer preparer,
+      BiConsumer<Long, DamagedDataException> onSegmentDamaged,
       WalMetrics metrics,
       StorageContext context) {
     this.directory = directory;
@@ -60,7 +64,10 @@ final class SegmentWriter implements AutoCloseable {
     path = directory.getSegmentPath(lastHeader.segmentNumber());
     frameOffset = endOffset;
     durablePosition = SegmentFormat.toPosition(lastHeader.segmentNumber(), endOffset);
-    pipeline = new FramePipeline(directory, metrics, context);
+    activeFile =
+        new ActiveSegmentFile(
+            directory, damage -> onSegmentDamaged.accept(getSegmentNumber(), damage));
+    pipeline = new FramePipeline(directory, activeFile, metrics, context);
     frame = pipeline.acquireBuffer();
   }
 
@@ -162,6 +169,19 @@ final class SegmentWriter implements AutoCloseable {
     frame.addRecord(header.getStamp(frameOffset + frame.getSizeBytes()), fields, Bytes.EMPTY);
   }
 
+  /**
+   * Commits a frame with only a checkpoint, unless the disk is full. The current frame must be
+   * empty.
+   */
+  void commitCheckpointIfItFits(WalIndex index) throws IOException {
+    addCheckpoint(index);
+    if (tryExtendFile(frameOffset + SegmentFormat.roundUpToBlock(frame.getSizeBytes()))) {
+      submitFrame();
+    } else {
+      frame = pipeline.acquireBuffer();
+    }
+  }
+
   /** Starts to make the current frame durable, if it has records. */
   void commit() throws IOException {
     if (!frame.isEmpty()) {
@@ -248,7 +268,7 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   private boolean tryExtendFile(int endOffset) throws IOException {
-    if (endOffset > fileBytes && directory.files().tryAllocate(path, fileBytes, endOffset)) {
+    if (endOffset > fileBytes && activeFile.tryAllocate(path, fileBytes, endOffset)) {
       fileBytes = endOffset;
     }
     return endOffset <= fileBytes;

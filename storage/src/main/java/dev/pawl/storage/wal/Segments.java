@@ -71,7 +71,16 @@ final class Segments {
 
   /** Lets all sealed segments expire as if none was written after {@code maxMillis}. */
   synchronized void backdateSealed(long maxMillis) {
-    for (int index = 0; index < sealedSegments.size(); index++) {
+    backdateBefore(getActiveNumber(), maxMillis);
+  }
+
+  synchronized long getActiveNumber() {
+    return firstNumber + sealedSegments.size();
+  }
+
+  /** Like {@link #backdateSealed}, for the segments before {@code endNumber}. */
+  synchronized void backdateBefore(long endNumber, long maxMillis) {
+    for (int index = 0; index < endNumber - firstNumber; index++) {
       Sealed segment = sealedSegments.get(index);
       if (segment.lastWriteMillis > maxMillis) {
         sealedSegments.set(index, new Sealed(segment.sizeBytes, segment.endBytes, maxMillis));
@@ -121,15 +130,12 @@ final class Segments {
         + sealedSegments.stream().takeWhile(s -> s.lastWriteMillis <= cutoffMillis).count();
   }
 
-  /** Removes the oldest segment if it is history and precedes {@code keptNumber}. */
-  synchronized OptionalLong removeOldestBefore(long keptNumber) {
-    long number = firstNumber;
-    if (number >= Math.min(keptNumber, logStartNumber)) {
-      return OptionalLong.empty();
-    }
-    sealedSegments.removeFirst();
-    damagedNumbers.remove(number);
-    firstNumber = number + 1;
-    return OptionalLong.of(number);
+  /** Removes the history before {@code keptNumber}, and returns the number of the first segment. */
+  synchronized long removeHistoryBefore(long keptNumber) {
+    long number = Math.max(firstNumber, Math.min(keptNumber, logStartNumber));
+    sealedSegments.subList(0, (int) (number - firstNumber)).clear();
+    damagedNumbers.headSet(number).clear();
+    firstNumber = number;
+    return number;
   }
 }

@@ -1,5 +1,6 @@
 package dev.pawl.storage.wal;
 
+import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
@@ -64,11 +65,15 @@ final class SparePool {
   }
 
   /** Returns a recycled file, or else a new one, or null if none fits. */
-  @Nullable Spare tryTakeSpare() throws IOException {
+  @Nullable Spare tryTakeSpare(DamageCounter damageCounter) throws IOException {
     Spare spare = spares.poll();
     if (spare != null) {
-      clearTail(spare);
-      return spare;
+      if (FileOperations.hasMinimumSize(files, spare.path, spare.capacityBytes)) {
+        clearTail(spare);
+        return spare;
+      }
+      damageCounter.recordUnusedFile(spare.path);
+      files.delete(spare.path);
     }
     boolean isBusy = busy;
     spare = new Spare(createPath(), isBusy ? largeBytes : smallBytes);

@@ -54,9 +54,18 @@ public final class Wal implements Closeable {
     FileOwner owner = tail.header().owner();
     preparer = new SegmentPreparer(directory, owner, spares, context);
     writer =
-        new SegmentWriter(directory, tail.header(), tail.endOffset(), preparer, metrics, context);
+        new SegmentWriter(
+            directory,
+            tail.header(),
+            tail.endOffset(),
+            preparer,
+            segments::markDamaged,
+            metrics,
+            context);
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
-    reclaimer = new SegmentReclaimer(directory, segments, spares, trimmer, context, config);
+    reclaimer =
+        new SegmentReclaimer(
+            directory, segments, recovery.marker(), spares, trimmer, context, config);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
     committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
     readers = new WalReaders(directory, segments, owner.directoryId(), config.logBytes(), context);
@@ -78,7 +87,8 @@ public final class Wal implements Closeable {
       throw preparer.createNoSpaceException();
     }
     // The calling thread writes a frame of one block, so no other thread starts.
-    SegmentWriter writer = new SegmentWriter(directory, header, 0, preparer, metrics, context);
+    SegmentWriter writer =
+        new SegmentWriter(directory, header, 0, preparer, (_, _) -> {}, metrics, context);
     writer.startSegment(header, new WalIndex());
     writer.commit();
   }
@@ -156,6 +166,7 @@ public final class Wal implements Closeable {
   /** Makes what was recovered durable, and deletes unused files and expired history. */
   public void finishRecovery() throws IOException {
     recovery.makeDurable(directory);
+    tail.index().setFirstSegmentMarked();
     reclaimer.removeExpiredSegments();
   }
 

@@ -17,6 +17,7 @@ final class WalIndex {
   private final Int2ObjectHashMap<GroupIndex> groupsById = new Int2ObjectHashMap<>();
   private long logStartSegment;
   private long storeSequence;
+  private boolean isFirstSegmentMarked;
 
   static WalIndex decode(WireReader reader) {
     WalIndex index = new WalIndex();
@@ -25,12 +26,14 @@ final class WalIndex {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       index.addGroup(GroupIndex.decode(reader));
     }
+    index.isFirstSegmentMarked = reader.hasRemaining() && reader.readBoolean();
     return index;
   }
 
   void encode(WireWriter writer) {
     writer.writeVarint(logStartSegment).writeVarint(storeSequence).writeVarint(groups.size());
     groups.forEach(group -> group.encode(writer));
+    writer.writeBoolean(isFirstSegmentMarked);
   }
 
   /** Returns a group, which is added if it is new. */
@@ -65,6 +68,18 @@ final class WalIndex {
 
   void setStoreSequence(long storeSequence) {
     this.storeSequence = storeSequence;
+  }
+
+  /**
+   * Returns whether the process that wrote this checkpoint kept the {@link FirstSegmentMarker}
+   * current. Releases without that marker neither read nor write this field.
+   */
+  boolean isFirstSegmentMarked() {
+    return isFirstSegmentMarked;
+  }
+
+  void setFirstSegmentMarked() {
+    isFirstSegmentMarked = true;
   }
 
   private GroupIndex addGroup(GroupIndex group) {

@@ -8,6 +8,7 @@ import dev.pawl.protocol.WireReader;
 import dev.pawl.storage.disk.DamageCounter;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a WAL directory holds at start-up. Recovery reads the newest segments, the first checkpoint
@@ -29,48 +32,46 @@ record WalRecovery(
     SegmentScanner.Result tail,
     long tailWriteMillis,
     Segments segments,
+    FirstSegmentMarker marker,
     List<long[]> startOrdinals) {
   static WalRecovery recover(WalDirectory directory, DamageCounter damageCounter)
       throws IOException {
     List<Long> numbers = directory.listSegmentNumbers();
-    SegmentScanner.Result tail = scanActiveSegment(directory, numbers);
+    SegmentScanner.Result tail = scanActiveSegment(directory, numbers, damageCounter);
     long activeNumber = tail.header().segmentNumber();
     long logStart = tail.index().getLogStartSegment();
-    // A crash can undo the deletion of an older segment and keep that of a newer one.
-    long firstNumber = logStart;
-    while (Collections.binarySearch(numbers, firstNumber - 1) >= 0) {
-      firstNumber--;
-    }
-    Segments segments = new Segments(firstNumber, logStart, damageCounter);
-    for (long number = firstNumber; number < activeNumber; number++) {
-      FileSystem.Attributes file =
-          directory.files().findAttributes(directory.getSegmentPath(number));
-      segments.sealActive(
-          file == null ? 0 : file.sizeBytes(), file == null ? 0 : file.modifiedMillis());
-    }
-    List<long[]> newestFirst = new ArrayList<>();
-    newestFirst.add(readCheckpoint(directory, activeNumber).getLastOrdinals());
-    for (long number = activeNumber - 1; number >= logStart; number--) {
-      try {
-        newestFirst.add(readCheckpoint(directory, number).getLastOrdinals());
-      } catch (DamagedDataException damage) {
-        // The successor's ordinals are no lower, so they only keep older segments for longer.
-        newestFirst.add(newestFirst.getLast());
-        segments.markDamaged(number, damage);
-      }
-    }
     long tailWriteMillis =
         Objects.requireNonNull(
                 directory.files().findAttributes(directory.getSegmentPath(activeNumber)))
             .modifiedMillis();
+    FirstSegmentMarker marker = new FirstSegmentMarker(directory);
+    Segments segments =
+        new Segments(findFirstNumber(numbers, marker, tail.index()), logStart, damageCounter);
+    addSealedSegments(directory, segments, numbers, activeNumber);
+    if (tail.damage() != null) {
+      segments.markDamaged(activeNumber, tail.damage());
+    }
+
+    List<long[]> newestFirst = new ArrayList<>();
+    for (long number = activeNumber; number >= logStart; number--) {
+      try {
+        newestFirst.add(readCheckpoint(directory, number).getLastOrdinals());
+      } catch (DamagedDataException damage) {
+        // The successor's ordinals are no lower, so they only keep older segments for longer.
+        newestFirst.add(
+            newestFirst.isEmpty() ? tail.index().getLastOrdinals() : newestFirst.getLast());
+        segments.markDamaged(number, damage);
+      }
+    }
     return new WalRecovery(
-        tail, tailWriteMillis, segments, new ArrayList<>(newestFirst.reversed()));
+        tail, tailWriteMillis, segments, marker, new ArrayList<>(newestFirst.reversed()));
   }
 
   /** Deletes unused files, and makes durable the frames that were kept. */
   void makeDurable(WalDirectory directory) throws IOException {
     long activeNumber = tail.header().segmentNumber();
     directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
+    marker.recordNumber(segments.getFirstNumber());
     try (FileHandle file = directory.openFile(directory.getSegmentPath(activeNumber))) {
       // A sync that failed in the previous process may have left pages that no later sync covers.
       int offset = tail.confirmedOffset();
@@ -82,21 +83,84 @@ record WalRecovery(
     }
   }
 
-  /** Scans the newest segment that has a frame. Those after it were only prepared. */
-  private static SegmentScanner.Result scanActiveSegment(WalDirectory directory, List<Long> numbers)
+  /**
+   * Segments before the marker have expired, although a crash may have undone their deletion. If
+   * the last process did not keep the marker current, later segments may have expired too.
+   */
+  private static long findFirstNumber(
+      List<Long> numbers, FirstSegmentMarker marker, WalIndex index) {
+    OptionalLong markedNumber = marker.findNumber();
+    if (markedNumber.isPresent() && index.isFirstSegmentMarked()) {
+      return Math.min(markedNumber.getAsLong(), index.getLogStartSegment());
+    }
+    return numbers.stream()
+        .filter(number -> number >= markedNumber.orElse(0))
+        .reduce(index.getLogStartSegment(), Math::min);
+  }
+
+  /** A missing segment is marked as damaged, and expires with the next one that exists. */
+  private static void addSealedSegments(
+      WalDirectory directory, Segments segments, List<Long> numbers, long activeNumber)
       throws IOException {
+    for (long number = segments.getFirstNumber(); number < activeNumber; number++) {
+      int index = Collections.binarySearch(numbers, number);
+      boolean isMissing = index < 0;
+      Path path = directory.getSegmentPath(isMissing ? numbers.get(-index - 1) : number);
+      FileSystem.Attributes file = Objects.requireNonNull(directory.files().findAttributes(path));
+      segments.sealActive(isMissing ? 0 : file.sizeBytes(), file.modifiedMillis());
+      if (isMissing) {
+        segments.markDamaged(
+            number, new DamagedDataException(directory.getSegmentPath(number) + " is missing"));
+      }
+    }
+  }
+
+  /** Scans the newest segment that has a frame. Those after it were only prepared. */
+  private static SegmentScanner.Result scanActiveSegment(
+      WalDirectory directory, List<Long> numbers, DamageCounter damageCounter) throws IOException {
     for (long number = numbers.isEmpty() ? -1 : numbers.getLast(); number >= 0; number--) {
-      Path path = directory.getSegmentPath(number);
-      try (FileHandle file = directory.openFile(path)) {
-        SegmentScanner.Result result =
-            SegmentScanner.scan(file.readBytes(0, Integer.MAX_VALUE), path);
-        result.header().checkNumber(number, path);
-        if (result.hasFrames()) {
-          return result;
-        }
+      SegmentScanner.Result result = scanSegment(directory, number);
+      if (result.hasFrames()) {
+        return result;
+      }
+      if (result.damage() != null) {
+        damageCounter.recordUnusedFile(result.damage());
       }
     }
     throw new DamagedDataException(directory.path() + " has no WAL segment with a checkpoint");
+  }
+
+  private static SegmentScanner.Result scanSegment(WalDirectory directory, long number)
+      throws IOException {
+    Path path = directory.getSegmentPath(number);
+    byte[] bytes;
+    try (FileHandle file = directory.openFile(path)) {
+      bytes = file.readBytes(0, Integer.MAX_VALUE);
+    }
+    try {
+      SegmentFormat.decodeHeader(bytes, path);
+    } catch (DamagedDataException damage) {
+      FileOwner owner = findNeighborOwner(directory, number);
+      if (owner == null) {
+        throw damage;
+      }
+      return SegmentScanner.scanWithoutHeader(bytes, path, owner, number, damage);
+    }
+    SegmentScanner.Result result = SegmentScanner.scan(bytes, path);
+    result.header().checkNumber(number, path);
+    return result;
+  }
+
+  private static @Nullable FileOwner findNeighborOwner(WalDirectory directory, long number)
+      throws IOException {
+    for (long neighborNumber : List.of(number - 1, number + 1)) {
+      try {
+        return directory.readHeader(neighborNumber).owner();
+      } catch (DamagedDataException damage) {
+        // That segment has expired or was never prepared, or its own recovery reports it.
+      }
+    }
+    return null;
   }
 
   private static WalIndex readCheckpoint(WalDirectory directory, long number) throws IOException {
