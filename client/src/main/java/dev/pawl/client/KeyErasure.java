@@ -21,7 +21,7 @@ final class KeyErasure {
         PawlClient.await(client.callPartitions(new CountForwarded(streamId, owner)));
     var senderErasures =
         IntStream.rangeClosed(1, counts.size())
-            .filter(partition -> partition != owner && counts.get(partition - 1).messageCount() > 0)
+            .filter(partition -> counts.get(partition - 1).messageCount() > 0)
             .mapToObj(partition -> client.call(partition, request))
             .toList();
     String partialEffect = "the key may be erased in only some partitions, so repeat the erasure";

@@ -20,6 +20,7 @@ import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Quotas;
 import dev.pawl.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,26 @@ class ErasureTest {
   @BeforeEach
   void createNextStream() {
     fixture.changeCatalog(catalog -> catalog.resetModule(NEXT_STREAM_ID));
+  }
+
+  @Test
+  void forwardedMessagesThatWaitForTheirTurnDoNotBringTheKeyBack() {
+    Quotas.Limit rate = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 30);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(rate))));
+    fixture.send(
+        NEXT_STREAM_ID, "sender", ("send s " + KEY + " append x;").repeat(250) + "log sent");
+    fixture.runFor(100);
+
+    // A client erases in each sending partition, and then in the key's own.
+    for (int round = 0; round < 2; round++) {
+      long erasure = fixture.submitCall(new EraseKey(1, KEY));
+      while (!fixture.isAnswered(erasure)) {
+        fixture.runFor(25);
+      }
+    }
+    fixture.runFor(10_000);
+
+    assertThat(fixture.getError(new GetInstance(1, "m", KEY))).isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -48,6 +49,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
   boolean hasCapacity = true;
   boolean isOutOfSpace;
   boolean isStalled;
+  BooleanSupplier clockCheck = () -> true;
   long tenantLimitBytes = Long.MAX_VALUE;
   boolean isHandingOver;
   boolean isFlushRequested;
@@ -125,7 +127,7 @@ final class FakeReplica implements Replica, StoreReader.View, WriteBatch.Visitor
 
   @Override
   public boolean isClockTrusted() {
-    return true;
+    return clockCheck.getAsBoolean();
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.Quotas;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +155,26 @@ class TimeTest {
     fixture.send(1, "reporting", REPORT);
     fixture.advanceMillis(2_000);
     assertThat(fixture.readOutputs()).containsExactly("timer2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void clockThatStepsJustAfterItsCheckIsNotRecorded(int checkCount) {
+    long realMillis = fixture.epochMillis;
+    AtomicInteger remainingCount = new AtomicInteger(checkCount);
+    fixture.replica.clockCheck =
+        () -> {
+          boolean isTrusted = fixture.epochMillis == realMillis;
+          fixture.epochMillis =
+              realMillis + (remainingCount.decrementAndGet() == 0 ? HOUR_MILLIS : 0);
+          return isTrusted;
+        };
+
+    fixture.send(1, "k", "emit x");
+
+    assertThat(fixture.call(new ReadOutputs(1, null, 0, 0)).outputs())
+        .extracting(Output::timeMillis)
+        .containsExactly(realMillis);
   }
 
   @Test

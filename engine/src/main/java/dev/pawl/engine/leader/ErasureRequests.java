@@ -54,7 +54,16 @@ final class ErasureRequests {
 
   void eraseKey(Call call, ActiveStream target, EraseKey request) {
     Slice key = Slice.of(request.encodeKey());
-    RequestTask.submit(leader, call, target, stream -> runStep(call, stream, key));
+    long arrivalNanos = leader.loop().scheduler().getNowNanos();
+    // An earlier message that waits for its turn would create the instance again.
+    RequestTask.submit(
+        leader,
+        call,
+        target,
+        stream ->
+            leader.waiting().hasMessageFrom(stream.id(), arrivalNanos)
+                ? Task.Progress.BLOCKED
+                : runStep(call, stream, key));
   }
 
   private Task.Progress runStep(Call call, ActiveStream stream, Slice key) {

@@ -76,12 +76,15 @@ final class LeaderLog {
   EntryWriter openEntry() {
     if (!entry.isOpen()) {
       long revision = Math.max(state.getRevision(), loop.directory().getRevision());
+      // The clock may step just before or just after the reading that is checked.
+      long earlierWallMillis = loop.clock().getEpochMillis();
       isEntryTimeTrusted = replica.isClockTrusted();
+      long wallMillis = Math.min(earlierWallMillis, loop.clock().getEpochMillis());
       EntryHeader header =
           new EntryHeader(
               state.getPosition(),
               isEntryTimeTrusted
-                  ? clock.recordMillis(loop.scheduler().getNowNanos(), loop.clock())
+                  ? clock.recordMillis(loop.scheduler().getNowNanos(), wallMillis, loop.clock())
                   : state.getTimeMillis(),
               readElapsedMillis(),
               revision);

@@ -25,8 +25,7 @@ final class RecordedClock {
   }
 
   /** Like {@link #readMillis}, for an entry. No later reading is lower. */
-  long recordMillis(long nowNanos, Clock clock) {
-    long wallMillis = clock.getEpochMillis();
+  long recordMillis(long nowNanos, long wallMillis, Clock clock) {
     if (wallMillis > getSlewedMillis(nowNanos)) {
       originMillis = wallMillis;
       // nowNanos is from the start of the turn, so a pause since then would count twice.

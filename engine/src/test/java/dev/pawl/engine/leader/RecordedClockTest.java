@@ -15,8 +15,10 @@ class RecordedClockTest implements Clock {
     RecordedClock clock = new RecordedClock(getEpochMillis(), turnStartNanos);
     elapsedMillis += 20_000;
 
-    assertThat(clock.recordMillis(turnStartNanos, this)).isEqualTo(getEpochMillis());
-    assertThat(clock.recordMillis(getMonotonicNanos(), this)).isEqualTo(getEpochMillis());
+    assertThat(clock.recordMillis(turnStartNanos, getEpochMillis(), this))
+        .isEqualTo(getEpochMillis());
+    assertThat(clock.recordMillis(getMonotonicNanos(), getEpochMillis(), this))
+        .isEqualTo(getEpochMillis());
   }
 
   @Override
