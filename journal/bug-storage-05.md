@@ -4,4 +4,5 @@
 - **How it showed:** Nodes ended while forwarded messages waited for many streams.
 - **Cause:** That of [engine/11](bug-engine-11.md).
 - **Fix:** The same.
+- **Cost and limits:** The first reproduction expects all of its million messages to be accepted, in 900,000 queues on nodes of 512 MiB. They are now refused and no node exits, which it reports as a failed setup.
 - **Test:** `ForwardingTest.queuesStayWithinTheirMemoryWhileOtherMessagesApply`.

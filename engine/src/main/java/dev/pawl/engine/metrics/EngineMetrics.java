@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** What one event loop's engine has done. Only that loop writes, and any thread may read. */
 public final class EngineMetrics {
+  private static final long MAX_CAUSE_AGE_NANOS = 5_000_000_000L;
+
   /** The upper bounds of the buckets of {@link #getAckLatencyCounts}, but for the last. */
   public static final List<Long> ACK_LATENCY_BOUNDS_MICROS =
       List.of(
@@ -43,10 +45,11 @@ public final class EngineMetrics {
   }
 
   /**
-   * Counts a message that was not applied. It is a retry if the client sends it again by itself, or
-   * if it only follows a refused one.
+   * Counts a message that was not applied. It is a retry if the client sends it again by itself.
+   * One that only follows a rejected one counts as that does.
    */
-  public void recordRejection(TenantMetrics tenant, Failure rejection, long nowNanos) {
+  public void recordRejection(TenantMetrics tenant, Failure ownRejection, long nowNanos) {
+    Failure rejection = findCause(tenant, ownRejection, nowNanos);
     switch (rejection.code()) {
       case UNAVAILABLE, NOT_LEADER, OUTCOME_UNKNOWN, OUT_OF_ORDER -> tenant.retries().add(1);
       default -> {
@@ -55,6 +58,17 @@ public final class EngineMetrics {
         refusalsByCode.computeIfAbsent(rejection.code(), _ -> new Counter()).add(1);
       }
     }
+  }
+
+  private static Failure findCause(TenantMetrics tenant, Failure rejection, long nowNanos) {
+    if (rejection.code() != ErrorCode.OUT_OF_ORDER) {
+      tenant.lastCause().setPlain(new TenantMetrics.Refusal(rejection, nowNanos));
+      return rejection;
+    }
+    TenantMetrics.Refusal cause = tenant.lastCause().getPlain();
+    return cause != null && nowNanos - cause.timeNanos() < MAX_CAUSE_AGE_NANOS
+        ? cause.failure()
+        : rejection;
   }
 
   public Map<ErrorCode, Counter> getRefusalsByCode() {

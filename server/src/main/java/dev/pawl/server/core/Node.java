@@ -129,6 +129,18 @@ public final class Node {
     return isStopping;
   }
 
+  /** Returns the hosts of the cluster's other nodes. */
+  public List<String> listOtherHosts() {
+    if (!(findDefinitions() instanceof Catalog catalog)) {
+      return List.of();
+    }
+    return catalog.getNodes().stream()
+        .filter(row -> row.getId() != getId())
+        .map(row -> row.spec().address().replaceFirst(":\\d+$", ""))
+        .distinct()
+        .toList();
+  }
+
   public int getId() {
     return id;
   }

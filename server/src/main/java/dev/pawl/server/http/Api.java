@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class Api {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final int MAX_OTHER_HOST_COUNT = 3;
   private static final String TENANT = "/v1/tenants/{tenant}";
   private static final String STREAM = TENANT + "/streams/{stream}";
   private static final String DEAD_LETTER = STREAM + "/dead-letters/{id}";
@@ -176,7 +177,10 @@ final class Api {
                 "by_id"),
             Route.of("DELETE", STREAM + "/keys/{key}", bindAdmin(InstanceEndpoints::eraseKey)),
             Route.of(
-                "GET", STREAM + "/logs", bindAdmin(DiagnosticEndpoints::readLogs, REPORT_BYTES)),
+                "GET",
+                STREAM + "/logs",
+                bindAdmin(DiagnosticEndpoints::readLogs, REPORT_BYTES),
+                "contains"),
             Route.of("GET", "/v1/cluster", bindClient(ClusterEndpoints::getCluster)),
             Route.of("GET", "/v1/traffic", bindClient(ClusterEndpoints::measureTraffic)),
             Route.of("GET", "/v1/caller", this::getCaller),
@@ -515,9 +519,12 @@ final class Api {
 
   private void getCaller(Exchange exchange) throws IOException {
     Principal principal = authenticate(exchange).principal();
+    var caller = Responses.createObject();
+    var otherHosts = caller.putArray("other_hosts");
+    node.listOtherHosts().stream().limit(MAX_OTHER_HOST_COUNT).forEach(otherHosts::add);
     exchange.respond(
         Responses.createJson(
-            Responses.createObject()
+            caller
                 .put("role", principal.role().name().toLowerCase(Locale.ROOT))
                 .put("is_cluster_wide", principal.canReach(Principal.ALL_TENANTS))
                 .put("node_id", node.getId())));

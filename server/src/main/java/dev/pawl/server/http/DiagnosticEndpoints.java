@@ -92,12 +92,17 @@ final class DiagnosticEndpoints {
   }
 
   static FullHttpResponse readLogs(Exchange exchange, Admin admin) throws IOException {
+    String text = exchange.findQueryParameter("contains");
     List<LogLine> newest = new ArrayList<>();
     AtomicInteger lineCount = new AtomicInteger();
     admin.forEachLogLine(
         exchange.getPathParameter("tenant"),
         exchange.getPathParameter("stream"),
         line -> {
+          if (text != null
+              && !String.join("\n", line.key(), line.module(), line.text()).contains(text)) {
+            return;
+          }
           newest.add(line);
           if (lineCount.incrementAndGet() % MAX_LOG_LINES == 0) {
             retainNewestLines(newest);

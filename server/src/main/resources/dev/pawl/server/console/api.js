@@ -4,6 +4,12 @@ const TOKEN_STORAGE_KEY = "pawl-token";
 const TIMEOUT_MILLIS = 30_000;
 const HEALTH_TIMEOUT_MILLIS = 3_000;
 
+/** A browser has six connections to a host, and the health check needs one. */
+const MAX_OPEN_REQUEST_COUNT = 5;
+
+const waitingRequests = [];
+let openRequestCount = 0;
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
 }
@@ -20,11 +26,24 @@ export function removeToken() {
 }
 
 /** Returns the JSON of `/v1/` and `segments`, or throws an error with the problem's detail. */
-export async function getJson(segments, query = {}) {
+export async function getJson(segments, query = {}, signal = new AbortController().signal) {
+  if (openRequestCount++ >= MAX_OPEN_REQUEST_COUNT) {
+    await new Promise((resolve) => waitingRequests.push(resolve));
+  }
+  try {
+    signal.throwIfAborted();
+    return await fetchJson(segments, query, signal);
+  } finally {
+    openRequestCount--;
+    waitingRequests.shift()?.();
+  }
+}
+
+async function fetchJson(segments, query, signal) {
   const path = segments.map(encodeSegment).join("/");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_STORAGE_KEY)}` },
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]),
   }).catch(() => {
     throw new Error("The node did not answer.");
   });

@@ -5,7 +5,6 @@ import { formatCount, formatMebibytes } from "./format.js";
 
 const NODE_COLOR_COUNT = 6;
 const NO_LEADER = 0;
-const MAX_OTHER_HOSTS = 3;
 
 const NODE_COLUMNS = [
   { title: "Node", render: createNodeName },
@@ -39,14 +38,6 @@ export function showSilentNode(nodeId) {
     showHealth("Unknown", "caution");
     showNodes(nodes.map((node) => ({ ...node, isSilent: node.id === nodeId })));
   }
-}
-
-/** Returns a few hosts of the last known nodes, other than that of `nodeId`. */
-export function getOtherHosts(nodeId) {
-  const getHost = (node) => node.address.replace(/:\d+$/, "");
-  const hosts = new Set(nodes.map(getHost));
-  hosts.delete(nodes.filter((node) => node.id === nodeId).map(getHost)[0]);
-  return [...hosts].slice(0, MAX_OTHER_HOSTS);
 }
 
 function showNodes(rows) {

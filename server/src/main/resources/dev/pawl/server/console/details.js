@@ -7,8 +7,11 @@ import { createPagedTable } from "./paging.js";
 
 const MAX_DEAD_LETTER_BYTES = 16 << 20;
 
-export async function loadInstance(streamPath, module, key) {
-  const instance = await getJson([...streamPath, "modules", module, "instances", key]);
+/** A longer input is formatted only when it is opened, since each filtering builds the rows. */
+const MAX_EAGER_INPUT_LENGTH = 4096;
+
+export async function loadInstance(streamPath, module, key, signal) {
+  const instance = await getJson([...streamPath, "modules", module, "instances", key], {}, signal);
   const state = decodeBase64(instance.state_base64);
   const timers = instance.timers.map((timer) =>
     createElement("div", {}, `${timer.id} at ${formatTime(timer.deadline_millis)} UTC`),
@@ -27,16 +30,32 @@ export async function loadInstance(streamPath, module, key) {
   ];
 }
 
-export async function loadDeadLetters(streamPath, selectInstance) {
-  const letters = [];
+function getLetterText({ key, module, id, reason }) {
+  return [key, module, id, reason].join("\n");
+}
+
+async function searchDeadLetters(streamPath, text, signal) {
+  const rows = [];
   let sizeBytes = 0;
   let query = {};
   while (query !== null && sizeBytes < MAX_DEAD_LETTER_BYTES) {
-    const page = await getJson([...streamPath, "dead-letters"], query);
-    letters.push(...page.dead_letters);
-    sizeBytes += JSON.stringify(page).length;
+    const page = await getJson([...streamPath, "dead-letters"], query, signal);
+    const matches = page.dead_letters.filter((letter) => getLetterText(letter).includes(text));
+    rows.push(...matches);
+    sizeBytes += JSON.stringify(matches).length;
     query = page.next_page_token === null ? null : { page_token: page.next_page_token };
   }
+  return { rows, notice: query === null ? "" : "There are more; the filter searches all." };
+}
+
+async function searchLogs(streamPath, text, signal) {
+  const query = text === "" ? {} : { contains: text };
+  const { lines, omitted_count: count } = await getJson([...streamPath, "logs"], query, signal);
+  const notice = `${formatCount(count)} older lines are omitted; the filter searches all.`;
+  return { rows: lines.toReversed(), notice: count === 0 ? "" : notice };
+}
+
+export async function loadDeadLetters(streamPath, selectInstance, signal) {
   const columns = [
     ...createEventColumns(selectInstance),
     { title: "Id", render: (letter) => letter.id },
@@ -44,29 +63,30 @@ export async function loadDeadLetters(streamPath, selectInstance) {
     { title: "Reason", style: "text", render: (letter) => letter.reason },
     { title: "Input", style: "text", render: (letter) => createInputDetails(letter.input_base64) },
   ];
-  const getText = ({ key, module, id, reason }) => [key, module, id, reason].join("\n");
-  return [
-    ...(query === null ? [] : [createNotice("There are more; 'pawl dead-letter list' shows all.")]),
-    ...createPagedTable(columns, letters, getText, "No dead letters."),
-  ];
+  const search = searchDeadLetters.bind(null, streamPath);
+  return createPagedTable(
+    columns,
+    await search("", signal),
+    getLetterText,
+    "No dead letters.",
+    search,
+  );
 }
 
-export async function loadLogs(streamPath, selectInstance) {
-  const { lines, omitted_count: omittedCount } = await getJson([...streamPath, "logs"]);
+export async function loadLogs(streamPath, selectInstance, signal) {
   const columns = [
     ...createEventColumns(selectInstance),
     { title: "Text", style: "text", render: (line) => createElement("code", {}, line.text) },
   ];
   const getText = ({ key, module, text }) => [key, module, text].join("\n");
-  const notice = `${formatCount(omittedCount)} older lines are omitted; 'pawl logs' shows all.`;
-  return [
-    ...(omittedCount === 0 ? [] : [createNotice(notice)]),
-    ...createPagedTable(columns, lines.toReversed(), getText, "No recent log lines."),
-  ];
-}
-
-function createNotice(text) {
-  return createElement("p", { class: "warning" }, text);
+  const search = searchLogs.bind(null, streamPath);
+  return createPagedTable(
+    columns,
+    await search("", signal),
+    getText,
+    "No recent log lines.",
+    search,
+  );
 }
 
 function createEventColumns(selectInstance) {
@@ -80,13 +100,15 @@ function createEventColumns(selectInstance) {
 }
 
 function createInputDetails(base64) {
-  const input = decodeBase64(base64);
-  return createElement(
-    "details",
-    {},
-    createElement("summary", {}, formatSize(input)),
-    createBytesBlock(input),
-  );
+  const summary = createElement("summary", {}, formatSize(atob(base64)));
+  const details = createElement("details", {}, summary);
+  const addInput = () => details.append(createBytesBlock(decodeBase64(base64)));
+  if (base64.length <= MAX_EAGER_INPUT_LENGTH) {
+    addInput();
+  } else {
+    details.addEventListener("toggle", addInput, { once: true });
+  }
+  return details;
 }
 
 function createBytesBlock(bytes) {

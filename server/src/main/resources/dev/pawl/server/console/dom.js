@@ -65,14 +65,16 @@ export function replaceContent(element, ...children) {
   [...element.querySelectorAll("a")].find((link) => link.href === focusedHref)?.focus();
 }
 
-/** Shows the nodes that `load` returns, or its error, unless a later load has started. */
+/** Shows the nodes that `load` returns, or its error. A later load aborts its signal. */
 export async function loadContent(element, load) {
-  latestLoads.set(element, load);
+  latestLoads.get(element)?.abort();
+  const controller = new AbortController();
+  latestLoads.set(element, controller);
   element.replaceChildren(createElement("p", { class: "empty" }, "Loading…"));
-  const children = await load().catch((error) => [
+  const children = await load(controller.signal).catch((error) => [
     createElement("p", { class: "error", role: "alert" }, error.message),
   ]);
-  if (latestLoads.get(element) === load) {
+  if (!controller.signal.aborted) {
     element.replaceChildren(...children);
   }
 }

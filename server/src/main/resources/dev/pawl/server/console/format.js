@@ -32,8 +32,12 @@ export function decodeBase64(text) {
 
 /** Returns the bytes as text if they are printable UTF-8, and otherwise as a hex dump. */
 export function formatBytes(bytes) {
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  return text.includes("\uFFFD") || CONTROL_CHARACTER.test(text) ? formatHexDump(bytes) : text;
+  try {
+    const text = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true }).decode(bytes);
+    return CONTROL_CHARACTER.test(text) ? formatHexDump(bytes) : text;
+  } catch {
+    return formatHexDump(bytes);
+  }
 }
 
 function formatHexDump(bytes) {

@@ -28,7 +28,7 @@ async function signIn(token) {
 
 /** Reloads, so that nothing that the token could read stays in the page. */
 function signOut() {
-  removeToken();
+  clearPage();
   location.replace(location.pathname);
 }
 
@@ -37,8 +37,14 @@ function onTokenRefused() {
     NOTICE_STORAGE_KEY,
     "The token was revoked or has expired. Sign in again.",
   );
-  removeToken();
+  clearPage();
   location.reload();
+}
+
+/** A browser shows the old page until the node has answered a navigation. */
+function clearPage() {
+  removeToken();
+  document.querySelector("main").replaceChildren("Signed out.");
 }
 
 function showSignIn() {
@@ -55,8 +61,9 @@ function startConsole(caller) {
     `${caller.is_cluster_wide ? "Cluster-wide" : "Tenant"} ${caller.role} token`,
   );
   startOverview(caller.is_cluster_wide);
-  startStreams();
-  watchNode(caller.node_id);
+  startStreams(caller.is_cluster_wide);
+  watchNode(caller.node_id, caller.other_hosts);
+  window.addEventListener("nodereturned", showPage);
   window.addEventListener("tokenrefused", onTokenRefused, { once: true });
   window.addEventListener("hashchange", showPage);
   showPage();

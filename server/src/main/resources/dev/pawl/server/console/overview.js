@@ -26,6 +26,11 @@ export function startOverview(isClusterWide) {
 }
 
 async function pollPath(path, intervalMillis, showResult, showError) {
+  // What is on the page after an outage of its node is no longer the moment that the user paused.
+  window.addEventListener(
+    "nodereturned",
+    () => isLive() || getJson([path]).then(showResult).catch(showError),
+  );
   while (true) {
     const interval = new Promise((resolve) => setTimeout(resolve, intervalMillis));
     if (isLive()) {

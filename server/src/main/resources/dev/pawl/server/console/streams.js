@@ -12,12 +12,23 @@ const moduleSelect = getElement("module");
 const keyInput = getElement("key");
 
 let latestLoadNumber = 0;
+let isClusterWide = false;
 
-export function startStreams() {
+/** An input drops line breaks, which a key may have. So a clicked key stays until it is edited. */
+let clickedKey = null;
+
+export function startStreams(isTokenClusterWide) {
+  isClusterWide = isTokenClusterWide;
+  keyInput.addEventListener("input", () => {
+    clickedKey = null;
+  });
   tenantSelect.addEventListener("change", () => {
+    streamSelect.disabled = true;
     location.hash = `#streams/${tenantSelect.value}`;
   });
   streamSelect.addEventListener("change", () => {
+    // A load that ends before the hash has changed would undo this choice.
+    latestLoadNumber++;
     location.hash = getFragment();
   });
   getElement("reload").addEventListener("click", () =>
@@ -35,7 +46,6 @@ export async function showStreams(tenantName = tenantSelect.value, streamName = 
   getElement("stream-details").hidden = true;
   setText(getElement("streams-error"), "");
   setText(getElement("streams-status"), "Loading…");
-  streamSelect.disabled = true;
   try {
     const { tenants } = await getJson(["tenants"]);
     if (loadNumber !== latestLoadNumber) {
@@ -80,12 +90,18 @@ function showStream(stream) {
   getElement("stream-details").hidden = false;
   setOptions(moduleSelect, stream.modules, moduleSelect.value);
   getElement("modules").replaceChildren(createModuleTable(stream.modules));
-  loadContent(getElement("rollouts"), () => loadRollouts(path, stream.modules));
-  loadContent(getElement("subscriptions"), () => loadSubscriptions(path));
-  loadContent(getElement("quota-use"), () => loadQuotaUse(tenantSelect.value, stream.name));
+  loadContent(getElement("rollouts"), (signal) => loadRollouts(path, stream.modules, signal));
+  loadContent(getElement("subscriptions"), (signal) =>
+    loadSubscriptions(path, isClusterWide, signal),
+  );
+  loadContent(getElement("quota-use"), (signal) =>
+    loadQuotaUse(tenantSelect.value, stream.name, signal),
+  );
   loadContent(getElement("instance"), async () => []);
-  loadContent(getElement("dead-letters"), () => loadDeadLetters(path, selectInstance));
-  loadContent(getElement("logs"), () => loadLogs(path, selectInstance));
+  loadContent(getElement("dead-letters"), (signal) =>
+    loadDeadLetters(path, selectInstance, signal),
+  );
+  loadContent(getElement("logs"), (signal) => loadLogs(path, selectInstance, signal));
 }
 
 function getFragment() {
@@ -96,12 +112,14 @@ function selectInstance({ module, key }) {
   moduleSelect.value = module;
   keyInput.value = key;
   keyInput.focus();
-  // An input drops line breaks, which a key may have.
-  showInstance(module, key);
+  clickedKey = key;
+  showInstance(module);
 }
 
-function showInstance(module = moduleSelect.value, key = keyInput.value) {
-  loadContent(getElement("instance"), () => loadInstance(getStreamPath(), module, key));
+function showInstance(module = moduleSelect.value, key = clickedKey ?? keyInput.value) {
+  loadContent(getElement("instance"), (signal) =>
+    loadInstance(getStreamPath(), module, key, signal),
+  );
 }
 
 function getStreamPath() {

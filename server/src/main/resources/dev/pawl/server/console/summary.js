@@ -21,8 +21,13 @@ export function createModuleTable(modules) {
   return createTable(columns, modules, "No modules.");
 }
 
-export async function loadSubscriptions(streamPath) {
-  const { subscriptions } = await getJson([...streamPath, "subscriptions"]);
+export async function loadSubscriptions(streamPath, isClusterWide, signal) {
+  const { subscriptions } = await getJson([...streamPath, "subscriptions"], {}, signal);
+  if (isClusterWide) {
+    for (const row of (await getJson(["subscriptions"], {}, signal)).subscriptions) {
+      subscriptions.push({ ...row, name: `${row.name} (all tenants)` });
+    }
+  }
   const createColumn = (title, field, scale = 1) => ({
     title,
     style: "number",
@@ -37,10 +42,10 @@ export async function loadSubscriptions(streamPath) {
   return [createTable(columns, subscriptions, "No subscriptions of its own.")];
 }
 
-export async function loadQuotaUse(tenant, stream) {
+export async function loadQuotaUse(tenant, stream, signal) {
   const [quotas, { streams }] = await Promise.all([
-    getJson(["tenants", tenant, "quotas"]),
-    getJson(["tenants", tenant, "usage"]),
+    getJson(["tenants", tenant, "quotas"], {}, signal),
+    getJson(["tenants", tenant, "usage"], {}, signal),
   ]);
   const sumField = (rows, field) =>
     formatCount(rows.reduce((sum, row) => sum + Number(row[field]), 0));

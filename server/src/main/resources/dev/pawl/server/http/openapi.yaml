@@ -298,6 +298,8 @@ paths:
       operationId: readLogs
       x-commands: [logs]
       summary: Reads up to 1,000 of the latest guest log lines, oldest first.
+      parameters:
+        - { name: contains, in: query, description: "Selects the lines whose key, module or text has this text.", schema: { type: string } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Logs" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -1276,6 +1278,7 @@ components:
       type: object
       required: [role, is_cluster_wide, node_id]
       properties:
+        other_hosts: { type: array, items: { type: string }, description: The hosts of up to three other nodes. }
         node_id: { type: integer, description: "The node that has answered." }
         role: { type: string, enum: [send, read, consume, admin] }
         is_cluster_wide: { type: boolean }

@@ -237,6 +237,155 @@ class ConsoleTest extends HttpTestBase {
     browser.waitForText("#sign-in-error", "curly quote");
   }
 
+  @Test
+  void countsEveryRefusedMessageOfABatch() throws Exception {
+    Caller caller = createTenant("refused");
+    operator.callSuccessfully("PATCH", "/v1/tenants/refused/quotas", "{\"messages_per_second\":0}");
+
+    assertProblem(caller.call("POST", "/messages", createBatch(1_000)), 429, "QUOTA_EXCEEDED");
+
+    long refusedCount = 0;
+    for (int nodeId : cluster.getNodeIds()) {
+      refusedCount +=
+          new Caller(nodeId, operator.token(), "")
+              .callSuccessfully("GET", "/metrics", "")
+              .lines()
+              .filter(line -> line.startsWith("pawl_messages_refused_total"))
+              .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    assertThat(refusedCount).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void showsSubscriptionsToAllTenantsAndTheVersionsOfLeftBehindInstances() throws Exception {
+    Caller caller = createTenant("behind");
+    operator.callSuccessfully("PUT", "/v1/subscriptions/workers", "");
+    caller.callSuccessfully("POST", "/messages", createBatch(7));
+    caller.callSuccessfully(
+        "PUT",
+        "/modules/echo",
+        "export function onMessage() {} export function onUpgrade() { throw 1; }");
+
+    openStream(operator.token(), "behind/gps");
+
+    browser.waitForText("#subscriptions", "workers (all tenants)");
+    browser.waitForText("#rollouts tbody tr:first-child [data-title=Instances]", "7"::equals);
+  }
+
+  @Test
+  void filterSearchesWhatIsNotLoaded() throws Exception {
+    Caller caller = createTenant("search");
+    caller.callSuccessfully(
+        "PUT",
+        "/modules/echo",
+        "export function onMessage(message) { console.log('size ' + message.bytes().length); if (message.key === 'k') throw new Error('size ' + message.bytes().length); }");
+    for (int index = 0; index < 18; index++) {
+      caller.callSuccessfully(
+          "POST",
+          "/messages",
+          JSON.writeValueAsString(
+              Map.of("key", "k", "payload_base64", new byte[1_000_000 + index])));
+    }
+    openStream(caller.token(), "search/gps");
+
+    browser.findElement("#dead-letters .warning");
+    browser.findElement("#dead-letters input").sendKeys("size 1000017");
+    browser.waitForText("#dead-letters .pager", "1 to 1 of 1");
+    assertThat(caller.getJson("/logs?contains=1000017").get("lines")).hasSize(1);
+    // A hex dump is built only when it is opened.
+    assertThat(browser.getText("#dead-letters")).hasSizeLessThan(10_000);
+  }
+
+  @Test
+  void arrowKeysMoveThroughTheStreams() throws Exception {
+    Caller caller = createTenant("arrows");
+    for (String stream : List.of("a", "b", "c")) {
+      operator.callSuccessfully(
+          "PUT",
+          "/v1/tenants/arrows/streams/" + stream + "/modules/of-" + stream,
+          "export function onMessage() {}");
+    }
+    openStream(caller.token(), "arrows/a");
+    browser.waitForText("#modules", "of-a");
+
+    for (String module : List.of("of-b", "of-c")) {
+      browser.findElement("#stream").sendKeys(Keys.ARROW_DOWN);
+      browser.waitForText("#modules", module);
+      assertThat(browser.evaluate("document.activeElement.id")).isEqualTo("stream");
+    }
+  }
+
+  @Test
+  void looksUpAKeyWithALineBreakAgain() throws Exception {
+    Caller caller = createTenant("breaks");
+    caller.callSuccessfully(
+        "PUT",
+        "/modules/echo",
+        "export function onMessage(message, context) { context.state = { text: message.text() }; console.log('seen'); }");
+    caller.callSuccessfully(
+        "POST",
+        "/messages",
+        JSON.writeValueAsString(Map.of("key", "a\nb", "payload", "own \uFFFD")));
+    openStream(caller.token(), "breaks/gps");
+
+    browser.findElement("#logs td button").click();
+    browser.findElement("#key").sendKeys(Keys.ENTER);
+
+    browser.waitForText("#instance pre", "own \uFFFD");
+  }
+
+  @Test
+  void unansweredRequestsLeaveAConnectionForTheHealthCheck() throws Exception {
+    openStream(createTenant("pending").token(), "pending/gps");
+    browser.waitForText("#modules", "echo");
+    browser.evaluate(
+        "(window.openCount = 0, window.fetch = (url, { signal }) => new Promise((_, reject) => { if (url === 'healthz') return; openCount++; signal.onabort = () => { openCount--; reject(); }; }), 0)");
+
+    for (int count = 0; count < 8; count++) {
+      browser.findElement("#key").sendKeys("k", Keys.ENTER);
+    }
+
+    assertThat(browser.evaluate("openCount < 6")).isEqualTo(true);
+  }
+
+  @Test
+  void recoversWithoutLiveUpdatesAndSignsOutWhileItsNodeIsPaused() throws Exception {
+    signIn(operator.token());
+    browser.waitForText("#health", "Healthy");
+    browser.findElement("#is-live").click();
+    cluster.pause(1);
+    try {
+      browser.waitForText("#nodes", "No answer");
+    } finally {
+      cluster.resume(1);
+      cluster.waitUntilReady();
+    }
+    browser.waitForText("#nodes", text -> !text.contains("No answer"));
+
+    // The old page stays for as long as the node does not answer the navigation.
+    assertThat(
+            browser.evaluate(
+                "(document.getElementById('sign-out').click(), document.querySelector('table') === null)"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void namesOtherHostsToATenant() throws Exception {
+    assertThat(
+            createTenant("hosts")
+                .withPrefix("")
+                .getJson("/v1/caller")
+                .get("other_hosts")
+                .toString())
+        .isEqualTo("[\"127.0.0.1\"]");
+  }
+
+  private static void openStream(String token, String path) {
+    signIn(token);
+    browser.evaluate("location.hash = '#streams/" + path + "'");
+  }
+
   private static void signIn(String token) {
     if (browser == null) {
       browser = new Browser();
