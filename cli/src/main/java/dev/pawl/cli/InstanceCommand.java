@@ -75,7 +75,8 @@ final class InstanceCommand {
     @Option(
         names = "--if-generation",
         paramLabel = "N",
-        description = "Fails if the instance was created, reset or converted after generation N.")
+        description =
+            "Fails if the instance was created, reset, put, rebuilt or moved to another version after generation N.")
     private @Nullable Long ifGeneration;
 
     ChangeOneInstance(Change change, String pastTense) {
@@ -153,7 +154,7 @@ final class InstanceCommand {
         names = "--if-generation",
         paramLabel = "N",
         description =
-            "Fails if the instance was created, reset, put or converted after generation N.")
+            "Fails if the instance was created, reset, put, rebuilt or moved to another version after generation N.")
     private @Nullable Long ifGeneration;
 
     @Option(
@@ -248,7 +249,8 @@ final class InstanceCommand {
     @Option(
         names = "--if-generation",
         paramLabel = "N",
-        description = "Fails if the instance was created, reset or converted after generation N.")
+        description =
+            "Fails if the instance was created, reset, put, rebuilt or moved to another version after generation N.")
     private @Nullable Long ifGeneration;
 
     @Override

@@ -302,7 +302,11 @@ public final class Admin {
   /** See {@link RollBackModule}. */
   public Deployment restoreVersion(
       String tenant, String stream, String module, int version, boolean isForced) {
-    return callCatalog(new RollBackModule(tenant, stream, module, version, isForced));
+    return changeCatalog(
+        () -> {
+          int currentVersion = getModule(tenant, stream, module).getCurrentVersion().number();
+          return new RollBackModule(tenant, stream, module, version, isForced, currentVersion);
+        });
   }
 
   public ModuleDefinition getModule(String tenant, String stream, String module) {
@@ -469,7 +473,7 @@ public final class Admin {
 
   /**
    * Replaces an instance's state, or creates the instance. It keeps its timers, and gets a new
-   * generation on the module's current version.
+   * generation on the version that its key runs, whose layout the state must have.
    *
    * @param ifGeneration the generation that the caller read, or null for no condition
    */

@@ -150,7 +150,8 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
    * Resets, deletes or evicts an instance.
    *
    * @param ifGeneration unless null, the request fails with {@link ErrorCode#GENERATION_MISMATCH}
-   *     if the instance was created, reset or converted after that generation
+   *     if the instance was created, reset, put, rebuilt or moved to another version after that
+   *     generation
    * @param moduleId the id that {@code module} must have, or {@link #UNCHECKED}
    */
   @Operation(roles = ADMIN, effect = CHANGE)

@@ -138,6 +138,14 @@ class CommandTargetTest {
             replaceRollout,
             runDuringRollout((admin, tenant) -> admin.rollBackModule(tenant, STREAM, MODULE, 0))),
         new Scenario(
+            "roll back beside a deploy",
+            2,
+            tenant -> {
+              tenant.admin.promoteRollout(tenant.name, STREAM, MODULE, 100);
+              tenant.admin.setModuleConfig(tenant.name, STREAM, MODULE, new byte[7]);
+            },
+            runDuringRollout((admin, tenant) -> admin.rollBackModule(tenant, STREAM, MODULE, 0))),
+        new Scenario(
             "promote",
             1,
             replaceRollout,
