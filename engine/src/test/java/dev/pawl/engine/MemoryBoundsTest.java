@@ -76,7 +76,12 @@ class MemoryBoundsTest {
   @Test
   void anEntryCreatesABoundedSizeOfInstances() {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
-    createLargeInstances(fixture, 400);
+    // Each tenant has its own fuel, so one turn runs all of these messages.
+    IntStream.range(100, 400).forEach(fixture.catalog::resetModule);
+    fixture.engine.setDefinitions(fixture.catalog);
+    IntStream.range(100, 400)
+        .forEach(streamId -> fixture.submit(streamId, "k", "size " + Limits.MAX_STATE_BYTES));
+    fixture.runTurns(1);
     Follower follower = new Follower(fixture, 2);
 
     for (byte[] entry : follower.log) {
