@@ -145,7 +145,12 @@ final class Api {
                 "page_token"),
             Route.of("POST", MODULE + "/instances", bindAdmin(InstanceEndpoints::importInstances))
                 .withInputs(BODY),
-            Route.of("PUT", INSTANCE, bindAdmin(InstanceEndpoints::putInstance), "if_generation")
+            Route.of(
+                    "PUT",
+                    INSTANCE,
+                    bindAdmin(InstanceEndpoints::putInstance),
+                    "if_generation",
+                    "if_state_sha256")
                 .withInputs(BODY)
                 .allowRepeatIf(hasParameter("if_generation")),
             Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance, OBJECT_BYTES)),

@@ -47,13 +47,24 @@ final class InstanceEndpoints {
 
   static FullHttpResponse putInstance(Exchange exchange, Admin admin) throws IOException {
     ModulePath path = ModulePath.of(exchange);
-    admin.putInstance(
-        path.tenant(),
-        path.stream(),
-        path.module(),
-        exchange.getPathParameter("key"),
-        exchange.readBody(),
-        findGeneration(exchange));
+    String key = exchange.getPathParameter("key");
+    Long generation = findGeneration(exchange);
+    String sha256 = exchange.findQueryParameter("if_state_sha256");
+    if (sha256 == null) {
+      admin.putInstance(
+          path.tenant(), path.stream(), path.module(), key, exchange.readBody(), generation);
+    } else if (generation == null) {
+      throw Problems.createInvalidArgument("if_state_sha256 needs if_generation");
+    } else {
+      admin.putInstanceIfUnchanged(
+          path.tenant(),
+          path.stream(),
+          path.module(),
+          key,
+          exchange.readBody(),
+          generation,
+          sha256);
+    }
     return Responses.createEmpty();
   }
 

@@ -201,7 +201,7 @@ paths:
     post:
       operationId: importInstances
       x-commands: [instance import]
-      summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key and state_base64.
+      summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key, state_base64 and optionally the module_version whose layout the state has.
       requestBody:
         required: true
         content:
@@ -228,7 +228,8 @@ paths:
       x-commands: [instance put]
       summary: Replaces an instance's state with the body, or creates the instance.
       parameters:
-        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put or converted after this generation." }
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put, rebuilt or moved to another version after this generation, or does not have the layout that its key runs." }
+        - { name: if_state_sha256, in: query, schema: { type: string }, description: "Fails with GENERATION_MISMATCH unless the state has this hexadecimal SHA-256, so that no message's effect is overwritten. Needs if_generation." }
       requestBody:
         required: true
         content:
@@ -243,7 +244,7 @@ paths:
       summary: Deletes an instance.
       parameters:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token applies at most once within 10 minutes." }
-        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put, rebuilt or moved to another version after this generation." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -260,7 +261,7 @@ paths:
       summary: Replaces an instance with an empty one.
       parameters:
         - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token applies at most once within 10 minutes." }
-        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset or converted after this generation." }
+        - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put, rebuilt or moved to another version after this generation." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }

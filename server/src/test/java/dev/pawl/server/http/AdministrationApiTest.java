@@ -9,6 +9,7 @@ import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.sandbox.WatCompiler;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -61,6 +62,22 @@ class AdministrationApiTest extends HttpTestBase {
     assertProblem(reader.call("POST", path, lines), 403, "PERMISSION_DENIED");
     assertThat(getState(admin, "a")).containsExactly(1, 2);
     assertThat(getState(admin, "b")).asString(UTF_8).isEqualTo("text");
+  }
+
+  @Test
+  void putComparesTheStatesHash() throws Exception {
+    Caller admin = createTenant("state-hash");
+    String path = "/modules/echo/instances/k";
+    admin.callSuccessfully("PUT", path, "a");
+    String generation = "&if_generation=" + admin.getJson(path).get("generation");
+    String current = path + "?if_state_sha256=" + Sha256.computeHex(new byte[] {'a'});
+    String stale = path + "?if_state_sha256=" + Sha256.computeHex(new byte[0]);
+
+    assertProblem(admin.call("PUT", stale + generation, "b"), 409, "GENERATION_MISMATCH");
+    assertProblem(admin.call("PUT", current, "b"), 400, "INVALID_ARGUMENT");
+    assertProblem(admin.call("PUT", current + "0" + generation, "b"), 400, "INVALID_ARGUMENT");
+    admin.callSuccessfully("PUT", current + generation, "c");
+    assertThat(getState(admin, "k")).asString(UTF_8).isEqualTo("c");
   }
 
   @Test
