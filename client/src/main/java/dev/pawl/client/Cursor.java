@@ -139,6 +139,14 @@ public final class Cursor {
     return subscriptionId;
   }
 
+  /**
+   * Returns whether this cursor is known to follow the output {@code sequence} of {@code
+   * partition}.
+   */
+  public boolean hasPassed(int partition, long sequence) {
+    return sequences[partition - 1] >= sequence;
+  }
+
   Shard getShard() {
     return shard;
   }

@@ -36,6 +36,12 @@ record Checkpoint(
     boolean isFirstOffsetAssumed,
     long historyId,
     List<Long> epochEnds) {
+  /**
+   * The {@code historyId} after a reset to the lowest offset that a source would read again, by
+   * which an operator accepts that Pawl may lack earlier records. No history has this id.
+   */
+  static final long ANY_HISTORY_ID = 999_999_999_999_999_999L;
+
   private static final int MAX_EPOCH_END_COUNT = 32;
   private static final Pattern VERSION_1 = Pattern.compile("[\\w-]{22}");
   private static final Pattern VERSION_2 =

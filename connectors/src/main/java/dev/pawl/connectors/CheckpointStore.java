@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
  * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
  * </pre>
+ *
+ * <p>The keys of {@link StreamBindings} have the prefix {@code TOPIC_ID PARTITION GROUP} and a
+ * space.
  */
 final class CheckpointStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
@@ -94,6 +98,40 @@ final class CheckpointStore implements AutoCloseable {
     return checkpoints;
   }
 
+  /** Opens the bindings of {@code partitions}, which this member must own. */
+  Map<TopicPartition, StreamBindings> loadBindings(Collection<TopicPartition> partitions) {
+    Map<String, Map<String, String>> valuesByPrefix = new HashMap<>();
+    if (!partitions.isEmpty()) {
+      copyTopic
+          .readValues()
+          .forEach(
+              (key, value) -> {
+                int prefixLength = key.lastIndexOf(' ') + 1;
+                valuesByPrefix
+                    .computeIfAbsent(key.substring(0, prefixLength), _ -> new HashMap<>())
+                    .put(key.substring(prefixLength), value);
+              });
+    }
+    Map<TopicPartition, StreamBindings> bindings = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      String prefix = topicId + " " + partition.partition() + " " + group + " ";
+      bindings.put(
+          partition,
+          new StreamBindings(
+              valuesByPrefix.getOrDefault(prefix, Map.of()),
+              (key, value) -> producer.send(copyTopic.createRecord(prefix + key, value)),
+              () -> fetchEndPosition(partition)));
+    }
+    return bindings;
+  }
+
+  private long fetchEndPosition(TopicPartition partition) {
+    var end =
+        KafkaCluster.await(
+            admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition));
+    return LogPosition.of(end.leaderEpoch().orElse(LogPosition.NO_EPOCH), end.offset());
+  }
+
   /** Waits for the group's commit, but not for the copies. */
   void save(Map<TopicPartition, Checkpoint> checkpoints) {
     checkTopicId();
@@ -137,14 +175,17 @@ final class CheckpointStore implements AutoCloseable {
             : parseCopy(copy);
     checkTopicId(last.topicId());
     PartitionLog log = new PartitionLog(kafka, partition);
-    if (resetOffset != null) {
-      return last.resetTo(log.fetchPosition(resetOffset.offset()));
-    }
     long startOffset = log.fetchStartOffset();
+    if (resetOffset != null) {
+      Checkpoint reset = last.resetTo(log.fetchPosition(resetOffset.offset()));
+      return resetOffset.offset() <= Math.max(startOffset, last.firstOffset())
+          ? reset.withHistoryId(Checkpoint.ANY_HISTORY_ID)
+          : reset;
+    }
     if (last.getOffset() < startOffset) {
       throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
     }
-    // The marks decide what is a duplicate, so deleting the group still fills a new stream.
+    // The marks and the bindings decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
   }
 

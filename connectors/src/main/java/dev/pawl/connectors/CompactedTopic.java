@@ -2,14 +2,14 @@ package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -21,7 +21,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
  * offset, a record there never expires and may exceed 4 KiB.
  */
 final class CompactedTopic {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final String BARRIER_KEY = "barrier";
 
   /** The active segment is never compacted, so its size bounds a read of the topic. */
   private static final int SEGMENT_BYTES = 16 << 20;
@@ -63,22 +63,35 @@ final class CompactedTopic {
         partition.topic(), partition.partition(), key.getBytes(UTF_8), value.getBytes(UTF_8));
   }
 
-  /** Returns the last committed value of each key. */
+  TopicPartition getPartition() {
+    return partition;
+  }
+
+  /**
+   * Returns the last committed value of each key. It reads up to a record that it writes first,
+   * because a deposed leader still reports its own end offset, but cannot acknowledge a write.
+   */
   Map<String, String> readValues() {
-    // The read_committed end offset would omit a committed record whose marker is on its way.
-    long endOffset = new PartitionLog(kafka, partition).fetchEndOffset();
+    long barrierOffset;
+    try (Producer<byte[], byte[]> producer = kafka.createProducer(Map.of())) {
+      barrierOffset = KafkaCluster.await(producer.send(createRecord(BARRIER_KEY, ""))).offset();
+    }
     Map<String, String> valuesByKey = new HashMap<>();
-    try (Consumer<byte[], byte[]> consumer =
-        kafka.createConsumer(IsolationLevel.READ_COMMITTED, Map.of())) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      while (consumer.position(partition) < endOffset) {
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-          valuesByKey.compute(
-              new String(record.key(), UTF_8),
-              (_, _) -> record.value() == null ? null : new String(record.value(), UTF_8));
-        }
-      }
+    if (barrierOffset < 0
+        || !new PartitionLog(kafka, partition)
+            .tryReadRange(
+                IsolationLevel.READ_COMMITTED,
+                0,
+                barrierOffset,
+                LogPosition.NO_EPOCH,
+                record ->
+                    valuesByKey.compute(
+                        new String(record.key(), UTF_8),
+                        (_, _) ->
+                            record.value() == null ? null : new String(record.value(), UTF_8)))) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "cannot read Kafka partition %s up to offset %d".formatted(partition, barrierOffset));
     }
     return valuesByKey;
   }

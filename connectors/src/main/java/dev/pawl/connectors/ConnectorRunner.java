@@ -21,11 +21,14 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and life cycle that the source and sink commands share. */
 abstract class ConnectorRunner implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectorRunner.class);
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -71,6 +74,7 @@ abstract class ConnectorRunner implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> requestStop(stopped)));
     try (PawlClient client = cluster.connect()) {
       runConnector(client, kafka);
+      stopped.complete(true);
       return 0;
     } catch (KafkaException e) {
       if (e.getCause() instanceof PawlException listenerFailure) {
@@ -82,13 +86,23 @@ abstract class ConnectorRunner implements Callable<Integer> {
       }
       throw new PawlException(ErrorCode.UNAVAILABLE, "Kafka: " + String.join(": ", messages));
     } finally {
-      stopped.complete(true);
+      stopped.complete(false);
     }
   }
 
   private void requestStop(CompletableFuture<Boolean> stopped) {
+    if (stopped.isDone()) {
+      return;
+    }
     isStopping = true;
-    stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+      LOG.error(
+          "Connector {} did not commit its progress within {} s of the signal; start it again under the same --name",
+          name,
+          SHUTDOWN_TIMEOUT_SECONDS);
+      // In a shutdown hook, only halt can replace the signal's exit status.
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private Map<String, Object> readKafkaProperties() throws IOException {

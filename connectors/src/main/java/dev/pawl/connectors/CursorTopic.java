@@ -1,19 +1,31 @@
 package dev.pawl.connectors;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.pawl.client.Cursor;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The compacted topic that holds one sink's progress. */
 final class CursorTopic {
   private static final String CURSOR_KEY = "cursor";
   private static final String LAST_RECORDS_KEY = "last-records";
+  private static final String LAST_EPOCHS_KEY = "last-epochs";
+  private static final String END_OFFSETS_KEY = "end-offsets";
 
-  /** A sink's committed progress. It has no {@code cursor} before its first transaction. */
-  record Progress(@Nullable Cursor cursor, LastRecords lastRecords) {}
+  /**
+   * A sink's committed progress. It has no {@code cursor} before its first output.
+   *
+   * @param endOffsets by partition. The cursor has passed every output that the sink committed
+   *     below them. It is empty if they were never stored
+   */
+  record Progress(@Nullable Cursor cursor, LastRecords lastRecords, List<Long> endOffsets) {}
 
   private final CompactedTopic topic;
 
@@ -28,11 +40,24 @@ final class CursorTopic {
     topic.createIfMissing(admin, replicaCount, /* minInSyncReplicaCount= */ replicaCount / 2 + 1);
   }
 
-  /** Returns the records to write in the transaction of the outputs before {@code cursor}. */
-  List<ProducerRecord<byte[], byte[]>> createRecords(Cursor cursor, LastRecords lastRecords) {
-    return List.of(
-        topic.createRecord(LAST_RECORDS_KEY, lastRecords.encode()),
-        topic.createRecord(CURSOR_KEY, cursor.encode()));
+  TopicPartition getPartition() {
+    return topic.getPartition();
+  }
+
+  /** Returns the records to write after a transaction's outputs. Any prefix of them is safe. */
+  List<ProducerRecord<byte[], byte[]>> createRecords(Progress progress) {
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    records.add(topic.createRecord(LAST_EPOCHS_KEY, progress.lastRecords().encodeEpochs()));
+    records.add(topic.createRecord(LAST_RECORDS_KEY, progress.lastRecords().encode()));
+    Cursor cursor = progress.cursor();
+    if (cursor != null) {
+      records.add(topic.createRecord(CURSOR_KEY, cursor.encode()));
+    }
+    records.add(
+        topic.createRecord(
+            END_OFFSETS_KEY,
+            progress.endOffsets().stream().map(String::valueOf).collect(joining(" "))));
+    return records;
   }
 
   /** Fence the earlier producer first. */
@@ -40,8 +65,14 @@ final class CursorTopic {
     Map<String, String> values = topic.readValues();
     String cursor = values.get(CURSOR_KEY);
     String lastRecords = values.get(LAST_RECORDS_KEY);
+    String endOffsets = values.get(END_OFFSETS_KEY);
     return new Progress(
         cursor == null ? null : Cursor.parse(cursor),
-        lastRecords == null ? LastRecords.NONE : LastRecords.parse(lastRecords));
+        lastRecords == null
+            ? LastRecords.NONE
+            : LastRecords.parse(lastRecords, values.getOrDefault(LAST_EPOCHS_KEY, "")),
+        endOffsets == null
+            ? List.of()
+            : Arrays.stream(endOffsets.split(" ", -1)).map(Long::valueOf).toList());
   }
 }

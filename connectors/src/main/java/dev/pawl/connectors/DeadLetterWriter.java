@@ -24,14 +24,12 @@ final class DeadLetterWriter implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback keeps the failure for flush.
   void write(ConsumerRecord<byte[], byte[]> record, String reason) {
     String origin = record.topic() + "/" + record.partition() + "/" + record.offset();
-    // A broker refuses a timestamp that is far ahead of its clock.
-    Long timestamp =
-        record.timestamp() < 0 ? null : Math.min(record.timestamp(), System.currentTimeMillis());
-    ProducerRecord<byte[], byte[]> copy =
-        new ProducerRecord<>(topic, null, timestamp, record.key(), record.value());
+    // Kafka's retention goes by timestamp, so the copy has the current time.
+    ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(topic, record.key(), record.value());
     record.headers().forEach(copy.headers()::add);
     copy.headers().add("pawl-origin", origin.getBytes(UTF_8));
     copy.headers().add("pawl-error", reason.getBytes(UTF_8));
+    copy.headers().add("pawl-timestamp", Long.toString(record.timestamp()).getBytes(UTF_8));
     producer.send(
         copy,
         (_, error) -> {

@@ -39,7 +39,9 @@ record KafkaCluster(Map<String, Object> properties) {
    */
   private static final int DEFAULT_FETCH_WAIT_MILLIS = 50;
 
-  private static final int DEFAULT_MAX_POLL_RECORDS = 5000;
+  /** See {@link BoundedPoll}. */
+  private static final int DEFAULT_MAX_POLL_RECORDS = 16;
+
   private static final int DEFAULT_MAX_REQUEST_BYTES = 16 << 20;
   private static final int DEFAULT_BATCH_BYTES = 256 << 10;
   private static final long DEFAULT_PRODUCER_BUFFER_BYTES = 256 << 20;

@@ -11,6 +11,7 @@ import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * only releases retained outputs, so it may lag that cursor, but never passes it.
  *
  * <p>At the start and after each election in the topic, the sink verifies the last records, and
- * reads on from the committed cursor.
+ * reads on from the committed cursor. It skips the {@link WrittenOutputs}.
  */
 final class KafkaSink {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
@@ -60,6 +61,9 @@ final class KafkaSink {
   private final Producer<byte[], byte[]> producer;
   private @Nullable Cursor committedCursor;
   private LastRecords committedRecords;
+  private List<Long> committedEndOffsets;
+  private WrittenOutputs writtenOutputs = new WrittenOutputs();
+  private Set<Integer> truncatedPartitions = Set.of();
 
   private KafkaSink(
       Options options,
@@ -70,9 +74,11 @@ final class KafkaSink {
     this.cursorTopic = cursorTopic;
     this.outputTopic = outputTopic;
     this.producer = producer;
+    repeatUnmarkedAborts(List.of(cursorTopic.getPartition()), LastRecords.NONE);
     CursorTopic.Progress progress = cursorTopic.readProgress();
     committedCursor = progress.cursor();
-    committedRecords = outputTopic.verify(progress.lastRecords(), options.acceptedLosses());
+    committedRecords = progress.lastRecords();
+    committedEndOffsets = progress.endOffsets();
   }
 
   /** Runs until {@code isStopping} returns true. */
@@ -81,13 +87,13 @@ final class KafkaSink {
     Producer<byte[], byte[]> producer =
         kafka.createProducer(
             Map.of(ProducerConfig.TRANSACTIONAL_ID_CONFIG, options.getTransactionalId()));
-    try (Admin admin = kafka.createAdmin()) {
+    try (Admin admin = kafka.createAdmin();
+        OutputTopic outputTopic = new OutputTopic(kafka, options.topic(), options.name())) {
       CursorTopic cursorTopic = new CursorTopic(kafka, options.name());
       cursorTopic.createIfMissing(admin, options.topic());
       // This fences an earlier sink of the same name, and ends its open transaction.
       producer.initTransactions();
-      new KafkaSink(options, cursorTopic, new OutputTopic(kafka, admin, options.topic()), producer)
-          .copyUntil(client, isStopping);
+      new KafkaSink(options, cursorTopic, outputTopic, producer).copyUntil(client, isStopping);
     } finally {
       // After a failed send, close() without a timeout blocks. The next run, or the broker's
       // transaction timeout, aborts the open transaction.
@@ -98,35 +104,54 @@ final class KafkaSink {
   private void copyUntil(PawlClient client, BooleanSupplier isStopping) {
     LOG.info("Sink {} is writing to topic {}", options.name(), options.topic());
     while (true) {
-      repeatUnmarkedAborts();
+      recoverProgress();
       ConsumerOptions consumerOptions =
           ConsumerOptions.of(options.streamId())
               .withSubscription(options.subscription())
               .withShard(options.shard())
               .withCursor(committedCursor);
       try (OutputConsumer consumer = client.createConsumer(consumerOptions)) {
-        copyWhileVerified(consumer, isStopping);
-        if (committedCursor != null && isStopping.getAsBoolean()) {
-          // A sink under another name, as after a change of the shards, then repeats no output.
-          PawlClient.await(consumer.commitAsync(committedCursor));
+        if (copyWhileVerified(consumer, isStopping)) {
+          if (committedCursor != null) {
+            // A sink under another name, as after a change of the shards, then repeats no output.
+            PawlClient.await(consumer.commitAsync(committedCursor));
+          }
+          return;
         }
       } catch (PawlException e) {
         throw e.getCode() == ErrorCode.CURSOR_EXPIRED ? addRemedy(e) : e;
       }
-      if (isStopping.getAsBoolean()) {
-        return;
-      }
-      committedRecords = outputTopic.verify(committedRecords, Set.of());
     }
+  }
+
+  /** Compares the topic with the committed progress, of which it may have less or more. */
+  private void recoverProgress() {
+    LastRecords verified =
+        outputTopic.verify(committedRecords, options.acceptedLosses(), truncatedPartitions);
+    truncatedPartitions = Set.of();
+    repeatUnmarkedAborts(outputTopic.getPartitions(), verified);
+    writtenOutputs = new WrittenOutputs();
+    Map<Integer, LastRecords.Entry> entriesByPartition = new HashMap<>();
+    if (!committedEndOffsets.isEmpty() && verified.topicId().equals(committedRecords.topicId())) {
+      outputTopic.readOwnRecords(
+          committedEndOffsets,
+          entry -> {
+            writtenOutputs.addIfAfter(entry.outputId(), committedCursor);
+            entriesByPartition.put(entry.partition(), entry);
+          });
+    }
+    // The end offsets must be stored before an output is written after them.
+    producer.beginTransaction();
+    commitProgress(committedCursor, verified.withEntries(entriesByPartition.values()));
   }
 
   /**
    * A marker ends all of a producer's open records in its partition, so aborting one more record
    * replaces a lost marker. Unlike an admin client's abort, that is refused if this sink is fenced.
    */
-  private void repeatUnmarkedAborts() {
+  private void repeatUnmarkedAborts(List<TopicPartition> partitions, LastRecords committed) {
     for (TopicPartition partition :
-        outputTopic.findUnmarkedAborts(options.getTransactionalId(), committedRecords)) {
+        outputTopic.findUnmarkedAborts(options.getTransactionalId(), partitions, committed)) {
       LOG.warn("Sink {} repeats an abort whose marker {} has lost", options.name(), partition);
       producer.beginTransaction();
       KafkaCluster.await(
@@ -137,31 +162,35 @@ final class KafkaSink {
     }
   }
 
-  private void copyWhileVerified(OutputConsumer consumer, BooleanSupplier isStopping) {
+  /** Returns true when the sink may stop, and false if the topic must be verified again. */
+  private boolean copyWhileVerified(OutputConsumer consumer, BooleanSupplier isStopping) {
     CompletableFuture<Done> subscriptionCommit = CompletableFuture.completedFuture(new Done());
-    while (!isStopping.getAsBoolean()) {
+    while (!isStopping.getAsBoolean() || !writtenOutputs.isEmpty()) {
       List<Output> outputs = consumer.poll(POLL_TIMEOUT);
-      if (outputs.isEmpty() ? outputTopic.hasNewLeader() : !tryCommit(outputs, consumer)) {
-        return;
+      boolean isIdle = outputs.isEmpty() && writtenOutputs.isEmpty();
+      if (isIdle ? !outputTopic.tryAdvanceEnds() : !tryCommit(outputs, consumer)) {
+        return false;
       }
       if (committedCursor != null && subscriptionCommit.isDone()) {
         subscriptionCommit =
             consumer.commitAsync(committedCursor).whenComplete((_, error) -> logCommitError(error));
       }
     }
+    return true;
   }
 
   /**
    * Writes {@code firstOutputs} and those that follow at once. Returns false, with the transaction
    * aborted, if the topic must be verified again.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
   private boolean tryCommit(List<Output> firstOutputs, OutputConsumer consumer) {
     long deadlineNanos = System.nanoTime() + MAX_TRANSACTION_TIME.toNanos();
     SinkTransaction transaction = new SinkTransaction(producer, outputTopic, committedRecords);
     List<Output> outputs = firstOutputs;
     while (!outputs.isEmpty()) {
-      outputs.forEach(transaction::write);
+      outputs.stream()
+          .filter(output -> !writtenOutputs.contains(output))
+          .forEach(transaction::write);
       outputs =
           System.nanoTime() - deadlineNanos < 0
               ? consumer.poll(TRANSACTION_POLL_TIMEOUT)
@@ -169,16 +198,29 @@ final class KafkaSink {
     }
     List<LastRecords.Entry> entries = transaction.flush();
     if (entries == null) {
+      truncatedPartitions = transaction.getTruncatedPartitions();
       producer.abortTransaction();
       return false;
     }
     Cursor cursor = consumer.getCursor();
-    LastRecords lastRecords = committedRecords.withEntries(entries);
-    cursorTopic.createRecords(cursor, lastRecords).forEach(producer::send);
+    writtenOutputs.removePassed(cursor);
+    commitProgress(cursor, committedRecords.withEntries(entries));
+    return true;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
+  private void commitProgress(@Nullable Cursor cursor, LastRecords lastRecords) {
+    List<Long> endOffsets =
+        writtenOutputs.isEmpty()
+            ? outputTopic.getEnds().stream().map(OutputTopic.LogEnd::offset).toList()
+            : committedEndOffsets;
+    cursorTopic
+        .createRecords(new CursorTopic.Progress(cursor, lastRecords, endOffsets))
+        .forEach(producer::send);
     producer.commitTransaction();
     committedCursor = cursor;
     committedRecords = lastRecords;
-    return true;
+    committedEndOffsets = endOffsets;
   }
 
   private PawlException addRemedy(PawlException cursorError) {

@@ -1,15 +1,21 @@
 package dev.pawl.connectors;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -19,6 +25,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -36,6 +43,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+  private static final long MAX_EXCESS_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_REQUESTS = 24;
 
   record Options(
@@ -94,14 +102,24 @@ final class KafkaSource implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    checkpoints.load(partitions).forEach(this::startPartition);
+    try {
+      Map<TopicPartition, Checkpoint> loaded = checkpoints.load(partitions);
+      checkpoints
+          .loadBindings(partitions)
+          .forEach(
+              (partition, bindings) ->
+                  startPartition(partition, requireNonNull(loaded.get(partition)), bindings));
+    } catch (OffsetOutOfRangeException e) {
+      // pollRecords would take this for a revoked partition's error, and never start the others.
+      throw new KafkaException("cannot load the offsets of " + partitions, e);
+    }
     LOG.info("Source {} was assigned {}", options.name(), partitions);
   }
 
   /** Commits first, or the next owner would take the retention of applied records for a loss. */
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    saveCheckpoints();
+    saveCheckpoints(partitions);
     onPartitionsLost(partitions);
   }
 
@@ -121,13 +139,18 @@ final class KafkaSource implements ConsumerRebalanceListener {
         pollRecords();
         history.pollHistoryId().ifPresent(this::checkHistory);
         forEachBuffer(this::advancePartition);
+        // Each partition can exceed its share by one poll.
+        if (buffers.values().stream().mapToLong(PartitionBuffer::getBufferedBytes).sum()
+            >= options.bufferBytes() + MAX_EXCESS_BYTES) {
+          consumer.pause(buffers.keySet());
+        }
         context.deadLetters().flush();
         if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
-          saveCheckpoints();
+          saveCheckpoints(List.of());
           committedAtNanos = System.nanoTime();
         }
       }
-      saveCheckpoints();
+      saveCheckpoints(buffers.keySet());
     } finally {
       buffers.clear(); // Closing the consumer revokes them, and must not commit after a failure.
     }
@@ -138,8 +161,13 @@ final class KafkaSource implements ConsumerRebalanceListener {
       ConsumerRecords<byte[], byte[]> reread = rereadConsumer.poll(buffers);
       forEachBuffer(
           (partition, buffer) -> buffer.addReread(rereadConsumer.advance(partition, reread)));
-      ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
-      forEachBuffer((_, buffer) -> buffer.addRead(buffer.getProgress().advance(polled)));
+      BoundedPoll.repeatPoll(
+          POLL_TIMEOUT,
+          timeout -> {
+            ConsumerRecords<byte[], byte[]> polled = consumer.poll(timeout);
+            forEachBuffer((_, buffer) -> buffer.addRead(buffer.getProgress().advance(polled)));
+            return polled;
+          });
     } catch (OffsetOutOfRangeException e) {
       // This includes LogTruncationException.
       e.partitions().forEach(partition -> restartPartition(partition, e.getMessage()));
@@ -178,28 +206,37 @@ final class KafkaSource implements ConsumerRebalanceListener {
         partition,
         checkpoint.getOffset(),
         reason);
-    startPartition(partition, checkpoint);
+    context.deadLetters().flush();
+    startPartition(partition, checkpoint, buffer.updateBindings());
   }
 
   /** With any routing but a fixed stream, only the records say which streams have marks. */
-  private long fetchLowestMark(String sourceName) {
+  private OptionalLong fetchLowestMark(String sourceName) {
     if (!(options.router() instanceof RecordRouter.Fixed(String streamName))) {
-      return Sources.NO_SEQUENCE;
+      return OptionalLong.of(Sources.NO_SEQUENCE);
     }
     Route route = Route.parse(streamName);
-    int streamId = context.client().findStream(route.tenant(), route.stream()).id();
-    return context.producer().openSource(streamId, sourceName).getMarks().stream()
-        .mapToLong(SourceMark::sequence)
-        .min()
-        .orElseThrow();
+    try {
+      int streamId = context.client().findStream(route.tenant(), route.stream()).id();
+      return context.producer().openSource(streamId, sourceName).getMarks().stream()
+          .mapToLong(SourceMark::sequence)
+          .min();
+    } catch (PawlException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      LOG.warn("Source {} waits for stream {}: {}", options.name(), route, e.getMessage());
+      return OptionalLong.empty();
+    }
   }
 
-  private void startPartition(TopicPartition partition, Checkpoint checkpoint) {
+  private void startPartition(
+      TopicPartition partition, Checkpoint checkpoint, StreamBindings bindings) {
     PartitionProgress progress =
         new PartitionProgress(options.name(), new PartitionLog(kafka, partition), checkpoint);
     rereadConsumer.remove(partition);
     consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
-    buffers.put(partition, new PartitionBuffer(context, progress));
+    buffers.put(partition, new PartitionBuffer(context, progress, bindings));
   }
 
   private void advancePartition(TopicPartition partition, PartitionBuffer buffer) {
@@ -210,7 +247,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
     }
   }
 
-  private void saveCheckpoints() {
+  /** Nothing more may be delivered for {@code closingPartitions}. */
+  private void saveCheckpoints(Collection<TopicPartition> closingPartitions) {
     if (buffers.isEmpty()) {
       return;
     }
@@ -219,6 +257,15 @@ final class KafkaSource implements ConsumerRebalanceListener {
     buffers.forEach((partition, buffer) -> latest.put(partition, buffer.createCheckpoint()));
     try {
       checkpoints.save(latest);
+      // The commit has shown that this member still owns the partitions.
+      buffers.forEach(
+          (partition, buffer) -> {
+            boolean isClosing = closingPartitions.contains(partition);
+            Future<?> write = buffer.updateBindings().saveProgress(isClosing);
+            if (isClosing) {
+              KafkaCluster.await(write);
+            }
+          });
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
       LOG.warn("Source {} will commit its offsets later: {}", options.name(), e.toString());
     }

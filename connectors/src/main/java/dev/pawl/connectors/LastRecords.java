@@ -1,6 +1,7 @@
 package dev.pawl.connectors;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,32 +12,53 @@ import java.util.TreeMap;
 /**
  * The last record that a sink wrote to each partition of a topic. Kafka loses only the end of a
  * log, so a partition that has this record has every earlier one. Its text is {@code TOPIC_ID
- * PARTITION:OFFSET:OUTPUT_ID...}.
+ * PARTITION:OFFSET:OUTPUT_ID...}. The leader epochs have a text of their own, {@code
+ * PARTITION:OFFSET:OUTPUT_ID=EPOCH...}, which build b222fc28 neither reads nor updates.
  */
 record LastRecords(String topicId, List<Entry> entries) {
   static final LastRecords NONE = new LastRecords("", List.of());
 
-  record Entry(int partition, long offset, String outputId) {
-    /** Returns the value of {@code --accept-data-loss} for this record. */
+  /** {@code leaderEpoch} is {@link LogPosition#NO_EPOCH} if it is unknown. */
+  record Entry(int partition, long offset, String outputId, int leaderEpoch) {
+    /** Returns the value of {@code --accept-data-loss}. A later output may reuse the offset. */
     String getLocation() {
-      return partition + ":" + offset;
+      return partition + ":" + offset + ":" + outputId;
     }
 
-    private static Entry parse(String text) {
+    private static Entry parse(String text, int leaderEpoch) {
       String[] fields = text.split(":", 3);
-      return new Entry(Integer.parseInt(fields[0]), Long.parseLong(fields[1]), fields[2]);
+      return new Entry(
+          Integer.parseInt(fields[0]), Long.parseLong(fields[1]), fields[2], leaderEpoch);
     }
   }
 
-  static LastRecords parse(String text) {
+  static LastRecords parse(String text, String epochsText) {
+    Map<String, Integer> epochsByLocation =
+        Arrays.stream(epochsText.split(" ", -1))
+            .filter(field -> !field.isEmpty())
+            .map(field -> field.split("=", 2))
+            .collect(toMap(pair -> pair[0], pair -> Integer.valueOf(pair[1])));
     String[] fields = text.split(" ", -1);
-    return new LastRecords(fields[0], Arrays.stream(fields).skip(1).map(Entry::parse).toList());
+    return new LastRecords(
+        fields[0],
+        Arrays.stream(fields)
+            .skip(1)
+            .map(
+                field ->
+                    Entry.parse(field, epochsByLocation.getOrDefault(field, LogPosition.NO_EPOCH)))
+            .toList());
   }
 
   String encode() {
     return entries.stream()
-        .map(entry -> " " + entry.getLocation() + ":" + entry.outputId())
+        .map(entry -> " " + entry.getLocation())
         .collect(joining("", topicId, ""));
+  }
+
+  String encodeEpochs() {
+    return entries.stream()
+        .map(entry -> entry.getLocation() + "=" + entry.leaderEpoch())
+        .collect(joining(" "));
   }
 
   /** Returns the offset of the last record in {@code partition}, or -1. */

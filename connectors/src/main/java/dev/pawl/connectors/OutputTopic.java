@@ -1,6 +1,7 @@
 package dev.pawl.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -10,50 +11,55 @@ import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PawlException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sink's topic, and the proof that it has every output that the sink committed. A partition loses
- * records only with a new leader epoch, so {@link #verify} holds until {@link #hasNewLeader}.
+ * records only with a new leader epoch, so {@link #verify} holds until {@link #tryAdvanceEnds}
+ * fails.
  */
-final class OutputTopic {
+final class OutputTopic implements AutoCloseable {
   private static final String ID_HEADER = "pawl-id";
+  private static final String SINK_HEADER = "pawl-sink";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  /**
-   * Exceeds Kafka's default timeout of a transaction, which hides later records while it is open.
-   */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(90);
+  /** A partition's high watermark, and the epoch of the leader that reported it. */
+  record LogEnd(long offset, int leaderEpoch) {}
 
   private final KafkaCluster kafka;
-  private final Admin admin;
   private final String topic;
-  private Map<TopicPartition, Optional<Integer>> verifiedEpochs = Map.of();
+  private final String sinkName;
+  private Admin admin;
 
-  OutputTopic(KafkaCluster kafka, Admin admin, String topic) {
+  /** By partition. */
+  private List<LogEnd> verifiedEnds = List.of();
+
+  OutputTopic(KafkaCluster kafka, String topic, String sinkName) {
     this.kafka = kafka;
-    this.admin = admin;
     this.topic = topic;
+    this.sinkName = sinkName;
+    admin = kafka.createAdmin();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
   }
 
   ProducerRecord<byte[], byte[]> createRecord(Output output) {
@@ -63,28 +69,37 @@ final class OutputTopic {
         .headers()
         .add(ID_HEADER, output.getId().getBytes(UTF_8))
         .add("pawl-stream", new Route(output.tenant(), output.stream()).toString().getBytes(UTF_8))
-        .add("pawl-module", output.module().getBytes(UTF_8));
+        .add("pawl-module", output.module().getBytes(UTF_8))
+        .add(SINK_HEADER, sinkName.getBytes(UTF_8));
     return record;
   }
 
   /**
    * Fails unless a {@code read_committed} consumer gets each of {@code lastRecords} that retention
    * has kept. Returns them without those of {@code acceptedLosses}, or of an earlier topic.
+   *
+   * @param truncatedPartitions those that are known to have lost their last record
    */
-  LastRecords verify(LastRecords lastRecords, Set<String> acceptedLosses) {
+  LastRecords verify(
+      LastRecords lastRecords, Set<String> acceptedLosses, Set<Integer> truncatedPartitions) {
+    replaceAdmin();
     TopicDescription description = KafkaCluster.describeTopic(admin, topic);
-    verifiedEpochs = fetchLeaderEpochs(KafkaCluster.getPartitions(description));
     String topicId = description.topicId().toString();
-    List<Entry> entries =
+    List<Entry> expectedEntries =
         lastRecords.entries().stream()
             .filter(_ -> lastRecords.topicId().equals(topicId))
             .filter(entry -> !acceptedLosses.contains(entry.getLocation()))
             .toList();
-    List<Entry> lostEntries;
-    try (Consumer<byte[], byte[]> consumer =
-        kafka.createConsumer(
-            IsolationLevel.READ_COMMITTED, Map.of(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10))) {
-      lostEntries = entries.stream().filter(entry -> isLost(consumer, entry)).toList();
+    verifiedEnds = fetchCurrentEnds(description.partitions().size(), expectedEntries);
+    List<Entry> entries = new ArrayList<>();
+    List<Entry> lostEntries = new ArrayList<>();
+    for (Entry entry : expectedEntries) {
+      Entry found = truncatedPartitions.contains(entry.partition()) ? null : findEntry(entry);
+      if (found == null) {
+        lostEntries.add(entry);
+      } else {
+        entries.add(found);
+      }
     }
     if (!lostEntries.isEmpty()) {
       throw new PawlException(
@@ -100,13 +115,57 @@ final class OutputTopic {
   }
 
   /**
-   * Returns the partitions that have lost the marker of an aborted transaction of {@code
+   * Passes each record that this sink has committed from {@code firstOffsets} on to {@code action},
+   * in the order of its partition. A partition that was added since is read from its start.
+   */
+  void readOwnRecords(List<Long> firstOffsets, java.util.function.Consumer<Entry> action) {
+    for (int partition = 0; partition < verifiedEnds.size(); partition++) {
+      long firstOffset = partition < firstOffsets.size() ? firstOffsets.get(partition) : 0;
+      // The first read bounds the second, which other producers' open transactions delay.
+      AtomicLong endOffset = new AtomicLong();
+      readOwnRange(
+          IsolationLevel.READ_UNCOMMITTED,
+          partition,
+          firstOffset,
+          verifiedEnds.get(partition).offset(),
+          entry -> endOffset.set(entry.offset() + 1));
+      readOwnRange(IsolationLevel.READ_COMMITTED, partition, firstOffset, endOffset.get(), action);
+    }
+  }
+
+  private void readOwnRange(
+      IsolationLevel isolationLevel,
+      int partition,
+      long firstOffset,
+      long endOffset,
+      java.util.function.Consumer<Entry> action) {
+    if (!createLog(partition)
+        .tryReadRange(
+            isolationLevel,
+            firstOffset,
+            endOffset,
+            verifiedEnds.get(partition).leaderEpoch(),
+            record -> {
+              if (sinkName.equals(getHeader(record, SINK_HEADER))) {
+                action.accept(createEntry(record));
+              }
+            })) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "cannot read partition %d of topic '%s' up to offset %d; start the sink again once its open transactions have ended"
+              .formatted(partition, topic, endOffset));
+    }
+  }
+
+  /**
+   * Returns the {@code candidates} that have lost the marker of an aborted transaction of {@code
    * transactionalId}, which must have no open one. Its next commit would include those records.
    */
-  List<TopicPartition> findUnmarkedAborts(String transactionalId, LastRecords committed) {
+  List<TopicPartition> findUnmarkedAborts(
+      String transactionalId, List<TopicPartition> candidates, LastRecords committed) {
     long producerId = waitForMarkers(transactionalId).producerId();
     List<TopicPartition> partitions = new ArrayList<>();
-    KafkaCluster.await(admin.describeProducers(verifiedEpochs.keySet()).all())
+    KafkaCluster.await(admin.describeProducers(candidates).all())
         .forEach(
             (partition, state) -> {
               long committedOffset = committed.getOffset(partition.partition());
@@ -121,14 +180,25 @@ final class OutputTopic {
     return partitions;
   }
 
-  /** Returns whether a partition has had an election since {@link #verify}. */
-  boolean hasNewLeader() {
-    return !fetchLeaderEpochs(List.copyOf(verifiedEpochs.keySet())).equals(verifiedEpochs);
+  /** Fetches the ends again, or returns false after an election since {@link #verify}. */
+  boolean tryAdvanceEnds() {
+    List<LogEnd> ends = fetchEnds(verifiedEnds.size());
+    for (int partition = 0; partition < ends.size(); partition++) {
+      if (ends.get(partition).leaderEpoch() != verifiedEnds.get(partition).leaderEpoch()) {
+        return false;
+      }
+    }
+    verifiedEnds = ends;
+    return true;
   }
 
-  /** Returns whether {@code partition} existed at the last {@link #verify}. */
-  boolean isVerified(int partition) {
-    return partition < verifiedEpochs.size();
+  /** Returns the end of each partition that existed at the last {@link #verify}. */
+  List<LogEnd> getEnds() {
+    return verifiedEnds;
+  }
+
+  List<TopicPartition> getPartitions() {
+    return listPartitions(verifiedEnds.size());
   }
 
   /** A producer's commit or abort returns before the coordinator has written the markers. */
@@ -145,52 +215,104 @@ final class OutputTopic {
     }
   }
 
-  private Map<TopicPartition, Optional<Integer>> fetchLeaderEpochs(
-      List<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetSpec> request =
-        partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest()));
-    Map<TopicPartition, Optional<Integer>> epochs = new HashMap<>();
-    KafkaCluster.await(admin.listOffsets(request).all())
-        .forEach((partition, end) -> epochs.put(partition, end.leaderEpoch()));
-    return epochs;
+  /** An admin client keeps asking a deposed leader for as long as that broker answers. */
+  private void replaceAdmin() {
+    close();
+    admin = kafka.createAdmin();
   }
 
-  private boolean isLost(Consumer<byte[], byte[]> consumer, Entry entry) {
-    TopicPartition partition = new TopicPartition(topic, entry.partition());
-    consumer.assign(List.of(partition));
-    if (entry.offset() < KafkaCluster.fetchStartOffset(consumer, partition)) {
-      return false;
-    }
-    // The admin client's end offset is the high watermark, which includes open transactions.
-    var end = admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition);
-    if (entry.offset() >= KafkaCluster.await(end).offset()) {
-      return true;
-    }
-    consumer.seek(partition, entry.offset());
-    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-    while (consumer.position(partition) <= entry.offset()) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new PawlException(
-            ErrorCode.UNAVAILABLE,
-            ("an open transaction in topic '%s' hides %s; start the sink again once it has ended,"
-                    + " or with --accept-data-loss=%s if Kafka has lost its marker")
-                .formatted(topic, describeEntry(entry), entry.getLocation()));
+  /** Returns the answers of leaders that are no older than those that wrote {@code entries}. */
+  private List<LogEnd> fetchCurrentEnds(int partitionCount, List<Entry> entries) {
+    int minPartitionCount = entries.stream().mapToInt(Entry::partition).max().orElse(0) + 1;
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<LogEnd> ends = fetchEnds(Math.max(partitionCount, minPartitionCount));
+      Optional<Entry> newerEntry =
+          entries.stream()
+              .filter(entry -> entry.leaderEpoch() > ends.get(entry.partition()).leaderEpoch())
+              .findAny();
+      if (newerEntry.isEmpty()) {
+        return ends;
+      } else if (PartitionLog.hasElapsed(startNanos, PartitionLog.READ_TIMEOUT)) {
+        throw createLog(newerEntry.get().partition())
+            .createStaleLeaderError(newerEntry.get().leaderEpoch());
       }
-      List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL_TIMEOUT).records(partition);
-      if (!records.isEmpty() && records.getFirst().offset() == entry.offset()) {
-        Header id = records.getFirst().headers().lastHeader(ID_HEADER);
-        return id == null || !Arrays.equals(id.value(), entry.outputId().getBytes(UTF_8));
-      }
+      LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+      replaceAdmin();
     }
-    // Compaction removes the record if another producer has since written its key.
-    return !isCompacted();
   }
 
-  private boolean isCompacted() {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return KafkaCluster.await(admin.describeConfigs(List.of(resource)).all()).values().stream()
-        .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value())
-        .anyMatch(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+  private List<LogEnd> fetchEnds(int partitionCount) {
+    List<TopicPartition> partitions = listPartitions(partitionCount);
+    var result =
+        admin.listOffsets(
+            partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.latest())));
+    return partitions.stream()
+        .map(partition -> KafkaCluster.await(result.partitionResult(partition)))
+        .map(end -> new LogEnd(end.offset(), end.leaderEpoch().orElse(LogPosition.NO_EPOCH)))
+        .toList();
+  }
+
+  private List<TopicPartition> listPartitions(int partitionCount) {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(index -> new TopicPartition(topic, index))
+        .toList();
+  }
+
+  /** Returns {@code entry} with the leader epoch of its record, or null if Kafka has lost it. */
+  private @Nullable Entry findEntry(Entry entry) {
+    PartitionLog log = createLog(entry.partition());
+    if (entry.offset() >= verifiedEnds.get(entry.partition()).offset()) {
+      return null;
+    }
+    Entry found = readEntry(IsolationLevel.READ_COMMITTED, entry);
+    if (found != null) {
+      return found.outputId().equals(entry.outputId()) ? found : null;
+    }
+    // Retention and compaction remove a record too, but leave its offset in its leader epoch.
+    boolean isCleanedUp =
+        entry.offset() < log.fetchStartOffset()
+            || (entry.leaderEpoch() != LogPosition.NO_EPOCH
+                && readEntry(IsolationLevel.READ_UNCOMMITTED, entry) == null
+                && log.fetchEpochEnd(entry.leaderEpoch())
+                    > LogPosition.of(entry.leaderEpoch(), entry.offset()));
+    return isCleanedUp ? entry : null;
+  }
+
+  /** Returns the record at the offset of {@code entry}, or null if a consumer gets none. */
+  private @Nullable Entry readEntry(IsolationLevel isolationLevel, Entry entry) {
+    List<Entry> found = new ArrayList<>();
+    if (!createLog(entry.partition())
+        .tryReadRange(
+            isolationLevel,
+            entry.offset(),
+            entry.offset() + 1,
+            verifiedEnds.get(entry.partition()).leaderEpoch(),
+            record -> found.add(createEntry(record)))) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          ("an open transaction in topic '%s' hides %s; start the sink again once it has ended,"
+                  + " or with --accept-data-loss=%s if Kafka has lost its marker")
+              .formatted(topic, describeEntry(entry), entry.getLocation()));
+    }
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private PartitionLog createLog(int partition) {
+    return new PartitionLog(kafka, new TopicPartition(topic, partition));
+  }
+
+  private static Entry createEntry(ConsumerRecord<byte[], byte[]> record) {
+    return new Entry(
+        record.partition(),
+        record.offset(),
+        requireNonNullElse(getHeader(record, ID_HEADER), ""),
+        record.leaderEpoch().orElse(LogPosition.NO_EPOCH));
+  }
+
+  private static @Nullable String getHeader(ConsumerRecord<byte[], byte[]> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? null : new String(header.value(), UTF_8);
   }
 
   private static String describeEntry(Entry entry) {

@@ -1,9 +1,14 @@
 package dev.pawl.connectors;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import dev.pawl.connectors.RecordRouter.Destination;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -18,18 +23,29 @@ final class PartitionBuffer {
   /** A stream that is answered sooner is only busy, and a second read would slow it down. */
   private static final long SLOW_STREAM_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** Up to this number of slow tenants, their sent records take at most half of the buffer. */
+  private static final int MAX_SLOW_TENANT_COUNT = 16;
+
+  /** What the streams of one tenant hold together, during one {@link #advance}. */
+  private static final class TenantUsage {
+    long sentBytes;
+    boolean isSlow;
+  }
+
+  private final StreamBindings bindings;
   private final SourceContext context;
   private final PartitionProgress progress;
   private final SourceOpener opener;
   private final Map<String, StreamSender> sendersByStreamName = new HashMap<>();
 
-  /** The senders that have records or lag. */
+  /** The senders that have records or lag. Those that sent last come last, so they take turns. */
   private final Set<StreamSender> activeSenders = new LinkedHashSet<>();
 
   private long bufferedBytes;
   private long rereadPosition = LogPosition.NONE;
 
-  PartitionBuffer(SourceContext context, PartitionProgress progress) {
+  PartitionBuffer(SourceContext context, PartitionProgress progress, StreamBindings bindings) {
+    this.bindings = bindings;
     this.context = context;
     this.progress = progress;
     opener = new SourceOpener(context, progress.getSourceName());
@@ -97,32 +113,77 @@ final class PartitionBuffer {
 
   /** Steps every sender, and returns whether less than {@code capacityBytes} is buffered. */
   boolean advance(long capacityBytes) {
-    boolean mustDropRecords = bufferedBytes >= capacityBytes && sendersByStreamName.size() > 1;
-    // Sent records cannot be dropped, so a slow stream must not fill the buffer with them.
+    boolean isShared = !(context.router() instanceof RecordRouter.Fixed);
+    boolean mustDropRecords = isShared && bufferedBytes >= capacityBytes;
+    Map<String, TenantUsage> usageByTenant = computeTenantUsage();
+    long slowTenantCount = usageByTenant.values().stream().filter(usage -> usage.isSlow).count();
+    // Sent records cannot be dropped, so slow tenants must not fill the buffer with them.
     long maxSentBytes =
-        context.router() instanceof RecordRouter.Fixed ? capacityBytes : capacityBytes / 4;
-    long nowNanos = System.nanoTime();
+        isShared
+            ? Math.ceilDiv(capacityBytes, 2 * Math.clamp(slowTenantCount, 2, MAX_SLOW_TENANT_COUNT))
+            : capacityBytes;
+    long maxKeptBytes = capacityBytes / 4;
+    List<StreamSender> servedSenders = new ArrayList<>();
     bufferedBytes = 0;
     rereadPosition = LogPosition.NONE;
     for (var iterator = activeSenders.iterator(); iterator.hasNext(); ) {
       StreamSender sender = iterator.next();
       RecordQueue queue = sender.getQueue();
-      sender.advance(maxSentBytes, nowNanos);
-      boolean isSlow =
-          queue.getSentBytes() >= maxSentBytes && queue.getWaitNanos(nowNanos) > SLOW_STREAM_NANOS;
-      if (mustDropRecords && (sender.isBackingOff() || isSlow)) {
-        queue.dropUnsent();
+      TenantUsage usage = requireNonNull(usageByTenant.get(sender.getRoute().tenant()));
+      long otherSentBytes = usage.sentBytes - queue.getSentBytes();
+      long unsentBytes = queue.getUnsentBytes();
+      sender.advance(maxSentBytes - otherSentBytes);
+      boolean isServed = queue.getUnsentBytes() < unsentBytes;
+      usage.sentBytes = otherSentBytes + queue.getSentBytes();
+      if (mustDropRecords
+          && (sender.isBackingOff() || (usage.isSlow && usage.sentBytes >= maxSentBytes))) {
+        queue.dropUnsent(maxKeptBytes);
+        maxKeptBytes -= queue.getUnsentBytes();
       }
-      bufferedBytes += queue.getSizeBytes();
+      bufferedBytes += queue.getUnsentBytes();
       rereadPosition = Math.min(rereadPosition, queue.getRereadPosition());
       if (sender.isIdle()) {
         iterator.remove();
         if (sender.isClosed()) {
           sendersByStreamName.remove(sender.getRoute().toString());
         }
+      } else if (isServed) {
+        iterator.remove();
+        servedSenders.add(sender);
       }
     }
+    activeSenders.addAll(servedSenders);
+    // One large record can exceed a tenant's share. The producer's buffer bounds that excess.
+    for (TenantUsage usage : usageByTenant.values()) {
+      bufferedBytes += Math.min(usage.sentBytes, maxSentBytes);
+    }
     return bufferedBytes < capacityBytes;
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  private Map<String, TenantUsage> computeTenantUsage() {
+    long nowNanos = System.nanoTime();
+    Map<String, TenantUsage> usageByTenant = new HashMap<>();
+    for (StreamSender sender : activeSenders) {
+      TenantUsage usage =
+          usageByTenant.computeIfAbsent(sender.getRoute().tenant(), _ -> new TenantUsage());
+      usage.sentBytes += sender.getQueue().getSentBytes();
+      usage.isSlow |= sender.getQueue().getWaitNanos(nowNanos) > SLOW_STREAM_NANOS;
+    }
+    return usageByTenant;
+  }
+
+  /** Adds this buffer's progress to the partition's bindings, and returns them. */
+  StreamBindings updateBindings() {
+    bindings.addProgress(
+        new DeliveryProgress(
+            new DeliveryProgress.Bounds(progress.getReadPosition(), 0),
+            activeSenders.stream()
+                .collect(toMap(StreamSender::getRoute, StreamSender::getBounds))));
+    return bindings;
   }
 
   /** Flush the dead letters before the result is stored. */
@@ -134,6 +195,6 @@ final class PartitionBuffer {
   }
 
   private StreamSender createSender(String streamName) {
-    return new StreamSender(context, Route.parse(streamName), progress, opener);
+    return new StreamSender(context, Route.parse(streamName), progress, opener, bindings);
   }
 }

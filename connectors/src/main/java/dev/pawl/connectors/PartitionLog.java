@@ -7,20 +7,37 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Asks a Kafka partition's leader which offsets and leader epochs its log has. Two logs that have
  * the same epoch are identical up to the lower of their ends of that epoch. Each call waits for
  * Kafka, so the source's thread makes one only at a start or after a change of leader.
+ *
+ * <p>A deposed leader that is cut off from Kafka's controller still answers reads, and a new
+ * consumer takes its metadata from any broker. So a call that needs the current log names an offset
+ * or an epoch that such a broker lacks, and repeats with new consumers.
  */
 final class PartitionLog {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  /** After this time without progress, a new consumer may reach another broker. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * Exceeds Kafka's default timeout of a transaction, which hides later records while it is open.
+   */
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(90);
 
   private final KafkaCluster kafka;
   private final TopicPartition partition;
@@ -41,28 +58,73 @@ final class PartitionLog {
     }
   }
 
-  /** Returns the high watermark. */
-  long fetchEndOffset() {
-    try (Consumer<byte[], byte[]> consumer = createConsumer()) {
-      return KafkaCluster.fetchEndOffset(consumer, partition);
+  /**
+   * Passes the retained records from {@code firstOffset} up to {@code endOffset} to {@code action}.
+   * Returns false after {@link #READ_TIMEOUT} without progress.
+   *
+   * @param minEpoch a leader epoch that the broker must have reached, or {@link
+   *     LogPosition#NO_EPOCH}
+   */
+  boolean tryReadRange(
+      IsolationLevel isolationLevel,
+      long firstOffset,
+      long endOffset,
+      int minEpoch,
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+    long offset = firstOffset;
+    long progressAtNanos = System.nanoTime();
+    while (offset < endOffset && !hasElapsed(progressAtNanos, READ_TIMEOUT)) {
+      try (Consumer<byte[], byte[]> consumer = kafka.createConsumer(isolationLevel, Map.of())) {
+        consumer.assign(List.of(partition));
+        long seekOffset = Math.max(offset, KafkaCluster.fetchStartOffset(consumer, partition));
+        consumer.seek(
+            partition, LogPosition.toKafkaOffset(LogPosition.of(minEpoch, seekOffset), ""));
+        // The timeout grows, so that a slow fetch completes too.
+        Duration timeout = ATTEMPT_TIMEOUT.plusNanos((System.nanoTime() - progressAtNanos) / 4);
+        offset = consumer.position(partition, timeout);
+        long polledAtNanos = System.nanoTime();
+        while (offset < endOffset && !hasElapsed(polledAtNanos, timeout)) {
+          for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+            if (record.offset() < endOffset) {
+              action.accept(record);
+            }
+          }
+          long nextOffset = consumer.position(partition, timeout);
+          if (nextOffset > offset) {
+            offset = nextOffset;
+            polledAtNanos = System.nanoTime();
+            progressAtNanos = polledAtNanos;
+          }
+        }
+      } catch (OffsetOutOfRangeException | TimeoutException _) {
+        LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+      }
     }
-  }
-
-  /** The answer is cached, so use a new instance after a truncation. */
-  boolean hasEpoch(int epoch) {
-    return presenceByEpoch.computeIfAbsent(
-        epoch, _ -> LogPosition.getEpoch(fetchEpochEnd(epoch)) == epoch);
+    return offset >= endOffset;
   }
 
   /**
-   * Returns whether the records that precede {@code position} are still the same. A position
+   * The answer is cached, so use a new instance after a truncation. Fails with {@link
+   * ErrorCode#UNAVAILABLE} if the broker that answers has not reached {@code epoch}.
+   */
+  boolean hasEpoch(int epoch) {
+    return presenceByEpoch.computeIfAbsent(
+        epoch,
+        _ ->
+            LogPosition.getEpoch(
+                    tryFetchEpochEnd(epoch).orElseThrow(() -> createStaleLeaderError(epoch)))
+                == epoch);
+  }
+
+  /**
+   * Returns whether the records that precede {@code position} are known to be the same. A position
    * without an epoch was the log's start, which moves back only when a stale replica is elected.
    */
   boolean hasPosition(long position) {
     int epoch = LogPosition.getEpoch(position);
     return epoch == LogPosition.NO_EPOCH
         ? position == 0 || fetchStartOffset() >= LogPosition.getOffset(position)
-        : fetchEpochEnd(epoch) >= position;
+        : tryFetchEpochEnd(epoch).orElse(0) >= position;
   }
 
   /**
@@ -96,22 +158,47 @@ final class PartitionLog {
             .formatted(partition, cause, upperBoundOffset, fetchStartOffset()));
   }
 
-  /**
-   * Returns the end of the log's last epoch that is not above {@code epoch}, or position 0 if the
-   * leader knows none. The public API exposes this request only through the validation of a seek.
-   */
+  /** Returns the end of the log's last epoch that is not above {@code epoch}. */
   long fetchEpochEnd(int epoch) {
+    long startNanos = System.nanoTime();
+    while (!hasElapsed(startNanos, READ_TIMEOUT)) {
+      OptionalLong epochEnd = tryFetchEpochEnd(epoch);
+      if (epochEnd.isPresent()) {
+        return epochEnd.getAsLong();
+      }
+      LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+    }
+    throw createStaleLeaderError(epoch);
+  }
+
+  /**
+   * A leader has no answer only for an epoch above its own. The public API exposes this request
+   * only through the validation of a seek.
+   */
+  private OptionalLong tryFetchEpochEnd(int epoch) {
     try (Consumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.endOffsets(List.of(partition)); // A seek is validated only if the leader is known.
       consumer.seek(partition, new OffsetAndMetadata(Long.MAX_VALUE, Optional.of(epoch), ""));
-      consumer.position(partition);
+      consumer.position(partition, ATTEMPT_TIMEOUT);
     } catch (LogTruncationException e) {
       OffsetAndMetadata epochEnd = e.divergentOffsets().get(partition);
-      return epochEnd == null ? 0 : LogPosition.of(epochEnd);
+      if (epochEnd != null) {
+        return OptionalLong.of(LogPosition.of(epochEnd));
+      }
+    } catch (TimeoutException _) {
+      // After the seek, the consumer ignores metadata that has a lower epoch.
     }
-    throw new PawlException(
+    return OptionalLong.empty();
+  }
+
+  PawlException createStaleLeaderError(int epoch) {
+    return new PawlException(
         ErrorCode.UNAVAILABLE,
         "the leader of Kafka partition " + partition + " did not validate leader epoch " + epoch);
+  }
+
+  static boolean hasElapsed(long startNanos, Duration duration) {
+    return System.nanoTime() - startNanos >= duration.toNanos();
   }
 
   private Consumer<byte[], byte[]> createConsumer() {

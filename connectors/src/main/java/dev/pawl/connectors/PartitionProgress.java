@@ -6,7 +6,8 @@ import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -104,8 +105,9 @@ final class PartitionProgress {
       if (mark.checksum() != getTopicChecksum()) {
         throw new PawlException(
             ErrorCode.SOURCE_MISMATCH,
-            ("the topic was recreated: stream %s has offset %d of source %s from an earlier topic"
-                    + " of that name; use another --name to read the new topic")
+            ("stream %s has offset %d of source %s from other input: either the topic was recreated,"
+                    + " so use another --name to read it, or another sender used that source, so"
+                    + " remove it with 'pawl source delete'")
                 .formatted(route, offset, getSourceName()));
       }
     }
@@ -122,28 +124,46 @@ final class PartitionProgress {
    * Returns the checkpoint from which a read omits no record that Kafka has and Pawl lacks.
    *
    * @param latest from {@link #createCheckpoint}
-   * @param lowestMark fetches a position up to which Pawl has every record, in a new history
+   * @param lowestMark fetches a position up to which Pawl has every record, in a new history. It is
+   *     empty if Pawl cannot say yet, and the result then keeps its history id
    */
-  Checkpoint findResumeCheckpoint(Checkpoint latest, LongSupplier lowestMark) {
+  Checkpoint findResumeCheckpoint(Checkpoint latest, Supplier<OptionalLong> lowestMark) {
     long startOffset = log.fetchStartOffset();
     Checkpoint checkpoint = validateCheckpoint(latest, startOffset);
     if (latestHistoryId == checkpoint.historyId()) {
       return checkpoint;
     }
-    long markPosition = lowestMark.getAsLong();
+    if (checkpoint.historyId() == Checkpoint.ANY_HISTORY_ID) {
+      return checkpoint.withHistoryId(latestHistoryId);
+    }
+    OptionalLong mark = lowestMark.get();
+    if (mark.isEmpty()) {
+      return checkpoint;
+    }
+    long markPosition = mark.getAsLong();
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
     if (markPosition >= 0
-        && LogPosition.getOffset(markPosition) >= minOffset
-        && log.hasPosition(markPosition)) {
+        && LogPosition.getOffset(markPosition) + 1 >= minOffset
+        && log.hasPosition(markPosition + 1)) {
       return checkpoint
-          .withPosition(Math.min(markPosition, checkpoint.position()))
+          .withPosition(Math.min(markPosition + 1, checkpoint.position()))
           .withHistoryId(latestHistoryId);
     }
-    if (startOffset > start.firstOffset()) {
-      LOG.error(
-          "Pawl may have lost the effects of {} before offset {}, which Kafka no longer retains",
-          log.getPartition(),
-          startOffset);
+    // A reset raises the first offset past records that were applied.
+    long firstAppliedOffset = start.isFirstOffsetAssumed() ? start.firstOffset() : 0;
+    if (minOffset > firstAppliedOffset) {
+      long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
+      throw new PawlException(
+          ErrorCode.CURSOR_EXPIRED,
+          ("after a restore or a loss, Pawl may lack the offsets {%s=%d} to %d, which Kafka does not"
+                  + " retain or a reset has skipped; reset that partition's offset of group '%s' to %d"
+                  + " to go on without them, as docs/kafka.md describes")
+              .formatted(
+                  log.getPartition(),
+                  Math.max(firstAppliedOffset, markEnd < minOffset ? markEnd : 0),
+                  minOffset - 1,
+                  group,
+                  minOffset));
     }
     return checkpoint.rewindTo(minOffset, log).withHistoryId(latestHistoryId);
   }

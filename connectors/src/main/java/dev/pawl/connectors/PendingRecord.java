@@ -19,7 +19,7 @@ final class PendingRecord {
   final byte[] key;
   final Message message;
   final long sizeBytes;
-  long sentAtNanos;
+  final long readAtNanos = System.nanoTime();
   volatile boolean isAcknowledged;
 
   /** Throws {@link IllegalArgumentException} if Pawl would refuse the message for its size. */
@@ -33,10 +33,17 @@ final class PendingRecord {
     if (tooLarge != null) {
       throw new IllegalArgumentException(tooLarge.message());
     }
+    sizeBytes = estimateBytes(record) + this.key.length;
+  }
+
+  static long estimateBytes(ConsumerRecord<byte[], byte[]> record) {
     long headerBytes = 0;
     for (Header header : record.headers()) {
       headerBytes += header.key().length() + requireNonNullElse(header.value(), Bytes.EMPTY).length;
     }
-    sizeBytes = OVERHEAD_BYTES + 2L * this.key.length + payload.length + headerBytes;
+    return headerBytes
+        + OVERHEAD_BYTES
+        + Math.max(0, record.serializedKeySize())
+        + Math.max(0, record.serializedValueSize());
   }
 }

@@ -18,6 +18,9 @@ final class RecordQueue {
   /** Records from this position on must be read again. */
   private long lagPosition = LogPosition.NONE;
 
+  /** Whether the stream could not take the records of a second read now. */
+  private boolean isRereadPaused;
+
   /** Appends a record of the first read, unless the queue lags. */
   void add(PendingRecord pending) {
     if (lagPosition == LogPosition.NONE) {
@@ -38,15 +41,23 @@ final class RecordQueue {
 
   /** Returns the position from which to read again now, or {@link LogPosition#NONE}. */
   long getRereadPosition() {
-    return unsent.isEmpty() ? lagPosition : LogPosition.NONE;
+    return unsent.isEmpty() && !isRereadPaused ? lagPosition : LogPosition.NONE;
   }
 
-  /** Keeps one unsent record, whose sending shows that the stream is ready for the others. */
-  void dropUnsent() {
-    while (unsent.size() > 1) {
+  void resumeReread() {
+    isRereadPaused = false;
+  }
+
+  /**
+   * Keeps one unsent record, whose sending shows that the stream is ready for the others. If that
+   * exceeds {@code maxKeptBytes}, it keeps none, and reads none until {@link #resumeReread}.
+   */
+  void dropUnsent(long maxKeptBytes) {
+    while (unsent.size() > 1 || (!unsent.isEmpty() && unsentBytes > maxKeptBytes)) {
       PendingRecord dropped = unsent.removeLast();
       unsentBytes -= dropped.sizeBytes;
       lagPosition = dropped.position;
+      isRereadPaused = unsent.isEmpty();
     }
   }
 
@@ -62,14 +73,23 @@ final class RecordQueue {
     return sentBytes;
   }
 
-  /** Returns for how long the oldest sent record has waited, or 0 if there is none. */
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Returns for how long the oldest record has been queued, or 0 if there is none. */
   long getWaitNanos(long nowNanos) {
-    return sent.isEmpty() ? 0 : nowNanos - sent.getFirst().sentAtNanos;
+    PendingRecord first = peekFirst();
+    return first == null ? 0 : nowNanos - first.readAtNanos;
+  }
+
+  private @Nullable PendingRecord peekFirst() {
+    return sent.isEmpty() ? unsent.peekFirst() : sent.peekFirst();
   }
 
   /** Returns the lowest position that is not acknowledged, or {@link LogPosition#NONE}. */
   long getFirstPosition() {
-    PendingRecord first = sent.isEmpty() ? unsent.peekFirst() : sent.peekFirst();
+    PendingRecord first = peekFirst();
     return first == null ? lagPosition : first.position;
   }
 
@@ -88,9 +108,8 @@ final class RecordQueue {
   }
 
   /** Counts the first unsent record as sent. */
-  void markSent(long nowNanos) {
+  void markSent() {
     PendingRecord pending = unsent.removeFirst();
-    pending.sentAtNanos = nowNanos;
     unsentBytes -= pending.sizeBytes;
     sentBytes += pending.sizeBytes;
     sent.addLast(pending);

@@ -1,11 +1,15 @@
 package dev.pawl.connectors;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +33,38 @@ final class RereadConsumer implements AutoCloseable {
   ConsumerRecords<byte[], byte[]> poll(Map<TopicPartition, PartitionBuffer> buffers) {
     consumer.pause(consumer.assignment());
     buffers.forEach(this::resumeIfLagging);
-    return consumer.paused().size() == positions.size()
-        ? ConsumerRecords.empty()
-        : consumer.poll(POLL_TIMEOUT);
+    if (consumer.paused().size() == positions.size()) {
+      return ConsumerRecords.empty();
+    }
+    Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
+    Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
+    try {
+      BoundedPoll.repeatPoll(
+          POLL_TIMEOUT,
+          timeout -> {
+            ConsumerRecords<byte[], byte[]> polled = consumer.poll(timeout);
+            for (TopicPartition partition : polled.partitions()) {
+              records
+                  .computeIfAbsent(partition, _ -> new ArrayList<>())
+                  .addAll(polled.records(partition));
+            }
+            // An empty fetch repeats the offset without its leader epoch.
+            polled
+                .nextOffsets()
+                .forEach(
+                    (partition, next) ->
+                        nextOffsets.merge(
+                            partition,
+                            next,
+                            (earlier, _) -> next.offset() > earlier.offset() ? next : earlier));
+            return polled;
+          });
+    } catch (OffsetOutOfRangeException e) {
+      // The earlier polls' records are discarded, so their partitions must seek again.
+      nextOffsets.keySet().forEach(this::remove);
+      throw e;
+    }
+    return new ConsumerRecords<>(records, nextOffsets);
   }
 
   /** See {@link ReadPosition#advance}. */

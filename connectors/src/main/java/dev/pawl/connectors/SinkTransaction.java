@@ -4,8 +4,10 @@ import dev.pawl.connectors.LastRecords.Entry;
 import dev.pawl.protocol.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SinkTransaction {
   /** A partition's last write so far. */
   private static final class LastWrite {
+    long committedOffset = -1;
     long offset = -1;
     @Nullable Output output;
   }
@@ -23,13 +26,16 @@ final class SinkTransaction {
 
   // The producer's thread writes these, until flush returns.
   private final Map<Integer, LastWrite> writesByPartition = new HashMap<>();
+  private final Set<Integer> truncatedPartitions = new HashSet<>();
   private boolean isContinuous = true;
 
   /** Begins a transaction whose outputs must follow {@code committed}. */
   SinkTransaction(Producer<byte[], byte[]> producer, OutputTopic topic, LastRecords committed) {
     this.producer = producer;
     this.topic = topic;
-    committed.entries().forEach(entry -> getLastWrite(entry.partition()).offset = entry.offset());
+    committed
+        .entries()
+        .forEach(entry -> getLastWrite(entry.partition()).committedOffset = entry.offset());
     producer.beginTransaction();
   }
 
@@ -50,23 +56,35 @@ final class SinkTransaction {
    */
   @Nullable List<Entry> flush() {
     producer.flush();
-    if (!isContinuous
-        || !writesByPartition.keySet().stream().allMatch(topic::isVerified)
-        || topic.hasNewLeader()) {
+    if (!isContinuous || !truncatedPartitions.isEmpty() || !topic.tryAdvanceEnds()) {
       return null;
     }
+    List<OutputTopic.LogEnd> ends = topic.getEnds();
     List<Entry> entries = new ArrayList<>();
-    writesByPartition.forEach(
-        (partition, write) -> {
-          if (write.output != null) {
-            entries.add(new Entry(partition, write.offset, write.output.getId()));
-          }
-        });
+    for (int partition : writesByPartition.keySet()) {
+      LastWrite write = getLastWrite(partition);
+      // A broker whose high watermark lacks an acknowledged write is not the leader.
+      if (partition >= ends.size() || write.offset >= ends.get(partition).offset()) {
+        return null;
+      } else if (write.output != null) {
+        entries.add(
+            new Entry(
+                partition, write.offset, write.output.getId(), ends.get(partition).leaderEpoch()));
+      }
+    }
     return entries;
+  }
+
+  /** Returns the partitions in which Kafka has reused the offsets of committed outputs. */
+  Set<Integer> getTruncatedPartitions() {
+    return truncatedPartitions;
   }
 
   private void onWritten(Output output, RecordMetadata metadata) {
     LastWrite write = getLastWrite(metadata.partition());
+    if (metadata.hasOffset() && metadata.offset() <= write.committedOffset) {
+      truncatedPartitions.add(metadata.partition());
+    }
     isContinuous &= metadata.offset() > write.offset;
     write.offset = metadata.offset();
     write.output = output;

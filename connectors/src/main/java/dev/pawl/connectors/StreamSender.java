@@ -3,6 +3,8 @@ package dev.pawl.connectors;
 import dev.pawl.client.NamedSource;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.SendCallback;
+import dev.pawl.client.SendStatus;
+import dev.pawl.connectors.DeliveryProgress.Bounds;
 import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -16,6 +18,8 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +38,6 @@ final class StreamSender {
       EnumSet.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.PERMISSION_DENIED);
   private static final Set<ErrorCode> FATAL_CODES =
       EnumSet.of(
-          ErrorCode.SOURCE_MISMATCH,
           ErrorCode.CURSOR_EXPIRED,
           ErrorCode.CLUSTER_MISMATCH,
           ErrorCode.UNAUTHENTICATED,
@@ -56,6 +59,7 @@ final class StreamSender {
       int streamId,
       NamedSource source,
       long highestMarkPosition,
+      Bounds earlierBounds,
       AtomicReference<@Nullable Failure> firstFailure)
       implements State {}
 
@@ -63,14 +67,27 @@ final class StreamSender {
   private final Route route;
   private final PartitionProgress progress;
   private final SourceOpener opener;
+  private final StreamBindings bindings;
   private final RecordQueue queue = new RecordQueue();
 
+  // The producer's thread updates these two.
+  private final AtomicInteger unansweredCount = new AtomicInteger();
+
+  /** The highest position that a mark or an answer says is, or may be, applied. */
+  private final AtomicLong highestAppliedPosition = new AtomicLong(-1);
+
+  private long highestSentPosition = -1;
   private State state = new Closed(System.nanoTime());
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean hasUnflushedDeadLetters;
 
   StreamSender(
-      SourceContext context, Route route, PartitionProgress progress, SourceOpener opener) {
+      SourceContext context,
+      Route route,
+      PartitionProgress progress,
+      SourceOpener opener,
+      StreamBindings bindings) {
+    this.bindings = bindings;
     this.opener = opener;
     this.context = context;
     this.route = route;
@@ -93,6 +110,14 @@ final class StreamSender {
     return state instanceof Closed;
   }
 
+  /** Returns how far this sender has delivered the records of its stream's name. */
+  Bounds getBounds() {
+    long unansweredPosition = unansweredCount.get() > 0 ? highestSentPosition : -1;
+    return new Bounds(
+        Math.min(queue.getFirstPosition(), progress.getReadPosition()),
+        Math.max(unansweredPosition, highestAppliedPosition.get()) + 1);
+  }
+
   /** Returns whether nothing was acknowledged since the last failure. */
   boolean isBackingOff() {
     return backoffMillis > MIN_BACKOFF_MILLIS;
@@ -102,7 +127,7 @@ final class StreamSender {
    * Takes one step. Flush the dead letters before the next: if the stream is created meanwhile, a
    * later record moves the mark past them, and a restart would take them for duplicates.
    */
-  void advance(long maxSentBytes, long nowNanos) {
+  void advance(long maxSentBytes) {
     if (queue.removeAcknowledged()) {
       backoffMillis = MIN_BACKOFF_MILLIS;
     }
@@ -114,11 +139,17 @@ final class StreamSender {
             case Resolving resolving ->
                 resolving.stream().isDone() ? checkStream(resolving) : resolving;
             case Resolved resolved -> openSource(resolved);
-            case Opening opening -> opening.source().isDone() ? checkMarks(opening) : opening;
-            case Sending sending -> sendRecords(sending, maxSentBytes, nowNanos);
+            case Opening opening ->
+                opening.source().isDone() && unansweredCount.get() == 0
+                    ? checkMarks(opening)
+                    : opening;
+            case Sending sending -> sendRecords(sending, maxSentBytes);
           };
     } catch (PawlException e) {
-      if (FATAL_CODES.contains(e.getCode())) {
+      // A tenant can write the marks of its own streams, so they must not stop other streams.
+      if (FATAL_CODES.contains(e.getCode())
+          || (e.getCode() == ErrorCode.SOURCE_MISMATCH
+              && context.router() instanceof RecordRouter.Fixed)) {
         throw e;
       }
       state = backOff(e);
@@ -150,6 +181,11 @@ final class StreamSender {
           || context.router() instanceof RecordRouter.Fixed) {
         throw e;
       }
+      if (!bindings.tryBindMissing(route)) {
+        return resolving;
+      }
+      backoffMillis = MIN_BACKOFF_MILLIS;
+      queue.resumeReread();
       for (PendingRecord pending = queue.peekUnsent();
           pending != null && pending.position <= resolving.lastPosition();
           pending = queue.peekUnsent()) {
@@ -172,22 +208,45 @@ final class StreamSender {
     progress.checkMarks(route, source.getMarks());
     long highestMarkPosition =
         source.getMarks().stream().mapToLong(SourceMark::sequence).max().orElseThrow();
-    return new Sending(opening.streamId(), source, highestMarkPosition, new AtomicReference<>());
+    Bounds earlierBounds =
+        bindings.tryBindStream(
+            route,
+            context.client().getRouting().partitioner(),
+            opening.streamId(),
+            source.getMarks().stream().anyMatch(mark -> !mark.listMessages().isEmpty()),
+            getBounds());
+    if (earlierBounds == null) {
+      return opening;
+    }
+    highestAppliedPosition.accumulateAndGet(highestMarkPosition, Math::max);
+    return new Sending(
+        opening.streamId(), source, highestMarkPosition, earlierBounds, new AtomicReference<>());
   }
 
-  private State sendRecords(Sending sending, long maxSentBytes, long nowNanos) {
+  private State sendRecords(Sending sending, long maxSentBytes) {
     Failure failure = sending.firstFailure().get();
     if (failure != null) {
       throw failure.toException();
     }
+    if (queue.getSentBytes() < maxSentBytes) {
+      queue.resumeReread();
+    }
+    Bounds earlierBounds = sending.earlierBounds();
     for (PendingRecord pending = queue.peekUnsent();
         pending != null && queue.getSentBytes() < maxSentBytes;
         pending = queue.peekUnsent()) {
       long markPosition = findMarkPosition(sending, pending);
       if (pending.position <= markPosition) {
         skipDuplicate(pending, LogPosition.getEpoch(markPosition));
+      } else if (pending.position < earlierBounds.settledEnd()) {
+        skipDuplicate(pending, LogPosition.getEpoch(earlierBounds.settledEnd()));
+      } else if (pending.position < earlierBounds.unknownEnd()) {
+        rejectUnsent(
+            pending,
+            "OUTCOME_UNKNOWN: stream %s is new, and this record may have been applied to an earlier stream of that name, or be a dead letter already"
+                .formatted(route));
       } else if (trySend(sending, pending)) {
-        queue.markSent(nowNanos);
+        queue.markSent();
       } else {
         break;
       }
@@ -214,9 +273,15 @@ final class StreamSender {
       String reason =
           "OUTCOME_UNKNOWN: Pawl has applied records of leader epoch %d, which Kafka has lost, and may or may not have applied this one"
               .formatted(markEpoch);
-      context.deadLetters().write(pending.record, reason);
-      hasUnflushedDeadLetters = true;
+      rejectUnsent(pending, reason);
+    } else {
+      queue.removeUnsent();
     }
+  }
+
+  private void rejectUnsent(PendingRecord pending, String reason) {
+    context.deadLetters().write(pending.record, reason);
+    hasUnflushedDeadLetters = true;
     queue.removeUnsent();
   }
 
@@ -232,10 +297,19 @@ final class StreamSender {
           } else {
             sending.firstFailure().compareAndSet(null, failure);
           }
+          if (status != SendStatus.REJECTED) {
+            highestAppliedPosition.accumulateAndGet(pending.position, Math::max);
+          }
+          unansweredCount.decrementAndGet();
         };
-    return sending
+    if (!sending
         .source()
-        .trySend(pending.position, progress.getTopicChecksum(), pending.message, callback, 0);
+        .trySend(pending.position, progress.getTopicChecksum(), pending.message, callback, 0)) {
+      return false;
+    }
+    unansweredCount.incrementAndGet();
+    highestSentPosition = pending.position;
+    return true;
   }
 
   private State backOff(PawlException cause) {

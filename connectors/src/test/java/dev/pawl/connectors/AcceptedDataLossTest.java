@@ -7,8 +7,6 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -57,12 +55,7 @@ class AcceptedDataLossTest extends ConnectorTestBase {
     waitForRounds(sunk, 2);
     startConnector("sink", "renamed", "outputs", "--stream=" + sunk);
     waitUntil("the new sink has committed", () -> readUncommittedOutputs(sunk).isEmpty());
-    List<String> ids = new ArrayList<>();
-    kafka.readRecords(
-        List.of(new TopicPartition("outputs", 0)),
-        new HashMap<>(),
-        record -> ids.add(getHeader(record, "pawl-id")));
-    assertThat(ids).hasSize(3 * KEY_COUNT).doesNotHaveDuplicates();
+    assertThat(readOutputIds("outputs")).hasSize(3 * KEY_COUNT).doesNotHaveDuplicates();
   }
 
   private void applyRound(List<Route> routes, int round) throws IOException {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Gives each test class a real Kafka broker and a real Pawl cluster, and runs connectors. */
 abstract class ConnectorTestBase {
   static final int SOURCE_THREAD_COUNT = 2;
+  static final String BY_PREFIX = "--route-by-key-prefix";
   static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   @TempDir static Path directory;
@@ -95,18 +96,29 @@ abstract class ConnectorTestBase {
   }
 
   static void refuseNewInstances(PawlClient client, Route route) {
+    client
+        .getAdmin()
+        .setQuotas(
+            route.tenant(),
+            createQuotas(Quotas.DEFAULT.messagesPerSecond(), /* instanceCount= */ 1));
+  }
+
+  private static Quotas createQuotas(long messagesPerSecond, long instanceCount) {
     Quotas limits = Quotas.DEFAULT;
-    Quotas quotas =
-        new Quotas(
-            limits.messagesPerSecond(),
-            limits.fuelPerSecond(),
-            /* instanceCount= */ 1,
-            limits.stateBytes(),
-            limits.timerCount(),
-            limits.backlogBytes(),
-            limits.sourceCount(),
-            limits.moduleBytes());
-    client.getAdmin().setQuotas(route.tenant(), quotas);
+    return new Quotas(
+        messagesPerSecond,
+        limits.fuelPerSecond(),
+        instanceCount,
+        limits.stateBytes(),
+        limits.timerCount(),
+        limits.backlogBytes(),
+        limits.sourceCount(),
+        limits.moduleBytes());
+  }
+
+  static void setMessageRate(String tenant, long messagesPerSecond) {
+    Quotas limits = Quotas.DEFAULT;
+    client.getAdmin().setQuotas(tenant, createQuotas(messagesPerSecond, limits.instanceCount()));
   }
 
   static long countAssignedMembers(String group) {
@@ -116,6 +128,23 @@ abstract class ConnectorTestBase {
         .stream()
         .filter(member -> !member.assignment().topicPartitions().isEmpty())
         .count();
+  }
+
+  void runSourceToEnd(TopicPartition partition, String routing) throws IOException {
+    ChildJvm source = startSource(partition.topic(), routing);
+    waitForCommitAtEnd(partition.topic(), partition);
+    source.stop();
+  }
+
+  static TopicPartition createPartition(String topic) throws IOException {
+    kafka.createTopic(topic, 1);
+    return new TopicPartition(topic, 0);
+  }
+
+  static void deployCounter(Route route) throws Exception {
+    client
+        .getAdmin()
+        .deployModule(route.tenant(), route.stream(), "counter", compileCounterModule(), false);
   }
 
   ChildJvm startSource(String topic, String routing) throws IOException {
@@ -215,6 +244,18 @@ abstract class ConnectorTestBase {
           });
     }
     return letters.stream().distinct().toList();
+  }
+
+  /**
+   * Returns the {@code pawl-id} of each committed record in the first partition of {@code topic}.
+   */
+  static List<String> readOutputIds(String topic) {
+    List<String> ids = new ArrayList<>();
+    kafka.readRecords(
+        List.of(new TopicPartition(topic, 0)),
+        new HashMap<>(),
+        record -> ids.add(getHeader(record, "pawl-id")));
+    return ids;
   }
 
   static String getHeader(ConsumerRecord<byte[], byte[]> record, String name) {

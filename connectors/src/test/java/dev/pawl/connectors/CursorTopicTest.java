@@ -51,7 +51,7 @@ class CursorTopicTest {
                   CURSOR_TOPIC, "cursor".getBytes(UTF_8), cursor.getBytes(UTF_8))));
 
       assertThat(new CursorTopic(kafka.getClients(), "sink").readProgress())
-          .isEqualTo(new CursorTopic.Progress(Cursor.parse(cursor), LastRecords.NONE));
+          .isEqualTo(new CursorTopic.Progress(Cursor.parse(cursor), LastRecords.NONE, List.of()));
     }
   }
 

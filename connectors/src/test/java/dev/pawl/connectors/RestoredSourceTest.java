@@ -1,5 +1,7 @@
 package dev.pawl.connectors;
 
+import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+
 import dev.pawl.backup.Backups;
 import dev.pawl.backup.ClusterAccess;
 import dev.pawl.backup.ObjectStore;
@@ -8,6 +10,7 @@ import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
 import java.io.IOException;
 import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,50 @@ class RestoredSourceTest extends ConnectorTestBase {
 
     waitForRounds(routed, 1, 2, 3);
     waitForRounds(single, 1, 2, 3);
+  }
+
+  @Test
+  void recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset()
+      throws Exception {
+    Route route = createStream("dropped");
+    String routing = "--stream=" + route;
+    TopicPartition partition = createPartition("dropped");
+    Backups backups = new Backups(ObjectStore.open(testDirectory.resolve("dropped").toString()));
+    String id = backups.createBackup(ClusterAccess.of(client), false).id();
+    writeRounds(partition, "", 1, 2);
+    runSourceToEnd(partition, routing);
+    kafka.deleteRecordsBefore(partition, KEY_COUNT);
+    client.getAdmin().removeTenant("dropped");
+    backups.restoreBackup(ClusterAccess.of(client), id, "dropped");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      checkFailure(
+          startSource("dropped", routing), "Pawl may lack the offsets {dropped-0=0} to 49");
+    }
+
+    kafka.commitOffset("dropped", partition, new OffsetAndMetadata(KEY_COUNT));
+    startSource("dropped", routing);
+    waitForRounds(route, 2);
+  }
+
+  @Test
+  void sourceWaitsForItsRemovedStreamWhileAnotherTenantIsRestored() throws Exception {
+    Route route = createStream("removed");
+    createStream("unrelated");
+    TopicPartition partition = createPartition("removed");
+    Backups backups = new Backups(ObjectStore.open(testDirectory.resolve("removed").toString()));
+    String id = backups.createBackup(ClusterAccess.of(client), false).id();
+    writeRounds(partition, "", 1, 1);
+    startSource("removed", "--stream=" + route);
+    waitForCommitAtEnd("removed", partition);
+    client.getAdmin().removeTenant("removed");
+    client.getAdmin().removeTenant("unrelated");
+
+    backups.restoreBackup(ClusterAccess.of(client), id, "unrelated");
+    waitUntil("the source waits", () -> getLogText().contains("waits for stream " + route));
+
+    backups.restoreBackup(ClusterAccess.of(client), id, "removed");
+    waitForRounds(route, 1);
   }
 
   private List<ChildJvm> startSources(Route single) throws IOException {

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks that a source omits no record, or reports the offsets that it cannot read. */
 class SourceContinuityTest extends ConnectorTestBase {
-  private static final String BY_PREFIX = "--route-by-key-prefix";
 
   /** What makes a broker answer a fetch for a partition that has no new record. */
   enum EmptyFetchCause {
@@ -223,11 +222,5 @@ class SourceContinuityTest extends ConnectorTestBase {
   private ChildJvm startMemberWithLongFetches(String topic) throws IOException {
     kafkaProperties += "fetch.max.wait.ms=5000\n";
     return startNamedSource(topic, topic, BY_PREFIX, 1);
-  }
-
-  private void runSourceToEnd(TopicPartition partition, String routing) throws IOException {
-    ChildJvm source = startSource(partition.topic(), routing);
-    waitForCommitAtEnd(partition.topic(), partition);
-    source.stop();
   }
 }

@@ -8,8 +8,10 @@ import dev.pawl.server.local.Ports;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +74,8 @@ final class TestKafka implements AutoCloseable {
             Map.of(
                 "bootstrap.servers",
                 getBootstrapServers(),
+                "max.poll.records",
+                5000,
                 "default.api.timeout.ms",
                 (int) TIMEOUT.toMillis()));
     admin = clients.createAdmin();
@@ -137,7 +141,25 @@ final class TestKafka implements AutoCloseable {
     processesByNodeId.remove(nodeId).close();
   }
 
-  private String getAddress(int nodeId) {
+  /** Returns the size of node 1's first segment of the first partition of {@code topic}. */
+  long getSegmentBytes(String topic) throws IOException {
+    return Files.size(getSegmentFile(topic));
+  }
+
+  /** Does what a power loss does: node 1 restarts with only {@code sizeBytes} of that segment. */
+  void truncateSegment(String topic, long sizeBytes) throws IOException {
+    killNode(CONTROLLER_ID);
+    try (FileChannel segment = FileChannel.open(getSegmentFile(topic), StandardOpenOption.WRITE)) {
+      segment.truncate(sizeBytes);
+    }
+    startNode(CONTROLLER_ID);
+  }
+
+  private Path getSegmentFile(String topic) {
+    return directory.resolve("broker-1/" + topic + "-0/00000000000000000000.log");
+  }
+
+  String getAddress(int nodeId) {
     return "127.0.0.1:" + (firstPort + nodeId);
   }
 

@@ -160,7 +160,11 @@ class UncleanElectionTest extends ConnectorTestBase {
     kafka.stopNode(3);
     writeRoundThroughSink(route, 2);
     waitUntil("the marker is written", () -> !hasOpenTransaction(partition));
-    String option = "--accept-data-loss=0:" + (kafka.fetchEndOffset(partition) - 2);
+    String option =
+        "--accept-data-loss=0:"
+            + (kafka.fetchEndOffset(partition) - 2)
+            + ":"
+            + readOutputIds("sunk").getLast();
 
     replaceLeader(partition, 2, 3);
     checkFailure(sink, "Kafka has lost committed outputs", option);

@@ -1,0 +1,188 @@
+package dev.pawl.connectors;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.pawl.connectors.DeliveryProgress.Bounds;
+import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.Partitioner;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which streams have had each name for one Kafka partition, and where the records of each
+ * begin. Marks cannot say that, since a removed stream takes its marks with it, and a dead letter
+ * moves none. A binding is durable before a record is delivered under it. The source's thread calls
+ * it. Its keys in the source's compacted topic follow a prefix for the partition:
+ *
+ * <pre>
+ * progress:      (open|closed) DELIVERY_PROGRESS
+ * TENANT/STREAM: STREAM_FINGERPRINT,CLUSTER_FINGERPRINT,SETTLED,UNKNOWN...      latest first
+ * </pre>
+ */
+final class StreamBindings {
+  private static final String PROGRESS_KEY = "progress";
+  private static final String OPEN = "open";
+  private static final String CLOSED = "closed";
+  private static final long NO_STREAM = 0;
+  private static final int MAX_BINDINGS_PER_NAME = 32;
+
+  /** Records can name any number of missing streams, so those are bound only up to this count. */
+  private static final int MAX_MISSING_NAME_COUNT = 4096;
+
+  /** Keeps the progress below Kafka's default limit on a record, with names of any length. */
+  private static final int MAX_CLOSED_ROUTE_COUNT = 1500;
+
+  private static final int MAX_OPEN_ROUTE_COUNT = 64;
+
+  /** Writes a value to the compacted topic. */
+  interface ValueWriter {
+    Future<?> writeValue(String key, String value);
+  }
+
+  /** {@code earlierBounds} cover the records that were delivered before the stream had the name. */
+  private record Binding(long streamFingerprint, long clusterFingerprint, Bounds earlierBounds) {
+    static Binding parse(String text) {
+      String[] fields = text.split(",", 3);
+      return new Binding(
+          Long.parseLong(fields[0]), Long.parseLong(fields[1]), Bounds.parse(fields[2]));
+    }
+
+    String encode() {
+      return streamFingerprint + "," + clusterFingerprint + "," + earlierBounds.encode();
+    }
+
+    boolean isMissing() {
+      return streamFingerprint == NO_STREAM;
+    }
+  }
+
+  private final ValueWriter writer;
+  private final Map<Route, List<Binding>> bindingsByRoute = new HashMap<>();
+  private final Map<Route, Future<?>> pendingWrites = new HashMap<>();
+  private DeliveryProgress progress = DeliveryProgress.NONE;
+  private String savedProgress = "";
+  private int missingNameCount;
+
+  /**
+   * Loads {@code valuesByKey}, and stores that the partition is open.
+   *
+   * @param endPosition fetches the log's end, up to which an owner that crashed may have delivered
+   */
+  StreamBindings(Map<String, String> valuesByKey, ValueWriter writer, LongSupplier endPosition) {
+    this.writer = writer;
+    for (Map.Entry<String, String> entry : valuesByKey.entrySet()) {
+      if (entry.getKey().equals(PROGRESS_KEY)) {
+        String[] fields = entry.getValue().split(" ", 2);
+        long unknownEnd = fields[0].equals(CLOSED) ? 0 : endPosition.getAsLong();
+        progress =
+            DeliveryProgress.parse(fields[1])
+                .mergeWith(new DeliveryProgress(new Bounds(0, unknownEnd), Map.of()));
+      } else {
+        List<Binding> bindings =
+            Arrays.stream(entry.getValue().split(" ", -1)).map(Binding::parse).toList();
+        bindingsByRoute.put(Route.parse(entry.getKey()), bindings);
+        missingNameCount += bindings.stream().allMatch(Binding::isMissing) ? 1 : 0;
+      }
+    }
+    KafkaCluster.await(saveProgress(/* isClosing= */ false));
+  }
+
+  /** Flush the dead letters before the progress is saved. */
+  void addProgress(DeliveryProgress latest) {
+    progress = progress.mergeWith(latest);
+  }
+
+  /** A write that fails only widens the unknown range. Deliver nothing after {@code isClosing}. */
+  Future<?> saveProgress(boolean isClosing) {
+    String text =
+        isClosing
+            ? CLOSED + " " + progress.limitRoutes(MAX_CLOSED_ROUTE_COUNT).encode()
+            : OPEN + " " + progress.limitRoutes(MAX_OPEN_ROUTE_COUNT).encode();
+    if (text.equals(savedProgress)) {
+      return CompletableFuture.completedFuture(text);
+    }
+    savedProgress = text;
+    return writer.writeValue(PROGRESS_KEY, text);
+  }
+
+  /** Returns whether it is durable that {@code route} has no stream. Otherwise, ask again later. */
+  boolean tryBindMissing(Route route) {
+    if (!bindingsByRoute.containsKey(route)) {
+      if (missingNameCount >= MAX_MISSING_NAME_COUNT) {
+        return true;
+      }
+      missingNameCount++;
+    }
+    return tryStoreBinding(route, new Binding(NO_STREAM, 0, Bounds.NONE));
+  }
+
+  /**
+   * Returns the bounds of the records that are not for {@code streamId}, or null if the caller must
+   * ask again later.
+   *
+   * @param hasMarks whether the stream has applied records of this partition
+   * @param senderBounds how far the caller has delivered the records of {@code route}
+   */
+  @Nullable Bounds tryBindStream(
+      Route route, Partitioner partitioner, int streamId, boolean hasMarks, Bounds senderBounds) {
+    // A restored stream has a new id, but keeps the hash function of its original.
+    long streamFingerprint = partitioner.computeKeyHash(streamId, Bytes.EMPTY, 0, 0);
+    long clusterFingerprint = partitioner.computeKeyHash(0, Bytes.EMPTY, 0, 0);
+    boolean isRestored = partitioner.findOrigin(streamId) != null;
+    List<Binding> bindings = bindingsByRoute.getOrDefault(route, List.of());
+    Optional<Binding> known =
+        bindings.stream()
+            .filter(binding -> binding.streamFingerprint() == streamFingerprint)
+            .findAny();
+    Bounds bounds;
+    if (known.isPresent()) {
+      bounds = known.get().earlierBounds();
+    } else if (hasMarks
+        || bindings.isEmpty()
+        || (isRestored && bindings.stream().allMatch(Binding::isMissing))) {
+      bounds = Bounds.NONE;
+    } else if (!isRestored
+        && !bindings.getFirst().isMissing()
+        && bindings.getFirst().clusterFingerprint() != clusterFingerprint) {
+      // This stream replaces one that was lost with its cluster, and that the backup lacks.
+      bounds = bindings.getFirst().earlierBounds();
+    } else {
+      bounds = progress.getBounds(route).mergeWith(senderBounds);
+    }
+    return tryStoreBinding(route, new Binding(streamFingerprint, clusterFingerprint, bounds))
+        ? bounds
+        : null;
+  }
+
+  private boolean tryStoreBinding(Route route, Binding binding) {
+    List<Binding> earlier = bindingsByRoute.getOrDefault(route, List.of());
+    if (earlier.isEmpty() || !earlier.getFirst().equals(binding)) {
+      List<Binding> bindings =
+          Stream.concat(
+                  Stream.of(binding),
+                  earlier.stream()
+                      .filter(other -> other.streamFingerprint() != binding.streamFingerprint()))
+              .limit(MAX_BINDINGS_PER_NAME)
+              .toList();
+      bindingsByRoute.put(route, bindings);
+      pendingWrites.put(
+          route,
+          writer.writeValue(
+              route.toString(), bindings.stream().map(Binding::encode).collect(joining(" "))));
+    }
+    Future<?> write = pendingWrites.get(route);
+    if (write != null && write.isDone()) {
+      KafkaCluster.await(write);
+      pendingWrites.remove(route, write);
+    }
+    return !pendingWrites.containsKey(route);
+  }
+}

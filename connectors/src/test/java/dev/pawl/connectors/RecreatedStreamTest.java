@@ -1,0 +1,97 @@
+package dev.pawl.connectors;
+
+import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads records again after their stream's name has passed to another stream. */
+class RecreatedStreamTest extends ConnectorTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "KILL"})
+  void newStreamGetsNoRecordOfTheRemovedOne(String signal) throws Exception {
+    String name = signal.toLowerCase(Locale.ROOT);
+    Route route = createStream(name);
+    TopicPartition partition = createPartitionWithWaitingRecords(name);
+    writeRounds(partition, route + "/", 1, 1);
+    ChildJvm source = startSource(name, BY_PREFIX);
+    waitForRounds(route, 1);
+    source.sendSignal(signal);
+    waitForExit(source);
+    client.getAdmin().removeTenant(name);
+    createStream(name);
+
+    setMessageRate(name + "-refused", 1000);
+    source = startSource(name, BY_PREFIX);
+    waitForCommitAtEnd(name, partition);
+    writeRounds(partition, route + "/", 2, 2);
+    waitForRounds(route, 2);
+
+    // The running source still has the id of the removed stream.
+    waitForCommitAtEnd(name, partition);
+    client.getAdmin().removeTenant(name);
+    createStream(name);
+    writeRounds(partition, route + "/", 3, 3);
+    waitForRounds(route, 3);
+    assertThat(source.process().isAlive()).isTrue();
+  }
+
+  @Test
+  void deadLetterIsNotAppliedOnceItsStreamExists() throws Exception {
+    TopicPartition partition = createPartitionWithWaitingRecords("late");
+    writeRounds(partition, "late/events/", 1, 1);
+    ChildJvm source = startNamedSource("late", "late", BY_PREFIX, 1);
+    waitUntil("round 1 is dead letters", () -> readDeadLettersOf("late").size() >= KEY_COUNT);
+    source.stop();
+    Route route = createStream("late");
+    writeRounds(partition, route + "/", 2, 2);
+
+    startSource("late", BY_PREFIX);
+
+    waitForRounds(route, 2);
+  }
+
+  @Test
+  void deadLetterOfOldRecordHasTheCurrentTimestamp() throws Exception {
+    TopicPartition partition = createPartition("old");
+    long nowMillis = System.currentTimeMillis();
+    long oldMillis = nowMillis - Duration.ofDays(6).toMillis();
+    try (var producer = kafka.getClients().createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("old", 0, oldMillis, null, new byte[0])).get();
+    }
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    ConsumerRecord<byte[], byte[]> letter = readDeadLettersOf("old").getFirst();
+    assertThat(letter.timestamp()).isGreaterThanOrEqualTo(nowMillis);
+    assertThat(getHeader(letter, "pawl-timestamp")).isEqualTo(Long.toString(oldMillis));
+  }
+
+  /** The group's offset stays at 0, so each start reads the whole partition. */
+  private static TopicPartition createPartitionWithWaitingRecords(String topic) throws Exception {
+    Route refused = createStream(topic + "-refused");
+    setMessageRate(refused.tenant(), 0);
+    TopicPartition partition = createPartition(topic);
+    writeRounds(partition, refused + "/", 1, 1);
+    return partition;
+  }
+
+  private static List<ConsumerRecord<byte[], byte[]>> readDeadLettersOf(String topic) {
+    List<ConsumerRecord<byte[], byte[]>> letters = new ArrayList<>();
+    kafka.readRecords(
+        List.of(new TopicPartition("dead-letters", 0)), new HashMap<>(), letters::add);
+    letters.removeIf(letter -> !getHeader(letter, "pawl-origin").startsWith(topic + "/"));
+    return letters;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.pawl.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.Output;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Restarts sinks whose topics disagree with their cursors. Each has the name of its tenant. */
+class SinkRecoveryTest extends ConnectorTestBase {
+  @Test
+  void outputsAreNotRepeatedAfterTheCursorTopicLosesItsEnd() throws Exception {
+    Route route = createStream("cursor");
+    client.getAdmin().createSubscription(findStreamId(route), "archive", false);
+    createPartition("cursor");
+    copyOutput(route, "first");
+    long sizeBytes = kafka.getSegmentBytes("pawl-cursor-cursor");
+    copyOutput(route, "second");
+    kafka.truncateSegment("pawl-cursor-cursor", sizeBytes);
+
+    copyOutput(route, "third");
+
+    assertThat(readOutputIds("cursor")).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void outputThatWasCommittedWithoutItsCursorIsNotRepeated() throws Exception {
+    Route route = createStream("partial");
+    createPartition("partial");
+    copyOutput(route, "first");
+    Output uncommitted = emitOutput(route, "uncommitted");
+    Output committed = emitOutput(route, "committed");
+    // A delayed commit request leaves a part of a transaction. Other sinks may use the same ids.
+    try (var producer = kafka.getClients().createProducer(Map.of());
+        OutputTopic own = new OutputTopic(kafka.getClients(), "partial", "partial");
+        OutputTopic other = new OutputTopic(kafka.getClients(), "partial", "other")) {
+      producer.send(other.createRecord(uncommitted)).get();
+      producer.send(own.createRecord(committed)).get();
+    }
+
+    copyOutput(route, "last");
+
+    assertThat(readOutputIds("partial")).hasSize(5).containsOnlyOnce(committed.getId());
+  }
+
+  @Test
+  void acceptedLossDoesNotCoverLaterLossAtTheSameOffset() throws Exception {
+    Route route = createStream("twice");
+    createPartition("twice");
+    copyOutput(route, "first");
+    kafka.truncateSegment("twice", 0);
+    waitForExit(startSink(route));
+    Matcher option = Pattern.compile("--accept-data-loss=\\S+").matcher(getLogText());
+    assertThat(option.find()).isTrue();
+    copyOutput(route, "second", option.group());
+    kafka.truncateSegment("twice", 0);
+
+    checkFailure(startSink(route, option.group()), "Kafka has lost committed outputs");
+  }
+
+  @Test
+  void abortedRecordAtLostOffsetIsNotTakenForCompaction() throws Exception {
+    Route route = createStream("compacted");
+    kafka.createTopic(
+        new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    copyOutput(route, "lost");
+    kafka.truncateSegment("compacted", 0);
+    try (var producer = kafka.getClients().createProducer(Map.of("transactional.id", "other"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("compacted", new byte[1], new byte[1])).get();
+      producer.abortTransaction();
+    }
+
+    checkFailure(startSink(route), "Kafka has lost committed outputs");
+  }
+
+  @Test
+  void sinkThatCannotCommitItsSubscriptionAtSigtermExitsWithError() throws Exception {
+    Route route = createStream("outage");
+    createPartition("outage");
+    Output output = emitOutput(route, "key");
+    ChildJvm sink = startSink(route);
+    waitForOutput(output);
+    cluster.kill(1);
+    cluster.kill(2);
+    try {
+      sink.stop();
+      checkFailure(sink, "did not commit its progress");
+    } finally {
+      cluster.start(1);
+      cluster.start(2);
+      cluster.waitUntilReady();
+    }
+  }
+
+  private ChildJvm startSink(Route route, String... options) throws IOException {
+    String[] arguments =
+        Stream.concat(Stream.of("--stream=" + route), Stream.of(options)).toArray(String[]::new);
+    return startConnector("sink", route.tenant(), route.tenant(), arguments);
+  }
+
+  /** Runs a sink until it has written a new output of {@code key}. */
+  private void copyOutput(Route route, String key, String... options) throws IOException {
+    Output output = emitOutput(route, key);
+    ChildJvm sink = startSink(route, options);
+    waitForOutput(output);
+    sink.stop();
+    Files.writeString(getLogFile(), "");
+  }
+
+  private void waitForOutput(Output output) throws IOException {
+    waitUntil(
+        "the output is written", () -> readOutputIds(output.tenant()).contains(output.getId()));
+  }
+
+  private static Output emitOutput(Route route, String key) {
+    try (var producer = client.createProducer()) {
+      assertThat(producer.createSource(findStreamId(route)).send(key, new byte[0]))
+          .succeedsWithin(TestKafka.TIMEOUT);
+    }
+    return readUncommittedOutputs(route).stream()
+        .filter(output -> output.key().equals(key))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static int findStreamId(Route route) {
+    return client.findStream(route.tenant(), route.stream()).id();
+  }
+}
