@@ -3,6 +3,9 @@
 A vehicle publishes JSON with a "counter" to fleet/TENANT/VEHICLE. The bridge acknowledges a
 report only after Pawl has it, so the broker delivers it again if the bridge dies. The counter
 is the message's sequence, by which Pawl recognizes the repeat.
+
+The broker limits the unacknowledged reports of all tenants together. So those that Pawl refuses
+for now are acknowledged once they are in the file SPOOL_PATH, from which a second thread sends them.
 """
 
 import base64
@@ -11,24 +14,30 @@ import os
 import queue
 import re
 import sys
+import threading
+import time
+import traceback
 
 import paho.mqtt.client as mqtt
-from pawl_http import post_with_retries
+from pawl_http import lists_failed_messages, post_with_retries
+from spool import Spool
 
 TOPIC = re.compile(r"fleet/([A-Za-z0-9][A-Za-z0-9._-]{0,63})/(.{1,256})")
 MAX_PAYLOAD_BYTES = 4096
 MAX_BATCH_SIZE = 1000
+PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "INVALID_ARGUMENT", "TOO_LARGE")
 
 
 def convert_report(report):
     """Returns the message for Pawl, or None if the report is invalid."""
     topic = TOPIC.fullmatch(report.topic)
     try:
-        counter = json.loads(report.payload)["counter"]
-    except (ValueError, KeyError, TypeError):
+        is_small = len(report.payload) <= MAX_PAYLOAD_BYTES
+        counter = json.loads(report.payload)["counter"] if is_small else None
+    except (ValueError, KeyError, TypeError, RecursionError):
         counter = None
     has_counter = type(counter) is int and 0 <= counter < 2**63
-    if not topic or not has_counter or len(report.payload) > MAX_PAYLOAD_BYTES:
+    if not topic or not has_counter:
         print(f"skipped an invalid report on {report.topic!r}", file=sys.stderr)
         return None
     return {
@@ -40,18 +49,61 @@ def convert_report(report):
 
 
 def send_messages(messages):
-    """Returns once each message is applied, or is refused permanently."""
-    answer = post_with_retries("/v1/messages", messages)
-    if "code" in answer and "rejected_indexes" not in answer:
+    """Returns the indexes of the messages that must be sent again."""
+    answer = post_with_retries("/v1/messages", messages) if messages else {}
+    if "code" in answer and not lists_failed_messages(answer):
         sys.exit(f"Pawl refused the request: {answer}")
+    retry_indexes = set(answer.get("unknown_indexes", []))
     for index, code in zip(answer.get("rejected_indexes", []), answer.get("rejected_codes", [])):
         message = messages[index]
-        if code not in ("NOT_FOUND", "SEQUENCE_EXPIRED"):
-            sys.exit(f"{message['stream']} cannot take messages now: {code}")
-        print(f"skipped {message['stream']} {message['key']!r}: {code}", file=sys.stderr)
+        if code in PERMANENT_CODES:
+            print(f"skipped {message['stream']} {message['key']!r}: {code}", file=sys.stderr)
+        else:
+            retry_indexes.add(index)
+    for stream in {messages[index]["stream"] for index in retry_indexes}:
+        print(f"{stream} cannot take messages now: {answer['code']}", file=sys.stderr)
+    return retry_indexes
+
+
+def deliver_messages(messages, spool):
+    """Returns once each message is applied, is refused permanently, or is in spool."""
+    streams = {message["stream"] for message in messages}
+    spooled_streams = {stream for stream in streams if spool.read_rows(stream, 1)}
+    direct = [message for message in messages if message["stream"] not in spooled_streams]
+    spool.append_messages(direct[index] for index in sorted(send_messages(direct)))
+    while full_streams := list(filter(spool.is_full, spooled_streams)):
+        print(f"waiting, because the spool of {full_streams} is full", file=sys.stderr)
+        time.sleep(1)
+    spool.append_messages(message for message in messages if message["stream"] in spooled_streams)
+
+
+def send_spooled_messages(spool):
+    """Sends one batch of each stream in spool, and returns whether any message has left it."""
+    has_progress = False
+    for stream in spool.list_streams():
+        end_offsets, messages = zip(*spool.read_rows(stream, MAX_BATCH_SIZE))
+        retry_indexes = send_messages(messages)
+        finished = [end for index, end in enumerate(end_offsets) if index not in retry_indexes]
+        spool.delete_rows(stream, finished)
+        has_progress |= bool(finished)
+    return has_progress
+
+
+def drain_spool(path):
+    try:
+        spool = Spool(path)
+        while True:
+            if not send_spooled_messages(spool):
+                time.sleep(1)
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
 
 
 def run_bridge():
+    spool_path = os.environ.get("SPOOL_PATH", f"pawl-bridge-{os.environ['MQTT_PORT']}.sqlite3")
+    spool = Spool(spool_path)
+    threading.Thread(target=drain_spool, args=(spool_path,), daemon=True).start()
     # The broker's limit on unacknowledged messages bounds this queue.
     reports = queue.SimpleQueue()
     client = mqtt.Client(
@@ -68,8 +120,7 @@ def run_bridge():
         batch = [reports.get()]
         while len(batch) < MAX_BATCH_SIZE and not reports.empty():
             batch.append(reports.get())
-        if messages := list(filter(None, map(convert_report, batch))):
-            send_messages(messages)
+        deliver_messages(list(filter(None, map(convert_report, batch))), spool)
         for report in batch:
             client.ack(report.mid, report.qos)
 

@@ -15,9 +15,9 @@ class AlertHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         alert = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.headers["Idempotency-Key"] not in seen_keys:
-            seen_keys.add(self.headers["Idempotency-Key"])
-            text = base64.b64decode(alert["payload_base64"]).decode()
+            text = base64.b64decode(alert["payload_base64"]).decode(errors="backslashreplace")
             print(alert["tenant"], alert["key"], text, flush=True)
+            seen_keys.add(self.headers["Idempotency-Key"])
         self.send_response(204)
         self.end_headers()
 

@@ -9,7 +9,7 @@ import sys
 import time
 import urllib.request
 
-from pawl_http import TIMEOUT_SECONDS, open_request
+from pawl_http import OPENER, TIMEOUT_SECONDS, open_request
 
 COMMIT_INTERVAL_SECONDS = 1
 
@@ -17,7 +17,7 @@ COMMIT_INTERVAL_SECONDS = 1
 def post_alert(webhook_url, alert):
     headers = {"Content-Type": "application/json", "Idempotency-Key": json.loads(alert)["id"]}
     request = urllib.request.Request(webhook_url, alert, headers)
-    urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS).close()
+    OPENER.open(request, timeout=TIMEOUT_SECONDS).close()
 
 
 def run_worker(shard, webhook_url):

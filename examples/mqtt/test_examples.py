@@ -1,0 +1,105 @@
+"""Tests the examples against local HTTP servers: python3 -m unittest discover examples/mqtt."""
+
+import base64
+import contextlib
+import io
+import json
+import os
+import tempfile
+import threading
+import unittest
+import urllib.error
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
+from unittest import mock
+
+import bridge
+import webhook
+import worker
+from spool import Spool
+
+
+def create_alert(alert_id, payload):
+    fields = {"id": alert_id, "tenant": "acme", "key": "bus"}
+    return json.dumps({**fields, "payload_base64": base64.b64encode(payload).decode()}).encode()
+
+
+class RedirectHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(302)
+        self.send_header("Location", "/maintenance")
+        self.end_headers()
+
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+
+
+class MessagesHandler(BaseHTTPRequestHandler):
+    """Answers as POST /v1/messages does, and refuses acme/gps while the server has a refusal."""
+
+    def do_POST(self):
+        messages = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        status, answer = 200, {}
+        for index, message in enumerate(messages):
+            if self.server.refusal and message["stream"] == "acme/gps":
+                status, answer["code"] = self.server.refusal
+                answer.setdefault("rejected_indexes", []).append(index)
+                answer.setdefault("rejected_codes", []).append(answer["code"])
+            else:
+                self.server.applied_sequences.append(message["sequence"])
+        self.send_response(status)
+        self.send_header("Content-Type", "application/problem+json")
+        self.end_headers()
+        self.wfile.write(json.dumps(answer).encode())
+
+
+class ExamplesTest(unittest.TestCase):
+    def start_server(self, handler):
+        server = self.enterContext(HTTPServer(("127.0.0.1", 0), handler))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return server, f"http://127.0.0.1:{server.server_port}"
+
+    def test_bridge_skips_deeply_nested_report(self):
+        for depth in (bridge.MAX_PAYLOAD_BYTES, 200_000):
+            report = SimpleNamespace(topic="fleet/acme/bus", payload=b"[" * depth)
+            self.assertIsNone(bridge.convert_report(report))
+
+    def test_bridge_spools_refused_stream_and_sends_it_in_order(self):
+        server, url = self.start_server(MessagesHandler)
+        self.enterContext(mock.patch.dict(os.environ, PAWL_URL=url, PAWL_TOKEN="token"))
+        path = os.path.join(self.enterContext(tempfile.TemporaryDirectory()), "spool")
+
+        def open_spool():
+            spool = Spool(path)
+            self.addCleanup(spool.connection.close)
+            return spool
+
+        def create_message(tenant, sequence):
+            return {"stream": f"{tenant}/gps", "key": "bus", "sequence": sequence}
+
+        for refusal in ((409, "NO_MODULE"), (429, "QUOTA_EXCEEDED")):
+            server.refusal, server.applied_sequences = refusal, []
+            messages = [create_message("acme", 1), create_message("globex", 2)]
+            bridge.deliver_messages(messages, open_spool())
+            self.assertFalse(bridge.send_spooled_messages(open_spool()))
+            server.refusal = None
+            messages = [create_message("acme", 3), create_message("globex", 4)]
+            bridge.deliver_messages(messages, open_spool())
+            self.assertTrue(bridge.send_spooled_messages(open_spool()))
+            self.assertEqual(server.applied_sequences, [2, 4, 1, 3])
+            self.assertEqual(open_spool().list_streams(), [])
+
+    def test_webhook_prints_binary_alert_once(self):
+        _, url = self.start_server(webhook.AlertHandler)
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            for _ in range(2):
+                worker.post_alert(url, create_alert("1-1", b"\x80"))
+        self.assertEqual(output.getvalue(), "acme bus \\x80\n")
+
+    def test_worker_fails_on_redirect(self):
+        _, url = self.start_server(RedirectHandler)
+        with self.assertRaisesRegex(urllib.error.HTTPError, "302"):
+            worker.post_alert(url, create_alert("1-2", b"text"))
