@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -22,6 +27,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
  */
 final class CompactedTopic {
   private static final String BARRIER_KEY = "barrier";
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(10);
 
   /** The active segment is never compacted, so its size bounds a read of the topic. */
   private static final int SEGMENT_BYTES = 16 << 20;
@@ -72,27 +78,46 @@ final class CompactedTopic {
    * because a deposed leader still reports its own end offset, but cannot acknowledge a write.
    */
   Map<String, String> readValues() {
-    long barrierOffset;
-    try (Producer<byte[], byte[]> producer = kafka.createProducer(Map.of())) {
-      barrierOffset = KafkaCluster.await(producer.send(createRecord(BARRIER_KEY, ""))).offset();
-    }
+    long barrierOffset = writeBarrier();
     Map<String, String> valuesByKey = new HashMap<>();
-    if (barrierOffset < 0
-        || !new PartitionLog(kafka, partition)
-            .tryReadRange(
-                IsolationLevel.READ_COMMITTED,
-                0,
-                barrierOffset,
-                LogPosition.NO_EPOCH,
-                record ->
-                    valuesByKey.compute(
-                        new String(record.key(), UTF_8),
-                        (_, _) ->
-                            record.value() == null ? null : new String(record.value(), UTF_8)))) {
+    if (!new PartitionLog(kafka, partition)
+        .tryReadRange(
+            IsolationLevel.READ_COMMITTED,
+            0,
+            barrierOffset,
+            LogPosition.NO_EPOCH,
+            record ->
+                valuesByKey.compute(
+                    new String(record.key(), UTF_8),
+                    (_, _) -> record.value() == null ? null : new String(record.value(), UTF_8)))) {
       throw new PawlException(
           ErrorCode.UNAVAILABLE,
           "cannot read Kafka partition %s up to offset %d".formatted(partition, barrierOffset));
     }
     return valuesByKey;
+  }
+
+  /** A producer can wait for a deposed leader without any limit, so each attempt has a new one. */
+  private long writeBarrier() {
+    long startNanos = System.nanoTime();
+    do {
+      Producer<byte[], byte[]> producer = kafka.createProducer(Map.of());
+      try {
+        CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+        Future<RecordMetadata> write =
+            producer.send(createRecord(BARRIER_KEY, ""), (_, _) -> isAnswered.complete(true));
+        if (isAnswered
+                .completeOnTimeout(false, BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join()
+            && KafkaCluster.await(write).hasOffset()) {
+          return KafkaCluster.await(write).offset();
+        }
+      } finally {
+        producer.close(Duration.ZERO);
+      }
+    } while (!PartitionLog.hasElapsed(startNanos, kafka.getDeliveryTimeout()));
+    throw new PawlException(
+        ErrorCode.UNAVAILABLE,
+        "Kafka partition " + partition + " acknowledged no write within delivery.timeout.ms");
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,13 @@ record KafkaCluster(Map<String, Object> properties) {
     config.computeIfPresent(
         ConsumerConfig.GROUP_INSTANCE_ID_CONFIG, (_, id) -> id + "-" + memberIndex);
     return new KafkaCluster(config);
+  }
+
+  Duration getDeliveryTimeout() {
+    String name = ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
+    Object millis =
+        properties.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
+    return Duration.ofMillis(Long.parseLong(String.valueOf(millis).strip()));
   }
 
   Admin createAdmin() {

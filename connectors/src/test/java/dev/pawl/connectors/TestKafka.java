@@ -148,7 +148,10 @@ final class TestKafka implements AutoCloseable {
 
   /** Does what a power loss does: node 1 restarts with only {@code sizeBytes} of that segment. */
   void truncateSegment(String topic, long sizeBytes) throws IOException {
-    killNode(CONTROLLER_ID);
+    // The controller would refuse a killed broker until its session has expired.
+    stopNode(CONTROLLER_ID);
+    Files.delete(directory.resolve("broker-1/.kafka_cleanshutdown"));
+    Files.delete(directory.resolve("broker-1/recovery-point-offset-checkpoint"));
     try (FileChannel segment = FileChannel.open(getSegmentFile(topic), StandardOpenOption.WRITE)) {
       segment.truncate(sizeBytes);
     }
