@@ -86,9 +86,10 @@ class SinkRecoveryTest extends ConnectorTestBase {
   void sinkThatCannotCommitItsSubscriptionAtSigtermExitsWithError() throws Exception {
     Route route = createStream("outage");
     createPartition("outage");
-    Output output = emitOutput(route, "key");
+    copyOutput(route, "key");
+    // A new process does not know that the subscription is committed.
     ChildJvm sink = startSink(route);
-    waitForOutput(output);
+    waitUntil("the sink has started", () -> getLogText().contains("is writing to topic"));
     cluster.kill(1);
     cluster.kill(2);
     try {
