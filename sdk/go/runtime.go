@@ -27,7 +27,9 @@ func init() {
 		panic("pawl: this version of Go has no math/rand/v2.globalRand")
 	}
 	globalRand = rand.New(hostSource{})
-	globalRandV1.Store(randv1.New(hostSource{}))
+	first, second := &alternatingSource{}, &alternatingSource{}
+	first.next, second.next = randv1.New(second), randv1.New(first)
+	globalRandV1.Store(second.next)
 }
 
 // Initialize runs setup with the garbage collector on, which parsing a large configuration needs.
@@ -51,9 +53,18 @@ func (hostSource) Uint64() uint64 {
 	return value
 }
 
-func (source hostSource) Int63() int64 {
+// alternatingSource replaces math/rand's generator with next at every draw. Read buffers unused bytes
+// in the generator, where the image would keep them for every callback.
+type alternatingSource struct {
+	hostSource
+	next *randv1.Rand
+}
+
+func (source *alternatingSource) Int63() int64 {
+	source.next.Seed(0) // Empties its buffer.
+	globalRandV1.Store(source.next)
 	return int64(source.Uint64() >> 1)
 }
 
 // Seed does nothing, like rand.Seed since Go 1.24.
-func (hostSource) Seed(int64) {}
+func (*alternatingSource) Seed(int64) {}

@@ -17,6 +17,7 @@ var (
 func init() {
 	pawl.Initialize(func() {
 		config = pawl.ReadConfig()
+		randv1.Read(make([]byte, 1)) // Leaves 6 bytes of a draw unused.
 		for range 3_000_000 {
 			stepCount++
 		}
@@ -31,8 +32,11 @@ func checkRuntime() {
 	// The state holds the previous callback's random values.
 	values := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 	values = binary.LittleEndian.AppendUint64(values, randv1.Uint64())
+	values = append(values, make([]byte, 7)...)
+	randv1.Read(values[16:])
 	if previous := string(pawl.ReadState()); previous != "" &&
-		(previous[:8] == string(values[:8]) || previous[8:] == string(values[8:])) {
+		(previous[:8] == string(values[:8]) || previous[8:16] == string(values[8:16]) ||
+			previous[16:22] == string(values[16:22])) {
 		panic("a random value was repeated")
 	}
 	pawl.WriteState(values)

@@ -1,13 +1,15 @@
 #!/bin/sh
-# Builds the JavaScript engine. Needs Debian 12 with clang-19 and lld-19, and downloads the rest
+# Builds a JavaScript engine. Needs Debian 12 with clang-19 and lld-19, and downloads the rest
 # without installing it.
-# Usage: build.sh [OUTPUT_FILE], by default the committed engine.
+# Usage: build.sh NUMBER [OUTPUT_FILE], by default the committed quickjs-NUMBER.wasm.
 #
 # Deployed scripts replay on the engine that they were deployed with. So once it is released, a
-# change needs a new ExecutionLevel and a second file.
+# change needs a new ExecutionLevel and another file. Engine 2 is these sources with quickjs.patch.
+# engine-1.patch turns them into those of engine 1, whose QuickJS is unpatched.
 set -eu
 script_directory=$(realpath "$(dirname "$0")")
-output_file=$(realpath "${1:-$script_directory/../resources/dev/pawl/sandbox/quickjs-1.wasm}")
+engine_number=${1:?usage: build.sh NUMBER [OUTPUT_FILE]}
+output_file=$(realpath "${2:-$script_directory/../resources/dev/pawl/sandbox/quickjs-$engine_number.wasm}")
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 
@@ -28,6 +30,12 @@ archive=quickjs_2025.04.26.orig.tar.xz
 echo "ec81da5b3249ed648dbc7df4a1654988910e66a118d9b71cb63534216efcfbbe  $archive" | sha256sum --check --quiet
 tar -xf "$archive" -C quickjs --strip-components=1
 touch quickjs/setjmp.h # Included but not used, and WASI has none.
+cp -r "$script_directory" engine
+case $engine_number in
+  1) patch --silent --strip=1 --directory=engine <"$script_directory/engine-1.patch" ;;
+  2) patch --silent --strip=1 --directory=quickjs <"$script_directory/quickjs.patch" ;;
+  *) echo "NUMBER is $engine_number, but must be 1 or 2" >&2 && exit 2 ;;
+esac
 for package in ./*.deb; do dpkg-deb --extract "$package" .; done
 resource_directory=$PWD/usr/lib/llvm-19/lib/clang/19
 ln -s "$(clang-19 -print-resource-dir)/include" "$resource_directory"
@@ -38,5 +46,5 @@ clang-19 --target=wasm32-wasi --sysroot=../usr -resource-dir="$resource_director
   -O2 -flto -w -mbulk-memory -mnontrapping-fptoint -nostartfiles \
   -DEMSCRIPTEN -DNDEBUG -D_GNU_SOURCE -DCONFIG_VERSION='"2025-04-26"' -I . -I "$script_directory/../../../../sdk/c" \
   -Wl,--no-entry -Wl,--strip-all -Wl,--stack-first -Wl,-z,stack-size=524288 \
-  -o "$output_file" "$script_directory/engine.c" cutils.c dtoa.c libregexp.c libunicode.c
+  -o "$output_file" ../engine/engine.c cutils.c dtoa.c libregexp.c libunicode.c
 chmod -x "$output_file"

@@ -15,6 +15,7 @@
 /* The source, because the JSON codecs use its static functions. */
 #include "quickjs.c"
 
+#include "json_checks.h"
 #include "json_decoder.h"
 #include "json_encoder.h"
 
@@ -26,7 +27,7 @@ enum {
   BIND_EXPORTS,
   RUN_TIMER,
   RUN_UPGRADE,
-  ENCODE_JSON,
+  ENCODE_STATE,
   THROW_IF_REJECTED,
   TRACK_REJECTION,
   DESCRIBE_ERROR,
@@ -168,7 +169,7 @@ static void save_state(void) {
   if (state.data == NULL) {
     /* A toJSON may replace state_object. */
     JSValue value = JS_DupValue(context, state_object);
-    state = get_bytes(check_result(JS_Call(context, entries[ENCODE_JSON], JS_UNDEFINED, 1, &value)));
+    state = get_bytes(check_result(JS_Call(context, entries[ENCODE_STATE], JS_UNDEFINED, 1, &value)));
   }
   if (state.size == 2 && memcmp(state.data, "{}", 2) == 0) state.size = 0;
   pawl_state_resize(state.size);
@@ -220,6 +221,8 @@ HOST_FUNCTION(draw_random) {
 static const JSCFunctionListEntry HOST_FUNCTIONS[] = {
     JS_CFUNC_DEF("read", 2, read_source),
     JS_CFUNC_DEF("encodePlainData", 1, encode_plain_data),
+    JS_CFUNC_MAGIC_DEF("checkOutputValue", 2, check_json_value, false),
+    JS_CFUNC_MAGIC_DEF("checkStateValue", 2, check_json_value, true),
     JS_CFUNC_DEF("getState", 0, get_state),
     JS_CFUNC_DEF("setState", 1, set_state),
     JS_CFUNC_DEF("emit", 1, emit_output),

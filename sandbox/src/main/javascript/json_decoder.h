@@ -215,8 +215,12 @@ static JSValue decode_value(Decoder *decoder, int depth) {
   return first == '[' ? decode_array(decoder, depth + 1) : JS_EXCEPTION;
 }
 
-/* Returns what JS_ParseJSON would. A zero byte must follow the `size` bytes of `text`. */
+/* Returns what JS_ParseJSON would, after any byte order mark. A zero byte must follow the `size` bytes of `text`. */
 static JSValue decode_json(JSContext *js, char *text, size_t size, const char *file_name) {
+  if (size >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) {
+    text += 3;
+    size -= 3;
+  }
   Decoder decoder = {js, (uint8_t *)text};
   JSValue value = decode_value(&decoder, 0);
   if (!JS_IsException(value) && skip_whitespace(&decoder) == 0 && (char *)decoder.cursor == text + size) return value;

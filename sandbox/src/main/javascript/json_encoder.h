@@ -1,6 +1,7 @@
 /*
  * Encodes plain data with a fraction of the fuel of JSON.stringify, to the same text. It runs no code of
- * the script, so it can give up on anything else, such as a getter or a toJSON. Include quickjs.c first.
+ * the script, so it can give up on anything else, such as a getter, a toJSON, or what json_checks.h
+ * refuses. Include quickjs.c first.
  */
 #ifndef JSON_ENCODER_H
 #define JSON_ENCODER_H
@@ -49,7 +50,7 @@ static char *encode_string(JSContext *js, char *cursor, JSString *string) {
 }
 
 static no_inline char *encode_double(char *cursor, double value) {
-  if (!isfinite(value)) return append_text(cursor, "null", 4);
+  if (!isfinite(value)) return isnan(value) ? append_text(cursor, "null", 4) : NULL;
   /* No two decimals of up to 15 digits give the same double, so one that gives `value` is the shortest. */
   double magnitude = fabs(value);
   if (magnitude < 1e15 && magnitude == (int64_t)magnitude) return cursor + i64toa(cursor, (int64_t)value);
@@ -68,6 +69,7 @@ static no_inline char *encode_double(char *cursor, double value) {
 }
 
 static no_inline char *encode_array(JSContext *js, char *cursor, JSObject *array, int depth) {
+  if (array->shape->prop_count > 1) return NULL;
   JSValue length = array->prop[0].u.value;
   if (!array->fast_array || JS_VALUE_GET_TAG(length) != JS_TAG_INT || JS_VALUE_GET_INT(length) != array->u.array.count) {
     return NULL;
@@ -92,7 +94,8 @@ static no_inline char *encode_object(JSContext *js, char *cursor, JSObject *obje
     if ((property->flags & JS_PROP_TMASK) || JS_AtomIsArrayIndex(js, &array_index, property->atom)) return NULL;
     JSString *name = js->rt->atom_array[property->atom];
     JSValue value = object->prop[index].u.value;
-    if (name->atom_type != JS_ATOM_TYPE_STRING || JS_IsUndefined(value)) continue;
+    if (JS_IsUndefined(value)) continue;
+    if (name->atom_type != JS_ATOM_TYPE_STRING) return NULL;
     if (cursor != first_member) *cursor++ = ',';
     if ((cursor = encode_string(js, cursor, name)) == NULL) return NULL;
     *cursor++ = ':';

@@ -2,12 +2,12 @@
 (function (host) {
   "use strict";
   const { read, encodePlainData, getState, setState, emit, send, log, setTimer, cancelTimer } = host;
+  const { checkOutputValue, checkStateValue } = host;
   const { stringify } = JSON;
   const [INPUT, CONFIG, KEY] = [0, 2, 3];
   const [AS_JSON, AS_TEXT, AS_BYTES] = [0, 1, 2];
 
   let onMessage, onTimer, onUpgrade;
-  let isEncoding = false;
   let unhandledReasonsByPromise;
 
   function createPayload(source) {
@@ -18,23 +18,18 @@
     };
   }
 
-  function encodeJson(value) {
-    const plainJson = encodePlainData(value);
-    if (plainJson !== undefined) return plainJson;
-    isEncoding = true;
-    try {
-      return stringify(value) ?? throwError(`a value of type ${typeof value} has no JSON form`);
-    } finally {
-      isEncoding = false;
-    }
+  function encodeJson(value, checkValue) {
+    const json = encodePlainData(value) ?? stringify(value, checkValue);
+    return json ?? throwError(`a value of type ${typeof value} has no JSON form`);
   }
 
   function throwError(text) {
     throw new TypeError(text);
   }
 
+  // A subclass such as Buffer overrides slice to return a view, so the constructor makes the copy.
   function encodePayload(value) {
-    return value instanceof Uint8Array ? value.slice().buffer : encodeJson(value);
+    return value instanceof Uint8Array ? new Uint8Array(value).buffer : encodeJson(value, checkOutputValue);
   }
 
   function checkTimerId(id) {
@@ -52,23 +47,6 @@
     } catch {
       return String(value);
     }
-  }
-
-  // JSON would silently turn these into plain objects, most of them empty.
-  const { getPrototypeOf } = Object;
-  for (const type of [
-    ...[ArrayBuffer, SharedArrayBuffer, DataView, getPrototypeOf(Uint8Array), Error, Promise, RegExp],
-    ...[Map, Set, WeakMap, WeakSet, WeakRef, FinalizationRegistry],
-    { name: "Iterator", prototype: getPrototypeOf(getPrototypeOf([].keys())) },
-    { name: "AsyncGenerator", prototype: getPrototypeOf(async function* () {}).prototype },
-  ]) {
-    Object.defineProperty(type.prototype, "toJSON", {
-      configurable: true,
-      writable: true,
-      value() {
-        return isEncoding ? throwError(`${type.name} has no JSON form; use an object, array or string`) : this;
-      },
-    });
   }
 
   const message = {
@@ -145,7 +123,7 @@
     bindExports,
     (id) => onTimer(id, context),
     (previousVersion) => onUpgrade(previousVersion, context),
-    encodeJson,
+    (state) => encodeJson(state, checkStateValue),
     throwIfRejected,
     trackRejection,
     describeError,

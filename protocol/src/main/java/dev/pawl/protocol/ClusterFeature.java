@@ -19,6 +19,8 @@ public enum ClusterFeature {
   DISK_MARKS(2),
   /** The catalog and the partitions take restored streams. */
   RESTORE(2),
+  /** Module versions may have the execution level of this name. */
+  SECOND_SCRIPT_ENGINE(3),
   /** A restore applies its settings at its end, until which its outputs need no subscription. */
   ATOMIC_RESTORE(3),
 

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the JavaScript engine is translated, and when a translation takes over. Thread-safe.
+ * Decides when the current JavaScript engine is translated, and when a translation takes over.
+ * Thread-safe.
  *
  * <p>New JVM code is slower than the interpreter until the JIT compiler has finished with it. So a
  * translation is first a <em>candidate</em>, which runs a few of the callbacks, and becomes

@@ -12,8 +12,14 @@ public enum ExecutionLevel {
    * The memory image is taken after the start function, the module's initializer export and its
    * warm-up messages. Traps have a call stack.
    */
-  INITIALIZER;
+  INITIALIZER,
 
-  /** The level of a new module version. */
-  public static final ExecutionLevel CURRENT = INITIALIZER;
+  /**
+   * Scripts run on {@code quickjs-2.wasm}, and the warm-up ends before a message that would seed
+   * AssemblyScript's {@code Math.random}.
+   */
+  SECOND_SCRIPT_ENGINE;
+
+  /** The level of a new module version, once every node supports it. */
+  public static final ExecutionLevel CURRENT = SECOND_SCRIPT_ENGINE;
 }

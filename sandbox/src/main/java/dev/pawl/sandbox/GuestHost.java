@@ -32,6 +32,11 @@ public interface GuestHost {
 
   long nextRandom();
 
+  /** Returns the seed of a generator that the guest keeps, and seeds only once. */
+  default long drawSeed() {
+    return nextRandom();
+  }
+
   void setTimer(int id, long deadlineMillis);
 
   void cancelTimer(int id);

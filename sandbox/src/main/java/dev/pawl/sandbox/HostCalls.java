@@ -67,7 +67,7 @@ final class HostCalls {
       case NOW_MILLIS -> machine.setRegister(result, host.getNowMillis());
       case RANDOM_U64 -> machine.setRegister(result, host.nextRandom());
       case ASSEMBLYSCRIPT_SEED ->
-          machine.setRegister(result, Double.doubleToLongBits((double) (host.nextRandom() >>> 11)));
+          machine.setRegister(result, Double.doubleToLongBits((double) (host.drawSeed() >>> 11)));
       case ASSEMBLYSCRIPT_NOW ->
           machine.setRegister(result, Double.doubleToLongBits((double) host.getNowMillis()));
       default -> {

@@ -20,6 +20,11 @@ final class InitializationHost implements GuestHost {
 
   private final Map<String, byte[]> statesByKey = new HashMap<>();
   private WarmUpMessage message = new WarmUpMessage("", new byte[0]);
+  private boolean hasDrawnSeed;
+
+  boolean hasDrawnSeed() {
+    return hasDrawnSeed;
+  }
 
   void setMessage(WarmUpMessage next) {
     message = next;
@@ -79,6 +84,12 @@ final class InitializationHost implements GuestHost {
   @Override
   public long nextRandom() {
     return random.nextLong();
+  }
+
+  @Override
+  public long drawSeed() {
+    hasDrawnSeed = true;
+    return nextRandom();
   }
 
   @Override

@@ -36,9 +36,18 @@ final class ModuleInitializer {
   static CompiledModule initialize(
       ModuleDefinition definition, CompiledModule module, ExecutionLevel level)
       throws InvalidModuleException {
-    Map<String, Integer> functionsByName = selectFunctions(definition, level);
     List<WarmUpMessage> messages =
         level == ExecutionLevel.START_FUNCTION ? List.of() : definition.warmUpMessages;
+    return initialize(definition, module, level, messages);
+  }
+
+  private static CompiledModule initialize(
+      ModuleDefinition definition,
+      CompiledModule module,
+      ExecutionLevel level,
+      List<WarmUpMessage> messages)
+      throws InvalidModuleException {
+    Map<String, Integer> functionsByName = selectFunctions(definition, level);
     if (functionsByName.isEmpty() && messages.isEmpty()) {
       return module;
     }
@@ -51,6 +60,10 @@ final class ModuleInitializer {
       for (int index = 0; index < messages.size(); index++) {
         host.setMessage(messages.get(index));
         initializer.invoke("warm-up message " + (index + 1), module.messageEntry(), host);
+        if (host.hasDrawnSeed() && level != ExecutionLevel.INITIALIZER) {
+          // With this seed in the image, every callback would draw the same values.
+          return initialize(definition, module, level, messages.subList(0, index));
+        }
       }
       return initializer.interpreter.captureInitialState(module);
     }

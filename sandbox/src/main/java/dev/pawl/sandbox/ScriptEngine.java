@@ -6,21 +6,19 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Loads JavaScript modules. Each is an image of one guest, which {@code src/main/javascript} builds
- * from QuickJS, so all scripts of a process share its compiled code. Thread-safe.
+ * Loads JavaScript modules. Each is an image of an engine, which {@code src/main/javascript} builds
+ * from QuickJS, so all scripts of an execution level share its compiled code. Thread-safe.
  */
 final class ScriptEngine {
-  static final String RESOURCE_NAME = "quickjs-1.wasm";
-
   private static final int TIMER_FLAG = 1;
   private static final int UPGRADE_FLAG = 2;
 
-  /** Compiles the engine when the first script needs it. */
-  private static final class Holder {
-    static final ScriptEngine INSTANCE = create();
-  }
+  /** An engine is compiled when the first script needs it. */
+  private static final Map<String, ScriptEngine> ENGINES_BY_RESOURCE = new ConcurrentHashMap<>();
 
   private final CompiledModule engine;
   private final int loadFunction;
@@ -35,8 +33,23 @@ final class ScriptEngine {
     return bytes.length > 0 && bytes[0] != 0 && new String(bytes, ISO_8859_1).contains("onMessage");
   }
 
-  static CompiledModule load(byte[] script, byte[] config) throws InvalidModuleException {
-    ScriptEngine shared = Holder.INSTANCE;
+  static String getResourceName(ExecutionLevel level) {
+    return switch (level) {
+      case START_FUNCTION, INITIALIZER -> "quickjs-1.wasm";
+      case SECOND_SCRIPT_ENGINE -> "quickjs-2.wasm";
+    };
+  }
+
+  /** Returns whether {@code module} is a script of {@link ExecutionLevel#CURRENT}. Never blocks. */
+  static boolean usesCurrentEngine(CompiledModule module) {
+    ScriptEngine current = ENGINES_BY_RESOURCE.get(getResourceName(ExecutionLevel.CURRENT));
+    return current != null && current.engine.code() == module.code();
+  }
+
+  static CompiledModule load(byte[] script, ExecutionLevel level, byte[] config)
+      throws InvalidModuleException {
+    ScriptEngine shared =
+        ENGINES_BY_RESOURCE.computeIfAbsent(getResourceName(level), ScriptEngine::create);
     return ModuleInitializer.evaluateScript(
         shared.engine.forScript(config, true, true),
         shared.loadFunction,
@@ -45,9 +58,9 @@ final class ScriptEngine {
             module.forScript(config, (flags & TIMER_FLAG) != 0, (flags & UPGRADE_FLAG) != 0));
   }
 
-  private static ScriptEngine create() {
-    try (InputStream input = ScriptEngine.class.getResourceAsStream(RESOURCE_NAME)) {
-      byte[] wasm = requireNonNull(input, RESOURCE_NAME).readAllBytes();
+  private static ScriptEngine create(String resourceName) {
+    try (InputStream input = ScriptEngine.class.getResourceAsStream(resourceName)) {
+      byte[] wasm = requireNonNull(input, resourceName).readAllBytes();
       WorkBudget budget = new WorkBudget(wasm.length);
       ModuleDefinition definition = new ModuleDecoder(budget).decode(wasm);
       return new ScriptEngine(
@@ -56,7 +69,7 @@ final class ScriptEngine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InvalidModuleException e) {
-      throw new IllegalStateException(RESOURCE_NAME + " does not load", e);
+      throw new IllegalStateException(resourceName + " does not load", e);
     }
   }
 }

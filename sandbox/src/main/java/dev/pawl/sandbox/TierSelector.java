@@ -29,7 +29,7 @@ final class TierSelector {
 
   /** Returns the translation for a callback that is starting, or null to interpret all of it. */
   @Nullable Translation selectTranslation(CompiledModule module) {
-    if (!module.isCodeShared()) {
+    if (!ScriptEngine.usesCurrentEngine(module)) {
       needsSample = false;
       isTimed = false;
       return null;
@@ -62,7 +62,7 @@ final class TierSelector {
   }
 
   void onSample(CompiledModule module, BitSet words) {
-    if (module.isCodeShared()) {
+    if (ScriptEngine.usesCurrentEngine(module)) {
       tier.addSample(module, words);
     }
   }

@@ -40,7 +40,7 @@ public final class WasmRuntime implements GuestRuntime {
           "module of " + wasm.length + " bytes exceeds the limit of 6 MiB");
     }
     if (ScriptEngine.isScript(wasm)) {
-      return ScriptEngine.load(wasm, config);
+      return ScriptEngine.load(wasm, level, config);
     }
     WorkBudget budget = new WorkBudget(wasm.length);
     return build(new ModuleDecoder(budget).decode(wasm), budget, level, config);

@@ -39,6 +39,19 @@ class CompiledTierTest {
   }
 
   @Test
+  void scriptOfAnotherEngineDoesNotRunTheTranslation() throws InvalidModuleException {
+    var oldScript =
+        (CompiledModule)
+            runtime.load(SCRIPT.getBytes(UTF_8), ExecutionLevel.INITIALIZER, new byte[0]);
+    addSamples(script.messageEntry());
+    translationTasks.remove().run();
+    addTimings(1, 2);
+
+    assertThat(new TierSelector(tier).selectTranslation(script)).isNotNull();
+    assertThat(new TierSelector(tier).selectTranslation(oldScript)).isNull();
+  }
+
+  @Test
   void scriptsAndBinariesKeepTheirResultsAndFuelThroughEveryStage() throws Exception {
     GuestModule binary = Guests.load(1, "", "(call $emit (i32.const 0) (i32.const 1))");
     RecordingHost host = new RecordingHost();

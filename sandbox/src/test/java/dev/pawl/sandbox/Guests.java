@@ -1,5 +1,9 @@
 package dev.pawl.sandbox;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** Builds guests from fragments of WebAssembly text. */
 final class Guests {
   static final String IMPORTS =
@@ -38,5 +42,14 @@ final class Guests {
 
   static GuestModule load(int pageCount, String fields, String body) throws InvalidModuleException {
     return new WasmRuntime().load(compile(pageCount, fields, body));
+  }
+
+  static String readResource(String name) throws IOException {
+    return Files.readString(Path.of("src/test/resources/dev/pawl/sandbox", name));
+  }
+
+  /** Returns the script {@code name}, preceded by the seeded generator that it draws from. */
+  static String readGeneratorScript(String name) throws IOException {
+    return readResource("random.js") + readResource(name);
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -98,6 +96,17 @@ class ScriptTest {
           context.emit([Promise.resolve(1)])        | Promise has no JSON form
           context.emit(new Map().keys())            | Iterator has no JSON form
           context.emit((async function* () {})())   | AsyncGenerator has no JSON form
+          context.emit({ toJSON: () => new Set() }) | Set has no JSON form
+          context.state.a = { toJSON: () => /a/ }   | RegExp has no JSON form, in property a
+          context.state = new Proxy(new Map(), {})  | Map has no JSON form
+          (context.state.a = []).depot = 1          | array property depot has no JSON form
+          (context.state.a = [])[Date.now()] = 1    | array property 1700000000000 has no JSON form
+          (context.state = [])[-3] = 1              | array property -3 has no JSON form
+          context.state = new (class { #a = 1 })()  | property #a has no JSON form
+          context.state[Symbol("a")] = 1            | property a has no JSON form
+          context.state.a = [Symbol()]              | Symbol has no JSON form
+          context.state.a = () => 1                 | Function has no JSON form
+          context.state.a = Math.max()              | Infinity has no JSON form
           context.state.self = context.state        | circular reference
           context.state = 1                         | state must be an object
           context.stat = {}                         | not extensible
@@ -116,8 +125,7 @@ class ScriptTest {
 
   @Test
   void jsonCodecsMatchTheBuiltInOnes() throws Exception {
-    GuestModule module =
-        load(Files.readString(Path.of("src/test/resources/dev/pawl/sandbox/json-codecs.js")));
+    GuestModule module = load(Guests.readGeneratorScript("json-codecs.js"));
     for (int seed = 0; seed < 500 * Integer.getInteger("pawl.differential.scale", 1); seed++) {
       host.outputs.clear();
       assertThat(executor.run(module, Callback.TIMER, seed, Long.MAX_VALUE, host)).isNull();
@@ -141,6 +149,87 @@ class ScriptTest {
     String body = "try { context.state } catch { context.state = [new Date(0)] }";
     assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
     assertThat(host.state).asString(UTF_8).isEqualTo("[\"1970-01-01T00:00:00.000Z\"]");
+  }
+
+  @Test
+  void stateKeepsItsDocumentedConversionsAndAnOutputThoseOfStringify()
+      throws InvalidModuleException {
+    String body =
+        """
+        context.state = [NaN, , { a: undefined }, new (class { count = 1; #add() {} })()];
+        context.emit([Infinity, { add() {} }, /a/.exec("a")]);
+        """;
+
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(host.state).asString(UTF_8).isEqualTo("[null,null,{},{\"count\":1}]");
+    assertThat(getOutputs()).containsExactly("[null,{},[\"a\"]]");
+  }
+
+  @Test
+  void bufferViewDeliversOnlyItsOwnBytes() throws InvalidModuleException {
+    String body =
+        """
+        class Buffer extends Uint8Array { slice = this.subarray }
+        const view = new Buffer(message.bytes()).slice(3, 5);
+        context.emit(view);
+        context.send("depots", "a", view);
+        """;
+
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(getOutputs()).containsExactly("lo");
+    assertThat(host.events).containsExactly("send depots a lo");
+  }
+
+  @Test
+  void jsonMayStartWithAByteOrderMark() throws InvalidModuleException {
+    String script =
+        "export const onMessage = (message, { emit }) => emit([pawl.config.json(), message.json()])";
+    host.input = "\uFEFF[7]".getBytes(UTF_8);
+    GuestModule module = runtime.load(script.getBytes(UTF_8), ExecutionLevel.CURRENT, host.input);
+
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(getOutputs()).containsExactly("[[7],[7]]");
+  }
+
+  @Test
+  void forAwaitClosesOnlyAnUnfinishedIteratorAndAwaitsIt() throws InvalidModuleException {
+    String body =
+        """
+        const createIterable = (name, done) => ({
+          [Symbol.asyncIterator]: () => ({
+            next: () => ({ done }),
+            return: async () => (await 0, context.emit(name), {}),
+          }),
+        });
+        for await (const value of createIterable(0, true));
+        for await (const value of createIterable(1, false)) break;
+        context.emit(2);
+        outer: for (;;) for await (const value of createIterable(3, false)) break outer;
+        context.emit(4);
+        try { for await (const value of createIterable(5, false)) return } finally { context.emit(6) }
+        """;
+
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(getOutputs()).containsExactly("1", "2", "3", "4", "5", "6");
+  }
+
+  @Test
+  void arrayPatternExportsItsNames() throws InvalidModuleException {
+    GuestModule module = load("export const onMessage = () => {}, [onTimer] = [() => {}]");
+
+    assertThat(module.hasCallback(Callback.TIMER)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INITIALIZER, -1", "SECOND_SCRIPT_ENGINE, 4294967295"})
+  void versionKeepsTheResultsOfItsLevel(ExecutionLevel level, String expectedOutput)
+      throws InvalidModuleException {
+    String script =
+        "export const onMessage = (_, { emit }) => emit(Number(BigInt.asUintN(32, -1n)))";
+
+    assertThat(run(runtime.load(script.getBytes(UTF_8), level, new byte[0]), Callback.MESSAGE))
+        .isNull();
+    assertThat(getOutputs()).containsExactly(expectedOutput);
   }
 
   @Test
@@ -178,13 +267,18 @@ class ScriptTest {
   }
 
   /** Deployed scripts must replay, so another engine needs another execution level. */
-  @Test
-  void engineIsUnchanged() throws Exception {
-    try (InputStream input = ScriptEngine.class.getResourceAsStream(ScriptEngine.RESOURCE_NAME)) {
+  @ParameterizedTest
+  @CsvSource({
+    "INITIALIZER, 2799c68a2c24f7b070c24c3fdbbc8ab5bd99e8a21b37ef4397be5e77e21b7f10",
+    "SECOND_SCRIPT_ENGINE, 59b55bc0b2d89c0e0bee031944aa84e77fcca05b5e97ee017d18a137555a1a2d"
+  })
+  void engineIsUnchanged(ExecutionLevel level, String expectedSha256) throws Exception {
+    try (InputStream input =
+        ScriptEngine.class.getResourceAsStream(ScriptEngine.getResourceName(level))) {
       assertThat(
               HexFormat.of()
                   .formatHex(MessageDigest.getInstance("SHA-256").digest(input.readAllBytes())))
-          .isEqualTo("2799c68a2c24f7b070c24c3fdbbc8ab5bd99e8a21b37ef4397be5e77e21b7f10");
+          .isEqualTo(expectedSha256);
     }
   }
 }

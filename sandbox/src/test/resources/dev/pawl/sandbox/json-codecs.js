@@ -1,16 +1,5 @@
 // Compares the engine's own JSON codecs with JSON.stringify and JSON.parse.
 
-let randomState;
-
-function drawInteger(bound) {
-  randomState = (Math.imul(randomState, 1664525) + 1013904223) | 0;
-  return Math.floor(((randomState >>> 0) / 2 ** 32) * bound);
-}
-
-const drawElement = (choices) => choices[drawInteger(choices.length)];
-const drawList = (bound, create) => Array.from({ length: drawInteger(bound) }, create);
-const drawDigits = (bound) => drawList(bound, () => drawInteger(10)).join("");
-
 const NAMES = ["a", "b", "", "0", "7", "07", "4294967294", "4294967295", "__proto__", "toJSON", "length", "é"];
 const CHARACTERS = [...'ab /"\\\n\0\x7fé€😀', "\ud800"];
 const TOKENS = [...'{}[],:"\\ \t\f\0.-+eE01', "true", "nul", '"a":1,', '"\\u0061":2,', "1e400", "-0"];

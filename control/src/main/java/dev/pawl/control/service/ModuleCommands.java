@@ -85,7 +85,14 @@ final class ModuleCommands {
       config =
           module == null ? Bytes.EMPTY : catalog.getConfig(module.getCurrentVersion().getCodeId());
     }
-    return new Source(request.wasm(), ExecutionLevel.CURRENT, config);
+    return new Source(request.wasm(), getLatestLevel(catalog), config);
+  }
+
+  /** Returns the highest level that every node can load. */
+  static ExecutionLevel getLatestLevel(Catalog catalog) {
+    return catalog.isEnabled(ClusterFeature.SECOND_SCRIPT_ENGINE)
+        ? ExecutionLevel.SECOND_SCRIPT_ENGINE
+        : ExecutionLevel.INITIALIZER;
   }
 
   /** Completes a change of configuration with the module's binary. */

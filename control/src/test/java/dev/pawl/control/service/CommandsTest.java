@@ -102,6 +102,17 @@ class CommandsTest {
   }
 
   @Test
+  void deploySelectsTheSecondScriptEngineFromClusterVersion3() {
+    var request = new DeployModule("acme", "s", "m", new byte[1], false);
+    setClusterVersion(2);
+    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+        .isEqualTo(ExecutionLevel.INITIALIZER);
+    setClusterVersion(3);
+    assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
+        .isEqualTo(ExecutionLevel.CURRENT);
+  }
+
+  @Test
   void resetKeepsTheFirstIdFromClusterVersion3() {
     setClusterVersion(2);
     int firstId = deploy("acme", "s", 10, false).id();
@@ -139,9 +150,10 @@ class CommandsTest {
     var rollout = new DeployModule("acme", "s", "m", new byte[10], false, config, 10);
     var valid =
         new ValidModule(
-            new ModuleValidator.Source(rollout.wasm(), ExecutionLevel.CURRENT, config),
+            new ModuleValidator.Source(
+                rollout.wasm(), ModuleCommands.getLatestLevel(catalog), config),
             new VersionRules.Code(
-                new CodeId("size-10", ExecutionLevel.CURRENT.ordinal(), "config"),
+                new CodeId("size-10", ModuleCommands.getLatestLevel(catalog).ordinal(), "config"),
                 10,
                 1,
                 0,
@@ -338,7 +350,8 @@ class CommandsTest {
     var target = new DeployModule(tenantName, stream, "m", new byte[sizeBytes], resetState);
     var valid =
         new ValidModule(
-            new ModuleValidator.Source(target.wasm(), ExecutionLevel.CURRENT, new byte[0]),
+            new ModuleValidator.Source(
+                target.wasm(), ModuleCommands.getLatestLevel(catalog), new byte[0]),
             new VersionRules.Code("size-" + sizeBytes, sizeBytes, 0, 0, false));
     return commit(transaction -> new ModuleCommands(transaction, OPERATOR).deploy(target, valid, 0))
         .module();
