@@ -21,8 +21,10 @@ compile_both_layouts() {
 }
 
 for detector in fuel_theft driver_fatigue route_deviation; do
-  compile_both_layouts "fleet_$detector" fleet.c "$root/examples/$detector.c" tenant_mix.c
-  compile_both_layouts "pipeline_$detector" -DHAS_DEPOTS fleet.c "$root/examples/$detector.c" tenant_mix.c
+  source_file=$root/examples/$detector.c
+  [ "$detector" != driver_fatigue ] || source_file=driver_fatigue.c
+  compile_both_layouts "fleet_$detector" fleet.c "$source_file" tenant_mix.c
+  compile_both_layouts "pipeline_$detector" -DHAS_DEPOTS fleet.c "$source_file" tenant_mix.c
 done
 compile_guest depot depot.c
 compile_guest zipf zipf.c

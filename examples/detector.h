@@ -34,12 +34,19 @@ typedef struct {
 
 _Static_assert(sizeof(Report) == 112, "Report must match the documented payload");
 
+static inline void read_report(Report *report) {
+  if (pawl_input_size() < (int32_t)sizeof *report) {
+    PAWL_ABORT("payload is shorter than a telemetry report of 112 bytes");
+  }
+  pawl_input_read(report, 0, sizeof *report);
+}
+
 /* A speed above the maximum is a glitch, or a tracker's code for "not available". */
 static inline bool is_driving(const Report *report) {
   return report->speed_kph >= MIN_DRIVING_SPEED_KPH && report->speed_kph <= MAX_SPEED_KPH;
 }
 
-/* Each detector defines this type. It starts as zeros and fits in DETECTOR_STATE_SIZE bytes. */
+/* Each detector defines this type. With detector_main.c, it starts as zeros and fits in DETECTOR_STATE_SIZE bytes. */
 typedef struct State State;
 
 #define DETECTOR_STATE_SIZE 24

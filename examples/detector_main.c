@@ -1,12 +1,9 @@
-/* The entry point that is linked with each detector: load the state, detect, save, emit. */
+/* The entry point of a detector with a state of fixed size: load the state, detect, save, emit. */
 #include "detector.h"
 
 void on_message(void) {
   Report report;
-  if (pawl_input_size() < (int32_t)sizeof report) {
-    PAWL_ABORT("payload is shorter than a telemetry report of 112 bytes");
-  }
-  pawl_input_read(&report, 0, sizeof report);
+  read_report(&report);
 
   uint64_t state[DETECTOR_STATE_SIZE / sizeof(uint64_t)];
   pawl_state_resize(sizeof state);

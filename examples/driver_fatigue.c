@@ -2,155 +2,184 @@
  * Alerts on 4.5 hours of driving without a 45-minute break, on drowsy steering, and on a tracker
  * that stops reporting.
  *
- * Driving time is a bitmap of device-time slots, so the order of the reports does not matter. When
- * the device time jumps, the bitmap is saved, and it is restored if the time comes back.
+ * The state is a sorted list of the spans of device time in which the vehicle drove or stood. So the
+ * order of the reports does not matter, and one with a wrong time only adds a span elsewhere.
  */
-#include "detector.h"
+#include "attention.h"
 
-#define SLOT_SECONDS 450
-#define SLOT_COUNT 64
-#define DRIVING_LIMIT_SLOTS 36
-#define BREAK_SLOTS 6
+#define DRIVING_LIMIT_SECONDS (270 * 60)
+#define BREAK_SECONDS (45 * 60)
 
-/* A drowsy driver holds the wheel still while the vehicle drifts, then corrects sharply. */
-#define MIN_STILL_SAMPLES 8
-#define MIN_CORRECTION_DEGREES 20
+/* A report extends a span of its kind up to this distance. */
+#define MAX_MERGE_SECONDS 60
 
-#define SILENCE_TIMER_ID 1
+/* A span's activity lasts until the next span, up to this distance. A longer silence is a rest. */
+#define MAX_INTERVAL_SECONDS (16 * 60)
+
+#define MAX_BACKLOG_SECONDS (8 * 3600)
+
+/* Above the minimum count, a new span replaces one that is over RETENTION_SECONDS away. */
+#define MIN_SPAN_COUNT 64
+#define MAX_SPAN_COUNT 1024
+#define RETENTION_SECONDS 86400
+
+typedef struct {
+  uint32_t start_seconds;
+  uint32_t end_seconds;
+  uint16_t is_driving;
+  uint16_t has_alerted;
+} Span;
 
 struct State {
-  uint64_t driving_slots; /* Bit N: the vehicle moved N slots before the newest report's slot. */
   uint32_t newest_time_seconds;
   uint16_t silence_timeout_seconds;
-  uint16_t drowsy_time_seconds; /* The low bits of the last alert's time, to skip a repeated report. */
-  uint64_t saved_driving_slots : 48;
-  uint64_t saved_slot : 16; /* The low bits of the newest slot before the last jump. */
+  uint16_t drowsy_time_seconds;
+  Span spans[MAX_SPAN_COUNT + 1]; /* Only the first span_count are saved. */
+  int span_count;
 };
 
-_Static_assert(sizeof(State) <= DETECTOR_STATE_SIZE, "State is too large");
+#define HEADER_SIZE __builtin_offsetof(State, spans)
 
-/* Counts the driving slots next to `slot`, in the direction of `step`, up to the first break. */
-static int count_driving_slots(uint64_t driving_slots, int slot, int step) {
-  int driving_count = 0;
-  int idle_count = 0;
-  for (slot += step; slot >= 0 && slot < SLOT_COUNT && idle_count < BREAK_SLOTS; slot += step) {
-    bool has_driven = driving_slots >> slot & 1;
-    driving_count += has_driven;
-    idle_count = has_driven ? 0 : idle_count + 1;
+static void load_state(State *state) {
+  int32_t size = pawl_state_size();
+  __builtin_memset(state, 0, HEADER_SIZE);
+  state->span_count = 0;
+  if (size == DETECTOR_STATE_SIZE) {
+    /* The state of an earlier version, which has no spans. */
+    pawl_state_read(state, sizeof(uint64_t), HEADER_SIZE);
+  } else if (size > 0) {
+    pawl_state_read(state, 0, size);
+    state->span_count = (size - HEADER_SIZE) / sizeof(Span);
   }
-  return driving_count;
 }
 
-/* Returns whether the idle `slot` is part of a break. */
-static bool is_in_break(uint64_t driving_slots, int slot) {
-  uint64_t break_mask = (1 << BREAK_SLOTS) - 1;
-  for (int first = slot; first > slot - BREAK_SLOTS && first >= 0; first--) {
-    if ((driving_slots >> first & break_mask) == 0) return true;
-  }
-  return false;
+/* Returns the seconds between span `index` and its predecessor, or the maximum if either is missing. */
+static uint32_t get_gap_before(const State *state, int index) {
+  if (index <= 0 || index >= state->span_count) return UINT32_MAX;
+  return state->spans[index].start_seconds - state->spans[index - 1].end_seconds;
 }
 
-/* Marks a slot as driven. Returns the driving slots between breaks if this crossed the limit, or 0. */
-static int record_driving(State *state, uint32_t time_seconds) {
-  uint32_t slot = state->newest_time_seconds / SLOT_SECONDS - time_seconds / SLOT_SECONDS;
-  if (slot >= SLOT_COUNT || state->driving_slots >> slot & 1) return 0;
-  int older = count_driving_slots(state->driving_slots, slot, 1);
-  int newer = count_driving_slots(state->driving_slots, slot, -1);
-  int previous_total = !is_in_break(state->driving_slots, slot) ? older + newer : older > newer ? older : newer;
-  state->driving_slots |= 1ull << slot;
-  int total = older + 1 + newer;
-  return previous_total < DRIVING_LIMIT_SLOTS && total >= DRIVING_LIMIT_SLOTS ? total : 0;
+static bool is_single_report(const Span *span) {
+  return span->start_seconds == span->end_seconds;
 }
 
-/* Returns the first sharp correction that follows a still wheel, in degrees, or 0. */
-static int find_drowsy_correction(const Report *report) {
-  int last_movement_index = 0;
-#pragma clang loop unroll(full)
-  for (int index = 1; index < STEERING_SAMPLE_COUNT; index++) {
-    int change = __builtin_abs(report->steering_degrees[index] - report->steering_degrees[index - 1]);
-    if (change <= 1) continue;
-    if (change >= MIN_CORRECTION_DEGREES && index - last_movement_index > MIN_STILL_SAMPLES) return change;
-    last_movement_index = index;
+static bool has_neighbors_within(const State *state, int index, uint32_t seconds) {
+  return get_gap_before(state, index) <= seconds && get_gap_before(state, index + 1) <= seconds;
+}
+
+/* A single report may have a wrong time. */
+static bool is_time_confirmed(const State *state, int index) {
+  return !is_single_report(&state->spans[index]) || has_neighbors_within(state, index, MAX_INTERVAL_SECONDS);
+}
+
+/* A single report between frequent ones of a standing vehicle may have a wrong speed. */
+static bool interrupts_break(const State *state, int index) {
+  const Span *span = &state->spans[index];
+  return span->is_driving && is_time_confirmed(state, index) &&
+         !(is_single_report(span) && has_neighbors_within(state, index, MAX_MERGE_SECONDS));
+}
+
+static uint32_t get_driving_seconds(const State *state, int index) {
+  const Span *span = &state->spans[index];
+  if (!span->is_driving || !is_time_confirmed(state, index)) return 0;
+  uint32_t gap = get_gap_before(state, index + 1);
+  bool lasts_until_next = gap <= MAX_INTERVAL_SECONDS && is_time_confirmed(state, index + 1);
+  return span->end_seconds - span->start_seconds + (lasts_until_next ? gap : 0);
+}
+
+/* Returns the driving seconds between two breaks if they have newly reached the limit, or 0. */
+static uint32_t check_driving_limit(State *state) {
+  uint32_t total = 0;
+  uint32_t last_driving_time = 0;
+  int first = 0;
+  bool has_alerted = false;
+  for (int index = 0; index < state->span_count; index++) {
+    const Span *span = &state->spans[index];
+    total += get_driving_seconds(state, index);
+    has_alerted |= span->has_alerted;
+    if (interrupts_break(state, index)) last_driving_time = span->end_seconds;
+    if (index + 1 < state->span_count && span[1].start_seconds - last_driving_time < BREAK_SECONDS) continue;
+    if (total >= DRIVING_LIMIT_SECONDS) {
+      for (; first <= index; first++) state->spans[first].has_alerted = state->spans[first].is_driving;
+      if (!has_alerted) return total;
+    }
+    first = index + 1;
+    total = 0;
+    has_alerted = false;
   }
   return 0;
 }
 
-/* Returns a bitmap whose bit 0 is `slot_count` slots later than that of `driving_slots`. */
-static uint64_t shift_slots(uint64_t driving_slots, int32_t slot_count) {
-  if (__builtin_abs(slot_count) >= SLOT_COUNT) return 0;
-  return slot_count >= 0 ? driving_slots << slot_count : driving_slots >> -slot_count;
-}
-
-/* Returns whether `slot` continues from before the last jump, or from before the first report. */
-static bool is_return(const State *state, uint32_t slot) {
-  bool is_new = state->saved_slot == 0 && state->driving_slots == 0;
-  return is_new || (uint16_t)(slot - state->saved_slot) <= 1;
-}
-
-/* Moves the bitmap to `slot`, with what the saved one knows of that time, and saves it as it was. */
-static void jump_to_slot(State *state, uint32_t newest_slot, uint32_t slot) {
-  uint64_t driving_slots = state->driving_slots;
-  state->driving_slots = shift_slots(driving_slots, slot - newest_slot) |
-                         shift_slots(state->saved_driving_slots, (int16_t)(slot - state->saved_slot));
-  /* Several wrong times in a row must not replace the real history with an empty one. */
-  if (driving_slots == 0 && state->saved_driving_slots != 0) return;
-  state->saved_driving_slots = driving_slots;
-  state->saved_slot = newest_slot;
-}
-
-/* Makes `report` the newest one, unless it is part of a backlog. Returns true if its time jumped. */
-static bool advance_time(State *state, const Report *report) {
-  uint32_t time = report->device_time_seconds;
-  uint32_t slot = time / SLOT_SECONDS;
-  uint32_t newest_slot = state->newest_time_seconds / SLOT_SECONDS;
-  int32_t elapsed_slots = slot - newest_slot;
-  bool is_jump = elapsed_slots > 1 || (elapsed_slots < -1 && (elapsed_slots <= -SLOT_COUNT || is_return(state, slot)));
-  if (is_jump) {
-    jump_to_slot(state, newest_slot, slot);
-  } else if (time < state->newest_time_seconds) {
-    /* A backlog shows that the last jump was a real gap, so there is nothing to return to. */
-    state->saved_driving_slots = 0;
-    state->saved_slot = newest_slot;
-    return false;
-  } else if (elapsed_slots == 1) {
-    state->driving_slots <<= 1;
-    if (state->driving_slots == 0) state->saved_driving_slots = 0;
+/* Adds a report to the spans. Returns whether it continues one of them forward. */
+static bool record_activity(State *state, uint32_t time, bool is_moving) {
+  int index = state->span_count;
+  while (index > 0 && state->spans[index - 1].end_seconds >= time) index--;
+  Span *next = &state->spans[index];
+  int64_t since_previous = index > 0 ? time - next[-1].end_seconds : UINT32_MAX;
+  int64_t until_next = index < state->span_count ? (int64_t)next->start_seconds - time : UINT32_MAX;
+  if (since_previous <= MAX_MERGE_SECONDS && next[-1].is_driving == is_moving) {
+    next[-1].end_seconds = time;
+    /* A span that this report contradicts had wrong times. */
+    if (until_next <= 0 && next->end_seconds == time) {
+      __builtin_memmove(next, next + 1, (--state->span_count - index) * sizeof(Span));
+    } else if (until_next <= 0) {
+      next->start_seconds = time + 1;
+    }
+  } else if (until_next > 0 && until_next <= MAX_MERGE_SECONDS && next->is_driving == is_moving) {
+    next->start_seconds = time;
+  } else if (until_next > 0) {
+    __builtin_memmove(next + 1, next, (state->span_count++ - index) * sizeof(Span));
+    *next = (Span){time, time, is_moving, false};
   }
-  state->newest_time_seconds = time;
-  state->silence_timeout_seconds = report->silence_timeout_seconds;
-  return is_jump;
+  return since_previous <= MAX_INTERVAL_SECONDS && since_previous < until_next;
+}
+
+static void drop_farthest_span(State *state, int64_t time) {
+  int64_t first_distance = time - state->spans[0].end_seconds;
+  int64_t last_distance = state->spans[state->span_count - 1].start_seconds - time;
+  bool is_expired = first_distance > RETENTION_SECONDS || last_distance > RETENTION_SECONDS;
+  if (state->span_count <= (is_expired ? MIN_SPAN_COUNT : MAX_SPAN_COUNT)) return;
+  state->span_count--;
+  if (first_distance >= last_distance) __builtin_memmove(state->spans, state->spans + 1, state->span_count * sizeof(Span));
 }
 
 void detect(State *state, const Report *report, Text *alert) {
   uint32_t time = report->device_time_seconds;
-  bool is_jump = advance_time(state, report);
-
-  /* Silence is measured on the server's clock: any report shows that the tracker is online. */
-  if (state->silence_timeout_seconds > 0) {
-    pawl_timer_set(SILENCE_TIMER_ID, pawl_now_millis() + state->silence_timeout_seconds * 1000ll);
-  } else {
-    pawl_timer_cancel(SILENCE_TIMER_ID);
+  bool continues_span = record_activity(state, time, is_driving(report));
+  drop_farthest_span(state, time);
+  if (continues_span || time >= state->newest_time_seconds || state->newest_time_seconds - time >= MAX_BACKLOG_SECONDS) {
+    state->newest_time_seconds = time;
+    state->silence_timeout_seconds = report->silence_timeout_seconds;
   }
+  restart_silence_timer(state->silence_timeout_seconds);
 
-  if (!is_driving(report)) return;
-  /* If the time after a jump is right, the next report marks its slot. */
-  int driving_slot_count = is_jump ? 0 : record_driving(state, time);
-  int correction_degrees = find_drowsy_correction(report);
-  if (driving_slot_count > 0) {
-    format_alert(alert, "driving_limit", time, "minutes", driving_slot_count * SLOT_SECONDS / 60);
-  } else if (correction_degrees > 0 && state->drowsy_time_seconds != (uint16_t)time) {
-    state->drowsy_time_seconds = (uint16_t)time;
-    format_alert(alert, "drowsy_steering", time, "correction_degrees", correction_degrees);
+  uint32_t driving_seconds = check_driving_limit(state);
+  if (driving_seconds > 0) {
+    format_alert(alert, "driving_limit", time, "minutes", driving_seconds / 60);
+  } else if (is_driving(report)) {
+    check_steering(&state->drowsy_time_seconds, report, alert);
   }
+}
+
+void on_message(void) {
+  Report report;
+  read_report(&report);
+  State state;
+  load_state(&state);
+
+  Text alert;
+  alert.length = 0;
+  detect(&state, &report, &alert);
+
+  int32_t size = HEADER_SIZE + state.span_count * sizeof(Span);
+  pawl_state_resize(size);
+  pawl_state_write(0, &state, size);
+  if (alert.length > 0) pawl_emit(alert.bytes, alert.length);
 }
 
 void on_timer(int32_t id) {
   (void)id;
   State state;
-  pawl_state_read(&state, 0, sizeof state);
-  Text alert;
-  alert.length = 0;
-  format_alert(&alert, "tracker_silent", state.newest_time_seconds, "silent_seconds",
-               state.silence_timeout_seconds);
-  pawl_emit(alert.bytes, alert.length);
+  load_state(&state);
+  emit_silence_alert(state.newest_time_seconds, state.silence_timeout_seconds);
 }

@@ -13,10 +13,17 @@
 /* Normal use is at most a deciliter per odometer unit (50 liters per 100 km), and 4 liters per hour. */
 #define IDLE_SECONDS_PER_DECILITER 90
 
+/* Levels of 0 that confirm a loss are this far apart, so that three of them span a minute. */
+#define ZERO_LEVEL_INTERVAL_SECONDS 30
+
+/* A vehicle with this speed on both sides of a gap was not parked throughout it. */
+#define MIN_CRUISING_SPEED_KPH 20
+
 typedef struct {
   int16_t expected_deciliters;
   uint16_t odometer;
-  int16_t change_liters : 13; /* The smallest difference of the last change_count readings. */
+  int16_t change_liters : 12; /* The smallest difference of the last change_count readings. */
+  uint16_t was_cruising : 1;
   uint16_t change_count : 2;
   uint16_t has_odometer_jump : 1; /* Those readings follow a distance that their time cannot explain. */
 } Track;
@@ -45,8 +52,9 @@ static uint16_t get_median_level(const Report *report) {
 
 /* A sensor that drops out reads 0 or its maximum. A level of 0 that lasts is believed. */
 static bool is_valid_level(const State *state, uint32_t time, int32_t level) {
-  if (level == 0) return time > (uint64_t)state->timeline.live_seconds + MAX_REPORT_INTERVAL_SECONDS;
-  return level <= MAX_LEVEL_DECILITERS;
+  if (level > 0) return level <= MAX_LEVEL_DECILITERS;
+  int64_t elapsed = (int64_t)time - state->timeline.live_seconds;
+  return state->live.change_count > 0 ? elapsed >= ZERO_LEVEL_INTERVAL_SECONDS : elapsed > MAX_REPORT_INTERVAL_SECONDS;
 }
 
 /*
@@ -69,6 +77,7 @@ static void subtract_normal_use(Step step, const Report *report, int32_t level) 
   track->odometer = odometer;
   /* An odometer that was reset, rolled over or spiked shows more than the maximum speed allows. */
   uint32_t max_driven = get_max_distance(step.elapsed_seconds);
+  bool is_cruising = report->speed_kph >= MIN_CRUISING_SPEED_KPH && is_driving(report);
   if (driven > max_driven) {
     /* So does a correct one after a time that was ahead. Unlike a spike, it does not go back. */
     bool is_forward = (int16_t)driven > 0 && driven <= report->odometer_meters / ODOMETER_UNIT_METERS;
@@ -77,7 +86,12 @@ static void subtract_normal_use(Step step, const Report *report, int32_t level) 
     /* A jump from 0 is the end of a sensor dropout, not a distance. */
     track->has_odometer_jump = is_forward && !was_zero && !has_loss && explains_level;
     driven = (uint16_t)max_driven;
+  } else if (driven == 0 && step.elapsed_seconds > MAX_REPORT_INTERVAL_SECONDS) {
+    /* The odometer is stuck or has dropped out, so the distance in this gap is unknown. */
+    bool is_dropout = report->odometer_meters == 0 && step.elapsed_seconds > MAX_REPETITION_AGE_SECONDS;
+    if (is_dropout || (is_cruising && track->was_cruising)) driven = max_driven < UINT16_MAX ? max_driven : UINT16_MAX;
   }
+  track->was_cruising = is_cruising;
 
   uint32_t end_time = report->device_time_seconds + (step.is_backward ? step.elapsed_seconds : 0);
   uint32_t start_time = end_time - step.elapsed_seconds;

@@ -29,6 +29,7 @@
 #define HASHES_PER_BLOCK 32
 
 #define NEARBY_METERS 1000
+#define POSITION_NOISE_METERS 50
 
 /* A backlog is expected for a step whose duration is between these. */
 #define MIN_GAP_SECONDS 60
@@ -48,7 +49,8 @@ typedef struct {
 
 typedef struct {
   uint32_t row_count;
-  uint16_t has_position;
+  uint8_t has_position;
+  uint8_t has_backlog; /* A row was inserted into last_gap. */
   uint16_t jump_count;
   double distance_meters;
   Fix oldest;
@@ -88,6 +90,7 @@ static void append_fix(State *state, Fix fix) {
   double seconds = fix.time_seconds - state->newest.time_seconds;
   if (seconds <= MAX_GAP_SECONDS) {
     *(seconds < MIN_GAP_SECONDS ? &state->last_step : &state->last_gap) = (Segment){state->newest, fix};
+    if (seconds >= MIN_GAP_SECONDS) state->has_backlog = false;
   }
   state->newest = fix;
 }
@@ -99,6 +102,7 @@ static bool insert_old_fix(State *state, Fix fix) {
     split_segment(state, &state->last_step, fix);
   } else if (is_inside(&state->last_gap, fix)) {
     split_segment(state, &state->last_gap, fix);
+    state->has_backlog = true;
   } else if (seconds_before_path > 0 && seconds_before_path <= MAX_GAP_SECONDS && is_reachable(fix, state->oldest)) {
     state->distance_meters += get_meters(fix, state->oldest);
     state->oldest = fix;
@@ -112,6 +116,13 @@ static bool is_just_before(Fix fix, Fix later) {
   return fix.time_seconds < later.time_seconds && fix.time_seconds + MIN_GAP_SECONDS >= later.time_seconds;
 }
 
+/* After a clock that was ahead, a live row is inside the gap too, but nearer to the newest fix. */
+static bool is_backlog(const State *state, Fix fix) {
+  const Segment *gap = &state->last_gap;
+  if (!is_inside(gap, fix)) return false;
+  return state->has_backlog || get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
+}
+
 /* Returns whether `fix` continues the path from its newest end. */
 static bool is_next_fix(const State *state, Fix fix, bool has_time) {
   double meters = get_meters(state->newest, fix);
@@ -119,6 +130,7 @@ static bool is_next_fix(const State *state, Fix fix, bool has_time) {
   double age_seconds = state->newest.time_seconds - fix.time_seconds;
   if (age_seconds < 0) return is_reachable(state->newest, fix);
   if (is_just_before(fix, state->last_gap.end) || is_just_before(fix, state->oldest)) return false;
+  if (is_backlog(state, fix)) return false;
   /* A clock that is stuck, was set back or was ahead: the vehicle is still where it just was. */
   return (age_seconds == 0 || age_seconds > MAX_REPETITION_AGE_SECONDS) && meters <= NEARBY_METERS;
 }

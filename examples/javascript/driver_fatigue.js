@@ -1,64 +1,85 @@
 // Alerts on 4.5 hours of driving without a 45-minute break, on drowsy steering, and on a tracker that
 // stops reporting, as ../driver_fatigue.c does.
 //
-// Driving time is a list of the device-time slots in which the vehicle moved, so the order of the reports
-// does not matter. When the device time jumps, the list is saved, and it is restored if the time comes back.
+// The state is a sorted list of the spans of device time in which the vehicle drove or stood, each as
+// [startSeconds, endSeconds, isDriving, hasAlerted]. The C source explains the rules.
 
-const SLOT_SECONDS = 450;
-const SLOT_COUNT = 64;
-const SAVED_SLOT_COUNT = 48;
-const DRIVING_LIMIT_SLOTS = 36;
-const BREAK_SLOTS = 6;
+const [START, END, IS_DRIVING, HAS_ALERTED] = [0, 1, 2, 3];
+const DRIVING_LIMIT_SECONDS = 270 * 60;
+const BREAK_SECONDS = 45 * 60;
+const MAX_MERGE_SECONDS = 60;
+const MAX_INTERVAL_SECONDS = 16 * 60;
+const MAX_BACKLOG_SECONDS = 8 * 3600;
+const MIN_SPAN_COUNT = 64;
+const MAX_SPAN_COUNT = 1024;
+const RETENTION_SECONDS = 86400;
 const MIN_STILL_SAMPLES = 8;
 const MIN_CORRECTION_DEGREES = 20;
 const SILENCE_TIMER_ID = 1;
 
-const getSlot = (timeSeconds) => divideIntegers(timeSeconds, SLOT_SECONDS);
-
-// A slot's age is its distance from the newest report's slot, or for a saved one, from savedSlot.
 function loadState(context) {
-  if (context.state.drivingAges === undefined) {
-    context.state = {
-      drivingAges: [],
-      newestTimeSeconds: 0,
-      silenceTimeoutSeconds: 0,
-      drowsyTimeSeconds: 0,
-      savedDrivingAges: [],
-      savedSlot: 0,
-    };
-  }
-  return context.state;
+  const { newestTimeSeconds = 0, silenceTimeoutSeconds = 0, drowsyTimeSeconds = 0, spans = [] } = context.state;
+  return (context.state = { newestTimeSeconds, silenceTimeoutSeconds, drowsyTimeSeconds, spans });
 }
 
-const shiftAges = (ages, slotCount) => ages.map((age) => age + slotCount).filter((age) => age >= 0 && age < SLOT_COUNT);
+const getGapBefore = (spans, index) =>
+  index > 0 && index < spans.length ? spans[index][START] - spans[index - 1][END] : Infinity;
 
-// Counts the driving slots next to `startAge`, in the direction of `step`, up to the first break.
-function countDrivingSlots(drivingAges, startAge, step) {
-  let drivingCount = 0;
-  for (let age = startAge + step, idleCount = 0; idleCount < BREAK_SLOTS; age += step) {
-    idleCount = drivingAges.includes(age) ? 0 : idleCount + 1;
-    if (idleCount === 0) drivingCount++;
+const isSingleReport = (span) => span[START] === span[END];
+
+const hasNeighborsWithin = (spans, index, seconds) =>
+  getGapBefore(spans, index) <= seconds && getGapBefore(spans, index + 1) <= seconds;
+
+const isTimeConfirmed = (spans, index) =>
+  !isSingleReport(spans[index]) || hasNeighborsWithin(spans, index, MAX_INTERVAL_SECONDS);
+
+// Returns the driving seconds between two breaks if they have newly reached the limit, or 0.
+function checkDrivingLimit(spans) {
+  let [total, lastDrivingTime, first] = [0, 0, 0];
+  for (let index = 0; index < spans.length; index++) {
+    const span = spans[index];
+    const gap = getGapBefore(spans, index + 1);
+    if (span[IS_DRIVING] && isTimeConfirmed(spans, index)) {
+      total += span[END] - span[START] + (gap <= MAX_INTERVAL_SECONDS && isTimeConfirmed(spans, index + 1) ? gap : 0);
+      if (!isSingleReport(span) || !hasNeighborsWithin(spans, index, MAX_MERGE_SECONDS)) lastDrivingTime = span[END];
+    }
+    if (span[END] + gap - lastDrivingTime < BREAK_SECONDS) continue;
+    if (total >= DRIVING_LIMIT_SECONDS) {
+      const periodSpans = spans.slice(first, index + 1);
+      const hasAlerted = periodSpans.some((other) => other[HAS_ALERTED]);
+      for (const other of periodSpans) other[HAS_ALERTED] = other[IS_DRIVING];
+      if (!hasAlerted) return total;
+    }
+    first = index + 1;
+    total = 0;
   }
-  return drivingCount;
+  return 0;
 }
 
-function isInBreak(drivingAges, idleAge) {
-  for (let first = idleAge; first > idleAge - BREAK_SLOTS && first >= 0; first--) {
-    if (!drivingAges.some((age) => age >= first && age < first + BREAK_SLOTS)) return true;
+// Adds a report to the spans. Returns whether it continues one of them forward.
+function recordActivity(spans, time, isDriving) {
+  const index = spans.findLastIndex((span) => span[END] < time) + 1;
+  const [previous, next] = [spans[index - 1], spans[index]];
+  const sincePrevious = previous ? time - previous[END] : Infinity;
+  const untilNext = next ? next[START] - time : Infinity;
+  if (sincePrevious <= MAX_MERGE_SECONDS && previous[IS_DRIVING] === isDriving) {
+    previous[END] = time;
+    // A span that this report contradicts had wrong times.
+    if (next?.[END] === time) spans.splice(index, 1);
+    else if (untilNext <= 0) next[START] = time + 1;
+  } else if (untilNext > 0 && untilNext <= MAX_MERGE_SECONDS && next[IS_DRIVING] === isDriving) {
+    next[START] = time;
+  } else if (untilNext > 0) {
+    spans.splice(index, 0, [time, time, isDriving, false]);
   }
-  return false;
+  return sincePrevious <= MAX_INTERVAL_SECONDS && sincePrevious < untilNext;
 }
 
-// Marks a slot as driven. Returns the driving slots between breaks if this crossed the limit, or 0.
-function recordDriving({ drivingAges, newestTimeSeconds }, timeSeconds) {
-  const age = getSlot(newestTimeSeconds) - getSlot(timeSeconds);
-  if (age >= SLOT_COUNT || drivingAges.includes(age)) return 0;
-  const older = countDrivingSlots(drivingAges, age, 1);
-  const newer = countDrivingSlots(drivingAges, age, -1);
-  const previousTotal = isInBreak(drivingAges, age) ? Math.max(older, newer) : older + newer;
-  drivingAges.push(age);
-  const total = older + 1 + newer;
-  return previousTotal < DRIVING_LIMIT_SLOTS && total >= DRIVING_LIMIT_SLOTS ? total : 0;
+function dropFarthestSpan(spans, time) {
+  const firstDistance = time - spans[0][END];
+  const lastDistance = spans.at(-1)[START] - time;
+  if (spans.length <= (Math.max(firstDistance, lastDistance) > RETENTION_SECONDS ? MIN_SPAN_COUNT : MAX_SPAN_COUNT)) return;
+  spans.splice(firstDistance >= lastDistance ? 0 : -1, 1);
 }
 
 // Returns the first sharp correction that follows a still wheel, in degrees, or 0.
@@ -73,49 +94,17 @@ function findDrowsyCorrection({ steeringDegrees }) {
   return 0;
 }
 
-// Returns whether `slot` continues from before the last jump, or from before the first report.
-function isReturn({ savedSlot, drivingAges }, slot) {
-  return (savedSlot === 0 && drivingAges.length === 0) || toUint16(slot - savedSlot) <= 1;
-}
-
-// Moves the list to `slot`, with what the saved one knows of that time, and saves it as it was.
-function jumpToSlot(state, newestSlot, slot) {
-  const { drivingAges, savedDrivingAges } = state;
-  const restoredAges = shiftAges(savedDrivingAges, toInt16(slot - state.savedSlot));
-  state.drivingAges = [...new Set([...shiftAges(drivingAges, slot - newestSlot), ...restoredAges])];
-  // Several wrong times in a row must not replace the real history with an empty one.
-  if (drivingAges.length === 0 && savedDrivingAges.length > 0) return;
-  state.savedDrivingAges = drivingAges.filter((age) => age < SAVED_SLOT_COUNT);
-  state.savedSlot = toUint16(newestSlot);
-}
-
-// Makes `report` the newest one, unless it is part of a backlog. Returns true if its time jumped.
-function advanceTime(state, report) {
-  const slot = getSlot(report.timeSeconds);
-  const newestSlot = getSlot(state.newestTimeSeconds);
-  const elapsedSlots = slot - newestSlot;
-  const isJump = elapsedSlots > 1 || (elapsedSlots < -1 && (elapsedSlots <= -SLOT_COUNT || isReturn(state, slot)));
-  if (isJump) {
-    jumpToSlot(state, newestSlot, slot);
-  } else if (report.timeSeconds < state.newestTimeSeconds) {
-    // A backlog shows that the last jump was a real gap, so there is nothing to return to.
-    state.savedDrivingAges = [];
-    state.savedSlot = toUint16(newestSlot);
-    return false;
-  } else if (elapsedSlots === 1) {
-    state.drivingAges = shiftAges(state.drivingAges, 1);
-    if (state.drivingAges.length === 0) state.savedDrivingAges = [];
-  }
-  state.newestTimeSeconds = report.timeSeconds;
-  state.silenceTimeoutSeconds = report.silenceTimeoutSeconds;
-  return isJump;
-}
-
 export function onMessage(message, context) {
   const report = parseReport(message);
   const state = loadState(context);
   const time = report.timeSeconds;
-  const isJump = advanceTime(state, report);
+  const isDriving = report.speedKph >= MIN_DRIVING_SPEED_KPH && report.speedKph <= MAX_SPEED_KPH;
+  const continuesSpan = recordActivity(state.spans, time, isDriving);
+  dropFarthestSpan(state.spans, time);
+  if (continuesSpan || time >= state.newestTimeSeconds || state.newestTimeSeconds - time >= MAX_BACKLOG_SECONDS) {
+    state.newestTimeSeconds = time;
+    state.silenceTimeoutSeconds = report.silenceTimeoutSeconds;
+  }
 
   // Silence is measured on the server's clock: any report shows that the tracker is online.
   if (state.silenceTimeoutSeconds > 0) {
@@ -124,13 +113,10 @@ export function onMessage(message, context) {
     context.cancelTimer(SILENCE_TIMER_ID);
   }
 
-  if (report.speedKph < MIN_DRIVING_SPEED_KPH || report.speedKph > MAX_SPEED_KPH) return;
-  // If the time after a jump is right, the next report marks its slot.
-  const drivingSlotCount = isJump ? 0 : recordDriving(state, time);
-  const correctionDegrees = findDrowsyCorrection(report);
-  if (drivingSlotCount > 0) {
-    const minutes = divideIntegers(drivingSlotCount * SLOT_SECONDS, 60);
-    context.emit({ alert: "driving_limit", device_time: time, minutes });
+  const drivingSeconds = checkDrivingLimit(state.spans);
+  const correctionDegrees = isDriving ? findDrowsyCorrection(report) : 0;
+  if (drivingSeconds > 0) {
+    context.emit({ alert: "driving_limit", device_time: time, minutes: divideIntegers(drivingSeconds, 60) });
   } else if (correctionDegrees > 0 && state.drowsyTimeSeconds !== toUint16(time)) {
     state.drowsyTimeSeconds = toUint16(time);
     context.emit({ alert: "drowsy_steering", device_time: time, correction_degrees: correctionDegrees });

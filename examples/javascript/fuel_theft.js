@@ -3,14 +3,18 @@
 const THRESHOLD_LITERS = 10;
 const MAX_LEVEL_DECILITERS = 20000;
 const IDLE_SECONDS_PER_DECILITER = 90;
+const ZERO_LEVEL_INTERVAL_SECONDS = 30;
+const MIN_CRUISING_SPEED_KPH = 20;
 
 function createTrack(odometer = 0) {
-  return { odometer, expectedDeciliters: 0, changeLiters: 0, changeCount: 0, hasOdometerJump: false };
+  return { odometer, expectedDeciliters: 0, changeLiters: 0, changeCount: 0, hasOdometerJump: false, wasCruising: false };
 }
 
 // A sensor that drops out reads 0 or its maximum. A level of 0 that lasts is believed.
 function isValidLevel(timeline, time, level) {
-  return level === 0 ? time > timeline.liveSeconds + MAX_REPORT_INTERVAL_SECONDS : level <= MAX_LEVEL_DECILITERS;
+  if (level > 0) return level <= MAX_LEVEL_DECILITERS;
+  const elapsed = time - timeline.liveSeconds;
+  return timeline.live.changeCount > 0 ? elapsed >= ZERO_LEVEL_INTERVAL_SECONDS : elapsed > MAX_REPORT_INTERVAL_SECONDS;
 }
 
 // Returns whether the spare track is ahead in time but not in distance, so that its time was wrong.
@@ -27,15 +31,21 @@ function isSpareTrackStale({ live, liveSeconds, spare, spareSeconds }, time) {
 // Lowers the expected level by the most that the vehicle can have used since the last report.
 function subtractNormalUse({ track, isBackward, elapsedSeconds }, report, level) {
   const odometer = getOdometer(report);
-  const driven = toUint16(isBackward ? track.odometer - odometer : odometer - track.odometer);
+  let driven = toUint16(isBackward ? track.odometer - odometer : odometer - track.odometer);
   const maxDriven = getMaxDistance(elapsedSeconds);
+  const isCruising = report.speedKph >= MIN_CRUISING_SPEED_KPH && report.speedKph <= MAX_SPEED_KPH;
   if (driven > maxDriven) {
     const isForward = toInt16(driven) > 0 && driven <= report.odometerMeters / ODOMETER_UNIT_METERS;
     const hasLoss = track.changeCount > 0 && track.changeLiters < 0;
     const explainsLevel = track.expectedDeciliters - driven - level < THRESHOLD_LITERS * 10;
     // A jump from 0 is the end of a sensor dropout, not a distance.
     track.hasOdometerJump = isForward && track.odometer !== 0 && !hasLoss && explainsLevel;
+  } else if (driven === 0 && elapsedSeconds > MAX_REPORT_INTERVAL_SECONDS) {
+    // The odometer is stuck or has dropped out, so the distance in this gap is unknown.
+    const isDropout = report.odometerMeters === 0 && elapsedSeconds > MAX_REPETITION_AGE_SECONDS;
+    if (isDropout || (isCruising && track.wasCruising)) driven = maxDriven;
   }
+  track.wasCruising = isCruising;
   track.odometer = odometer;
 
   const endTime = report.timeSeconds + (isBackward ? elapsedSeconds : 0);

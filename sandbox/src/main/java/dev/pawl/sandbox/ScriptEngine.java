@@ -41,6 +41,7 @@ final class ScriptEngine {
   }
 
   /** Returns whether {@code module} is a script of {@link ExecutionLevel#CURRENT}. Never blocks. */
+  @SuppressWarnings("ReferenceEquality") // Scripts share their engine's array.
   static boolean usesCurrentEngine(CompiledModule module) {
     ScriptEngine current = ENGINES_BY_RESOURCE.get(getResourceName(ExecutionLevel.CURRENT));
     return current != null && current.engine.code() == module.code();

@@ -5,7 +5,7 @@ import static dev.pawl.bench.workload.GuestMath.getUnsignedShort;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The model of {@code examples/driver_fatigue.c}, without its timer. */
+/** The model of {@code src/main/c/driver_fatigue.c}, without its timer. */
 final class DriverFatigueModel implements DetectorModel {
   private static final int SLOT_SECONDS = 450;
   private static final int DRIVING_LIMIT_SLOTS = 36;

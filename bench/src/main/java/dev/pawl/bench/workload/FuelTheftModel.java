@@ -12,16 +12,19 @@ final class FuelTheftModel implements DetectorModel {
   private static final int THRESHOLD_LITERS = 10;
   private static final int MAX_LEVEL_DECILITERS = 20_000;
   private static final int IDLE_SECONDS_PER_DECILITER = 90;
-  private static final int CHANGE_BITS = 13;
+  private static final int CHANGE_BITS = 12;
+  private static final int ZERO_LEVEL_INTERVAL_SECONDS = 30;
+  private static final int MIN_CRUISING_SPEED_KPH = 20;
 
   private record Track(
       int expectedDeciliters,
       int odometer,
       int changeLiters,
       int changeCount,
-      boolean hasOdometerJump)
+      boolean hasOdometerJump,
+      boolean wasCruising)
       implements TimelineModel.Track {
-    static final Track EMPTY = new Track(0, 0, 0, 0, false);
+    static final Track EMPTY = new Track(0, 0, 0, 0, false, false);
   }
 
   private final int[] samples = new int[TelemetryReport.FUEL_SAMPLE_COUNT];
@@ -31,9 +34,13 @@ final class FuelTheftModel implements DetectorModel {
   public @Nullable String detect(byte[] report) {
     long time = getUnsignedInt(report, TelemetryReport.TIME_OFFSET);
     int level = getMedianLevel(report);
+    int zeroIntervalSeconds =
+        timeline.live.changeCount > 0
+            ? ZERO_LEVEL_INTERVAL_SECONDS
+            : TimelineModel.MAX_REPORT_INTERVAL_SECONDS + 1;
     boolean isValid =
         level == 0
-            ? time > timeline.liveSeconds + TimelineModel.MAX_REPORT_INTERVAL_SECONDS
+            ? time >= timeline.liveSeconds + zeroIntervalSeconds
             : level <= MAX_LEVEL_DECILITERS;
     if (!isValid) {
       return null;
@@ -52,7 +59,7 @@ final class FuelTheftModel implements DetectorModel {
       return null;
     }
     if (timeline.isBackward) {
-      timeline.live = new Track(0, timeline.live.odometer, 0, 0, false);
+      timeline.live = new Track(0, timeline.live.odometer, 0, 0, false, false);
     } else {
       timeline.spare = Track.EMPTY;
       timeline.closeGap();
@@ -81,13 +88,24 @@ final class FuelTheftModel implements DetectorModel {
       boolean explainsLevel = track.expectedDeciliters - driven - level < THRESHOLD_LITERS * 10;
       hasOdometerJump = isForward && track.odometer != 0 && !hasLoss && explainsLevel;
     }
+    int speedKph = GuestMath.getUnsignedShort(report, TelemetryReport.SPEED_OFFSET);
+    boolean isCruising = speedKph >= MIN_CRUISING_SPEED_KPH && speedKph <= MAX_SPEED_KPH;
+    boolean isStuck =
+        isCruising
+            && track.wasCruising
+            && timeline.elapsedSeconds > TimelineModel.MAX_REPORT_INTERVAL_SECONDS;
+    boolean isDropout =
+        getUnsignedInt(report, TelemetryReport.ODOMETER_OFFSET) == 0
+            && timeline.elapsedSeconds > TimelineModel.MAX_REPETITION_AGE_SECONDS;
+    if (driven == 0 && (isStuck || isDropout)) {
+      driven = Integer.MAX_VALUE;
+    }
     int expected = (int) Math.max(0, track.expectedDeciliters - getNormalUse(report, driven));
     int difference = level - expected;
     int liters = difference / 10;
     if (Math.abs(liters) < THRESHOLD_LITERS) {
-      int speedKph = GuestMath.getUnsignedShort(report, TelemetryReport.SPEED_OFFSET);
       expected += difference > 0 || speedKph >= MIN_DRIVING_SPEED_KPH ? difference / 4 : 0;
-      timeline.setTrack(new Track(expected, odometer, track.changeLiters, 0, false));
+      timeline.setTrack(new Track(expected, odometer, track.changeLiters, 0, false, isCruising));
       return 0;
     }
     int count = (liters < 0) == (track.changeLiters < 0) ? track.changeCount + 1 : 1;
@@ -101,7 +119,8 @@ final class FuelTheftModel implements DetectorModel {
             odometer,
             liters,
             count % TimelineModel.CONFIRMATION_COUNT,
-            hasOdometerJump && confirmedLiters == 0));
+            hasOdometerJump && confirmedLiters == 0,
+            isCruising));
     return hasOdometerJump ? 0 : confirmedLiters;
   }
 
@@ -129,8 +148,9 @@ final class FuelTheftModel implements DetectorModel {
     for (Track track : List.of(timeline.live, timeline.spare)) {
       state.putShort((short) track.expectedDeciliters).putShort((short) track.odometer);
       int changeBits = track.changeLiters & ((1 << CHANGE_BITS) - 1);
-      int jumpBit = track.hasOdometerJump ? 0x8000 : 0;
-      state.putShort((short) (changeBits | track.changeCount << CHANGE_BITS | jumpBit));
+      int flags =
+          (track.wasCruising ? 1 : 0) | track.changeCount << 1 | (track.hasOdometerJump ? 8 : 0);
+      state.putShort((short) (changeBits | flags << CHANGE_BITS));
     }
   }
 }

@@ -8,7 +8,7 @@ final class TimelineModel<T extends TimelineModel.Track> {
   static final int CONFIRMATION_COUNT = 3;
   static final int MAX_RESEND_AGE_SECONDS = 3 * 86_400;
 
-  private static final int MAX_REPETITION_AGE_SECONDS = 600;
+  static final int MAX_REPETITION_AGE_SECONDS = 600;
   private static final int ODOMETER_UNIT_METERS = 200;
 
   /** What the timeline reads of a detector's track. */

@@ -21,10 +21,11 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The example detectors under real events and glitches. Every trip also checks their models. */
+/** The example detectors under real events and glitches. Trips also check their models. */
 class DetectorExamplesTest {
   private static final int REPORTS_PER_HOUR = 720;
   private static final int YEAR_SECONDS = 365 * 86_400;
@@ -81,6 +82,10 @@ class DetectorExamplesTest {
   private static List<String> getAlerts(Detector detector, Trip trip)
       throws InvalidModuleException {
     SandboxInstance instance = run(detector, trip);
+    if (detector == DRIVER_FATIGUE) {
+      // Its model is that of the benchmark's own guest, which WorkloadTest checks.
+      return instance.getTextOutputs();
+    }
     DetectorModel model = detector.createModel();
     assertThat(trip.reports.stream().map(model::detect).filter(Objects::nonNull))
         .as("the model's alerts")
@@ -89,6 +94,13 @@ class DetectorExamplesTest {
     model.writeState(state);
     assertThat(state.array()).as("the model's state").isEqualTo(instance.getState());
     return instance.getTextOutputs();
+  }
+
+  private static List<String> getAlertsOfBothForms(Detector detector, Trip trip) throws Exception {
+    var script = new SandboxInstance(DetectorScriptsTest.readScript(detector));
+    trip.reports.forEach(script::send);
+    assertThat(script.getTextOutputs()).isEqualTo(getAlerts(detector, trip));
+    return script.getTextOutputs();
   }
 
   private static void assertOneAlert(Detector detector, Trip trip, String... expectedParts)
@@ -411,6 +423,76 @@ class DetectorExamplesTest {
     trip.setShort(first + 300, 1, SPEED_OFFSET, 0xffff).shiftTime(first - 1, 1, 1_800);
     assertThat(getAlerts(DRIVER_FATIGUE, trip)).isEmpty();
     assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(first, REPORTS_PER_HOUR))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"43, 1", "45, 0", "47, 0"})
+  void breakCountsFrom45MinutesAtAnyStartTime(int breakMinutes, int expectedCount)
+      throws Exception {
+    for (int offsetSeconds = 0; offsetSeconds < 450; offsetSeconds += 150) {
+      Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12);
+      trip.shiftTime(0, 360, offsetSeconds)
+          .park(240, breakMinutes)
+          .setShort(250, 1, SPEED_OFFSET, 9);
+      assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip)).hasSize(expectedCount);
+      assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(240, breakMinutes))).hasSize(expectedCount);
+    }
+  }
+
+  @Test
+  void stopsDoNotCountAsDrivingTime() throws Exception {
+    Trip trip = new Trip(10 * REPORTS_PER_HOUR).sampleReports(12);
+    for (int minute = 0; minute < 10 * 60; minute += 20) {
+      trip.park(minute + 9, 11);
+    }
+    // The report after the 270th minute of driving is at minute 589, and the next confirms its
+    // time.
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip))
+        .containsExactly(
+            DetectorModel.formatAlert(
+                "driving_limit", Trip.getTimeSeconds(590 * 12), "minutes", 270));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 15})
+  void infrequentReportsReachTheDrivingLimitOfEachDay(int intervalMinutes) throws Exception {
+    Trip trip = new Trip(30 * REPORTS_PER_HOUR).park(6 * REPORTS_PER_HOUR, 18 * REPORTS_PER_HOUR);
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.sampleReports(12 * intervalMinutes)))
+        .hasSize(2)
+        .allMatch(alert -> alert.endsWith("\"minutes\":270}"));
+  }
+
+  @Test
+  void fullListOfSpansDropsItsOldest() throws Exception {
+    Trip trip = new Trip(9 * REPORTS_PER_HOUR).park(3 * REPORTS_PER_HOUR, REPORTS_PER_HOUR);
+    for (int index = 0; index < 3 * REPORTS_PER_HOUR; index += 3) {
+      trip.park(index, 1);
+    }
+    SandboxInstance instance = run(DRIVER_FATIGUE, trip);
+    assertThat(instance.getState()).hasSize(8 + 12 * 1_024);
+    assertThat(instance.getTextOutputs()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 59, 0", "28800, 59, 0", "0, 80, 1", "28800, 80, 1"})
+  void levelOfZeroIsBelievedOnlyAfterAMinute(int gapSeconds, int zeroSeconds, int expectedCount)
+      throws Exception {
+    Trip trip = new Trip(120).park(0, 120);
+    for (int index = 0; index < 120; index++) {
+      trip.shiftTime(index, 1, -4 * index);
+    }
+    trip.shiftTime(20, 100, gapSeconds).setFuel(20, zeroSeconds, 0);
+    assertThat(getAlertsOfBothForms(FUEL_THEFT, trip)).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2500, 90, 0", "0, 90, 0", "0, 0, 0", "2500, 0, 1"})
+  void unchangedOdometerAcrossAGapIsBelievedOnlyWhileParked(
+      int odometerMeters, int speedKph, int expectedCount) throws Exception {
+    Trip trip = createHighwayTrip(2 * REPORTS_PER_HOUR + 50).remove(25, 2 * REPORTS_PER_HOUR);
+    trip.mapInt(20, 20, ODOMETER_OFFSET, _ -> odometerMeters)
+        .setShort(20, 20, SPEED_OFFSET, speedKph);
+    assertThat(getAlertsOfBothForms(FUEL_THEFT, trip)).hasSize(expectedCount);
   }
 
   @Test

@@ -42,7 +42,7 @@ class DetectorScriptsTest {
     }
   }
 
-  private static byte[] readScript(Detector detector) throws IOException {
+  static byte[] readScript(Detector detector) throws IOException {
     var script = new ByteArrayOutputStream();
     for (String name : List.of("report", "timeline", detector.getFileName())) {
       Files.copy(Path.of("../examples/javascript", name + ".js"), script);

@@ -95,6 +95,14 @@ final class Trip {
     return this;
   }
 
+  /** Keeps the first of every {@code step} reports. */
+  Trip sampleReports(int step) {
+    for (int index = 1; index < reports.size(); index++) {
+      remove(index, Math.min(step - 1, reports.size() - index));
+    }
+    return this;
+  }
+
   Trip remove(int first, int count) {
     reports.subList(first, first + count).clear();
     return this;

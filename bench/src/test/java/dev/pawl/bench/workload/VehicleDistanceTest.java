@@ -141,6 +141,23 @@ class VehicleDistanceTest {
   }
 
   @Test
+  void backlogThatPassesNearTheNewestPositionIsInserted() throws Exception {
+    List<String> payloads = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      // A circle with a radius of about 1 km, and a period of 63 rows.
+      payloads.add(
+          "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
+              .formatted(
+                  1_709_250_000 + 20 * index,
+                  Math.sin(index / 10.0) / 100,
+                  8 + Math.cos(index / 10.0) / 100));
+    }
+    String expected = run(payloads).getLast();
+    Collections.rotate(payloads.subList(2, 58), 8);
+    assertThat(run(payloads).getLast()).isEqualTo(expected);
+  }
+
+  @Test
   void orderAndRepetitionDoNotChangeTheDistance() throws Exception {
     assertTripMeters(0, rows -> Collections.swap(rows, 100, 101));
     assertTripMeters(0, rows -> rows.addAll(120, List.copyOf(rows.subList(100, 120))));
