@@ -53,6 +53,13 @@ static void load_state(State *state) {
   }
 }
 
+/* Returns the index of the first span that does not end before `time`, or else span_count. */
+static int find_span(const State *state, uint32_t time) {
+  int index = state->span_count;
+  while (index > 0 && state->spans[index - 1].end_seconds >= time) index--;
+  return index;
+}
+
 /* Returns the seconds between span `index` and its predecessor, or the maximum if either is missing. */
 static uint32_t get_gap_before(const State *state, int index) {
   if (index <= 0 || index >= state->span_count) return UINT32_MAX;
@@ -88,7 +95,9 @@ static uint32_t get_driving_seconds(const State *state, int index) {
 }
 
 /* Returns the driving seconds between two breaks if they have newly reached the limit, or 0. */
-static uint32_t check_driving_limit(State *state) {
+static uint32_t check_driving_limit(State *state, uint32_t time) {
+  int current = find_span(state, time);
+  if (current < state->span_count && state->spans[current].has_alerted) return 0;
   uint32_t total = 0;
   uint32_t last_driving_time = 0;
   int first = 0;
@@ -112,8 +121,7 @@ static uint32_t check_driving_limit(State *state) {
 
 /* Adds a report to the spans. Returns whether it continues one of them forward. */
 static bool record_activity(State *state, uint32_t time, bool is_moving) {
-  int index = state->span_count;
-  while (index > 0 && state->spans[index - 1].end_seconds >= time) index--;
+  int index = find_span(state, time);
   Span *next = &state->spans[index];
   int64_t since_previous = index > 0 ? time - next[-1].end_seconds : UINT32_MAX;
   int64_t until_next = index < state->span_count ? (int64_t)next->start_seconds - time : UINT32_MAX;
@@ -153,7 +161,7 @@ void detect(State *state, const Report *report, Text *alert) {
   }
   restart_silence_timer(state->silence_timeout_seconds);
 
-  uint32_t driving_seconds = check_driving_limit(state);
+  uint32_t driving_seconds = check_driving_limit(state, time);
   if (driving_seconds > 0) {
     format_alert(alert, "driving_limit", time, "minutes", driving_seconds / 60);
   } else if (is_driving(report)) {

@@ -22,6 +22,8 @@ function loadState(context) {
   return (context.state = { newestTimeSeconds, silenceTimeoutSeconds, drowsyTimeSeconds, spans });
 }
 
+const findSpan = (spans, time) => spans.findLastIndex((span) => span[END] < time) + 1;
+
 const getGapBefore = (spans, index) =>
   index > 0 && index < spans.length ? spans[index][START] - spans[index - 1][END] : Infinity;
 
@@ -34,7 +36,8 @@ const isTimeConfirmed = (spans, index) =>
   !isSingleReport(spans[index]) || hasNeighborsWithin(spans, index, MAX_INTERVAL_SECONDS);
 
 // Returns the driving seconds between two breaks if they have newly reached the limit, or 0.
-function checkDrivingLimit(spans) {
+function checkDrivingLimit(spans, time) {
+  if (spans[findSpan(spans, time)]?.[HAS_ALERTED]) return 0;
   let [total, lastDrivingTime, first] = [0, 0, 0];
   for (let index = 0; index < spans.length; index++) {
     const span = spans[index];
@@ -58,7 +61,7 @@ function checkDrivingLimit(spans) {
 
 // Adds a report to the spans. Returns whether it continues one of them forward.
 function recordActivity(spans, time, isDriving) {
-  const index = spans.findLastIndex((span) => span[END] < time) + 1;
+  const index = findSpan(spans, time);
   const [previous, next] = [spans[index - 1], spans[index]];
   const sincePrevious = previous ? time - previous[END] : Infinity;
   const untilNext = next ? next[START] - time : Infinity;
@@ -113,7 +116,7 @@ export function onMessage(message, context) {
     context.cancelTimer(SILENCE_TIMER_ID);
   }
 
-  const drivingSeconds = checkDrivingLimit(state.spans);
+  const drivingSeconds = checkDrivingLimit(state.spans, time);
   const correctionDegrees = isDriving ? findDrowsyCorrection(report) : 0;
   if (drivingSeconds > 0) {
     context.emit({ alert: "driving_limit", device_time: time, minutes: divideIntegers(drivingSeconds, 60) });

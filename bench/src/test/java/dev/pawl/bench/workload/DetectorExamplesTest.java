@@ -495,6 +495,15 @@ class DetectorExamplesTest {
     assertThat(getAlertsOfBothForms(FUEL_THEFT, trip)).hasSize(expectedCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-20 * YEAR_SECONDS, 5 * YEAR_SECONDS})
+  void clockChangeBetweenInfrequentReportsDoesNotHideTheft(int seconds) throws Exception {
+    for (int count : new int[] {2, 5, 20}) {
+      Trip trip = new Trip(40 * 60).addIncident(FUEL_THEFT, 20 * 60, 20 * 60).sampleReports(60);
+      assertThat(getAlertsOfBothForms(FUEL_THEFT, trip.shiftTime(20, count, seconds))).hasSize(1);
+    }
+  }
+
   @Test
   void timerReportsSilentTracker() throws Exception {
     SandboxInstance instance =
