@@ -8,6 +8,7 @@ import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Pool;
+import dev.pawl.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class HeapPlanTest {
@@ -39,6 +40,14 @@ class HeapPlanTest {
 
     assertThat(sumBudgets(new HeapPlan(heapBytes, 4, heapBytes * 3 / 4)))
         .isLessThanOrEqualTo(heapBytes * 9 / 10);
+  }
+
+  @Test
+  @ExpectedFailure(value = "heap-division", message = "budgets of a node of 1024 MiB")
+  void budgetsFitInASmallHeap() {
+    HeapPlan plan = new HeapPlan(682 * MIB, 4, 85 * MIB);
+
+    assertThat(sumBudgets(plan)).as("budgets of a node of 1024 MiB").isLessThan(plan.heapBytes());
   }
 
   @Test
