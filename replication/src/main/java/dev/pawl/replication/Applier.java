@@ -43,6 +43,12 @@ final class Applier implements Replica {
   /** Present between the calls to onLeadershipGained and onLeadershipLost. */
   private @Nullable Leader leader;
 
+  /**
+   * The last entry that the state machine proposed on gaining leadership. It reserves the ids of
+   * later work, so no successor may lack it.
+   */
+  private long startIndex;
+
   private boolean isWarm;
   private boolean isWaitingToApply;
   private boolean isClosed;
@@ -116,6 +122,10 @@ final class Applier implements Replica {
         && appliedIndex == log.getLastIndex()) {
       leader = elected;
       stateMachine.onLeadershipGained();
+      if (group.id != ReplicaHost.CATALOG_GROUP_ID) {
+        stateMachine.proposePending();
+        startIndex = appliedIndex;
+      }
     }
     if (leader != null) {
       gate.release(log.getCommitIndex(), leader);
@@ -160,7 +170,7 @@ final class Applier implements Replica {
 
   @Override
   public boolean hasCapacity() {
-    return leader != null && leader.hasCapacity();
+    return leader != null && leader.hasCapacity() && log.getCommitIndex() >= startIndex;
   }
 
   @Override

@@ -34,6 +34,17 @@ final class DemotionRules {
   }
 
   /**
+   * Returns whether a voter that stops as planned keeps its vote. Six voters restart without any
+   * one of them, and the four that would remain do not.
+   */
+  private boolean keepsStoppingVoter(int voterId) {
+    Membership target = group.findTargetMembership();
+    return target != null
+        && target.isVoter(voterId)
+        && !group.log.getMembership().getElectorate().getSpareVoters().isEmpty();
+  }
+
+  /**
    * Until a move has settled, only a voter that leaves may be demoted. Two voters that stay could
    * otherwise both return with disks from before the move, within the fault bound, and elect a
    * leader without asking the new voter.
@@ -43,6 +54,7 @@ final class DemotionRules {
     Membership target = group.findTargetMembership();
     return target != null
         && getMaxDemotionCount(current) > 0
+        && !(group.host.peers.isStopping(voterId) && keepsStoppingVoter(voterId))
         && (!target.isVoter(voterId)
             || settledVoterIds.equals(Set.copyOf(current.getElectorate().getReplicas())));
   }

@@ -219,7 +219,7 @@ final class Election {
   private boolean isPreferredToCandidate(VoteRequest request, long term) {
     LogPosition last = group.log.getLastPosition();
     return request.last().isBefore(last)
-        || (request.last().equals(last) && group.log.getLastKeptIndex(term) < last.index());
+        || (request.last().equals(last) && group.getLastKeptIndex(term) < last.index());
   }
 
   private boolean isAcceptableLog(VoteRequest request, long term) {

@@ -49,7 +49,7 @@ final class Leader {
     this.group = group;
     host = group.host;
     log = group.log;
-    firstIndex = log.getLastKeptIndex(group.getTerm()) + 1;
+    firstIndex = group.getLastKeptIndex(group.getTerm()) + 1;
     group.onOverwrite(firstIndex);
     recentCommitIndex = firstIndex;
     caughtUpIndex = firstIndex;

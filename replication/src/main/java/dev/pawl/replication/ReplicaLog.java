@@ -107,7 +107,7 @@ final class ReplicaLog {
   }
 
   /**
-   * Returns the last entry that this replica keeps if it is elected in {@code term}.
+   * Returns the last entry that a replica of the catalog keeps if it is elected in {@code term}.
    *
    * <p>At the start of a history epoch, it drops the commands that it proposed and never committed.
    * Either nobody has seen them, or a successor whose log is lost has used their indexes, and the

@@ -50,6 +50,7 @@ final class HashChainMachine implements StateMachine {
   private boolean isFlushing;
   private boolean hasRequestedFlush;
   private boolean isClosed;
+  private boolean proposesAtStart;
 
   /** {@code termEpoch} supplies the history epoch of the replica's current term. */
   HashChainMachine(
@@ -107,6 +108,11 @@ final class HashChainMachine implements StateMachine {
     }
     pendingCommands.add(random.nextLong());
     execute(pendingCommands.getLast());
+  }
+
+  /** Makes each leadership begin with a command, as that of a partition does. */
+  void enableStartCommand() {
+    proposesAtStart = true;
   }
 
   void write() {
@@ -175,6 +181,9 @@ final class HashChainMachine implements StateMachine {
     require(replica.getHistoryEpoch() == termEpoch.getAsLong(), "leading in an outdated epoch");
     checker.checkEpochs(replica.getHistoryEpochs());
     isLeading = true;
+    if (proposesAtStart) {
+      stageCommand();
+    }
   }
 
   @Override

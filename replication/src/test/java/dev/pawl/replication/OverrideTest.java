@@ -177,12 +177,10 @@ class OverrideTest {
     assertEpochs(cluster);
   }
 
-  /**
-   * The successor has used those indexes, and the ids that derive from them, for other commands.
-   */
+  /** The lost successor may have acknowledged them. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void staleLeadersUncommittedCommandsAreDropped(int firstCampaignerId) {
+  void staleLeadersUncommittedCommandsAreKept(int firstCampaignerId) {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     long survivingCount = cluster.getNode(1).getMachine(GROUP).getCommandCount();
     DataLossTest.commitWithoutPausedLeader(cluster);
@@ -190,8 +188,8 @@ class OverrideTest {
     cluster.getNode(3).loseDisk(GROUP);
     DataLossTest.resumeStaleLeader(cluster);
     assertWaits(cluster, 2, 3);
-    assertThat(cluster.getNode(1).getMachine(GROUP).getCommandCount())
-        .isGreaterThan(survivingCount);
+    long proposedCount = cluster.getNode(1).getMachine(GROUP).getCommandCount();
+    assertThat(proposedCount).isGreaterThan(survivingCount);
 
     cluster.network.hold(
         it ->
@@ -202,7 +200,7 @@ class OverrideTest {
     cluster.network.heal();
 
     assertThat(cluster.waitForLeader().getMachine(GROUP).getCommandCount())
-        .isEqualTo(survivingCount);
+        .isEqualTo(proposedCount);
     cluster.healAndConverge(cluster.getNodes());
   }
 

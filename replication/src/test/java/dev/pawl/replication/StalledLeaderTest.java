@@ -52,4 +52,15 @@ class StalledLeaderTest {
     assertThat(leader.isLeading(GROUP)).isTrue();
     assertThat(leader.getStatus(GROUP).term()).isEqualTo(term);
   }
+
+  @Test
+  void newLeaderHasNoCapacityUntilItsFirstCommandHasCommitted() {
+    cluster.getNodes().forEach(node -> node.getMachine(GROUP).enableStartCommand());
+    leader.kill();
+
+    Replica successor = cluster.waitForLeader().getMachine(GROUP).getReplica();
+    assertThat(successor.hasCapacity()).isFalse();
+    cluster.runFor(100);
+    assertThat(successor.hasCapacity()).isTrue();
+  }
 }

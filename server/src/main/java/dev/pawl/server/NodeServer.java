@@ -305,6 +305,11 @@ public final class NodeServer implements AutoCloseable {
     }
 
     @Override
+    public Set<Integer> getConfiguredPeerIds() {
+      return config.peers().keySet();
+    }
+
+    @Override
     public void removePeer(int nodeId) {
       transport.removePeer(nodeId);
     }

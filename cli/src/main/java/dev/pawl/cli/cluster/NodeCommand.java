@@ -110,10 +110,14 @@ public final class NodeCommand {
       throws IOException {
     Address address = Address.parse(text);
     Credentials credentials = cluster.getCredentials();
-    List<Address> addresses = new ArrayList<>(credentials.addresses());
+    List<Address> addresses = credentials.addresses();
     Path root = cluster.getDataDirectory();
     if (root != null) {
-      new ClusterDirectory(root).readNodeConfigs().forEach(node -> addresses.add(node.address()));
+      // The client.properties of a copy still lists the original's addresses.
+      List<NodeConfig> nodes = new ClusterDirectory(root).readNodeConfigs();
+      if (!nodes.isEmpty()) {
+        addresses = nodes.stream().map(NodeConfig::address).toList();
+      }
     }
     SortedSet<Integer> missingIds =
         AddressChange.setAddress(credentials.withAddresses(addresses), nodeId, address);

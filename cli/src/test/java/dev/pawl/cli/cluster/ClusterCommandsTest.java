@@ -160,6 +160,9 @@ class ClusterCommandsTest {
     runPawl("cluster up --data-dir DIR");
 
     assertFails("cluster up --data-dir DIR/copy", 1, "node set-address 3 127.0.0.1:" + (port + 5));
+    Files.write(
+        directory.resolve("copy/client.properties"),
+        Files.readAllBytes(directory.resolve("client.properties")));
     assertThat(runPawl("node set-address 1 127.0.0.1:%d --data-dir DIR/copy".formatted(port + 3)))
         .contains("nodes [2, 3]");
     assertFails("tenant create copied --timeout 2s --data-dir DIR/copy", 1, "joined no cluster");

@@ -91,6 +91,11 @@ public record Assignment(
     return new Assignment(groupId, catalogVersion, target, voterIds, settledVersion, abandoned);
   }
 
+  /** Returns this settled assignment as a move to its own nodes, some of which no longer vote. */
+  public Assignment unsettle(long catalogVersion) {
+    return new Assignment(groupId, catalogVersion, target, settled, settledVersion, settled);
+  }
+
   public Assignment settle(long catalogVersion) {
     return new Assignment(groupId, catalogVersion, target, target, catalogVersion, List.of());
   }

@@ -220,11 +220,17 @@ public final class Controller {
     for (Assignment assignment : transaction.getCatalog().getAssignments()) {
       if (!assignment.isSettled() && isReached(assignment)) {
         transaction.put(assignment.settle(transaction.getVersion()));
+      } else if (assignment.isSettled() && monitor.hasReducedLeader(assignment)) {
+        // Settling again raises the version, which supersedes old disks of the reduced group.
+        transaction.put(assignment.unsettle(transaction.getVersion()));
       }
     }
   }
 
-  /** A move ends only when every new voter has caught up, so it never leaves fewer copies. */
+  /**
+   * A move ends when a majority of its voters has caught up, and each of the others is down. Until
+   * then, the group cannot demote one that is down.
+   */
   private boolean isReached(Assignment assignment) {
     if (assignment.groupId() == Frames.CATALOG_GROUP) {
       return assignment.isReachedBy(catalogStatus.get());
@@ -232,7 +238,8 @@ public final class Controller {
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);
     return assignment.isNew()
         ? assignment.target().stream().anyMatch(hasArrived)
-        : assignment.target().stream().allMatch(hasArrived);
+        : 2 * assignment.target().stream().filter(hasArrived).count() > assignment.target().size()
+            && assignment.target().stream().allMatch(hasArrived.or(monitor::isSilent));
   }
 
   private static void removeDrainedNodes(Transaction transaction) {

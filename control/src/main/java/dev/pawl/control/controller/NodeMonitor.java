@@ -49,6 +49,10 @@ final class NodeMonitor {
         && getSilenceMillis(nodeId) < Math.min(SUSPECT_AFTER_MILLIS, replaceAfterMillis);
   }
 
+  boolean isSilent(int nodeId) {
+    return getSilenceMillis(nodeId) >= SUSPECT_AFTER_MILLIS;
+  }
+
   /** Returns 0 for a node that is not up, since it may return with any release. */
   int getMaxClusterVersion(int nodeId) {
     return isUp(nodeId) ? getContact(nodeId).maxClusterVersion() : 0;

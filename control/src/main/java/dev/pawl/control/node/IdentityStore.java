@@ -106,6 +106,14 @@ public final class IdentityStore {
     return loopCount;
   }
 
+  /** Returns the configured peers if the disk lists no other node. It may predate their joining. */
+  List<Integer> getUnlistedPeerIds() {
+    ClusterIdentity current = identity;
+    return current == null || current.nodes().size() > 1
+        ? List.of()
+        : directory.getConfiguredPeerIds().stream().filter(id -> id != nodeId).sorted().toList();
+  }
+
   long getBootId() {
     return bootId;
   }

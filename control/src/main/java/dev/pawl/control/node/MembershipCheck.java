@@ -122,7 +122,9 @@ public final class MembershipCheck {
     if (voterIds.isEmpty()) {
       return List.of();
     }
-    return Stream.concat(voterIds.stream(), refreshView().hosts().stream().map(NodeSpec::id))
+    List<Integer> hostIds = refreshView().hosts().stream().map(NodeSpec::id).toList();
+    return Stream.of(voterIds, hostIds, identities.getUnlistedPeerIds())
+        .flatMap(List::stream)
         .distinct()
         .filter(id -> id != self.id() && !respondedIds.contains(id) && !host.isExcluded(id))
         .toList();

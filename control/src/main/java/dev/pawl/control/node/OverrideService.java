@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +77,12 @@ public final class OverrideService {
   }
 
   public void proceedWithout(Responder responder, ProceedWithout request) {
-    List<Integer> memberIds = formation.getKnownNodes().stream().map(NodeSpec::id).toList();
+    List<Integer> memberIds =
+        Stream.concat(
+                formation.getKnownNodes().stream().map(NodeSpec::id),
+                identities.getUnlistedPeerIds().stream())
+            .distinct()
+            .toList();
     if (request.nodeIds().isEmpty()) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "nodeIds is empty");
     }
@@ -169,10 +175,9 @@ public final class OverrideService {
       return;
     }
     long epoch = clockEpoch > knownEpoch ? clockEpoch : knownEpoch + CLOCKLESS_EPOCH_STEP;
-    // If every voter of the catalog has lost its disk, no other node invites them back.
-    statuses.values().stream()
-        .filter(status -> status.clusterId() == NodeStatus.NO_CLUSTER)
-        .forEach(status -> formation.invite(status.spec().id()));
+    // If every voter of the catalog has lost its disk, no other node invites them back. And a
+    // candidate needs the address of each node that it consults, even one that it knows as removed.
+    statuses.keySet().forEach(formation::invite);
     int highestId = statuses.values().stream().mapToInt(NodeStatus::highestId).max().orElse(0);
     ApplyOverride override =
         new ApplyOverride(

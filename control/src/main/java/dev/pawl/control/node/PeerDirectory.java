@@ -1,5 +1,7 @@
 package dev.pawl.control.node;
 
+import java.util.Set;
+
 /** Tells the transport where peers are. */
 public interface PeerDirectory {
   /**
@@ -10,4 +12,9 @@ public interface PeerDirectory {
 
   /** A node has left the cluster, so connections to it can be closed. Called on loop 0. */
   void removePeer(int nodeId);
+
+  /** Returns the ids of the nodes that this node's configuration lists. */
+  default Set<Integer> getConfiguredPeerIds() {
+    return Set.of();
+  }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Chooses the catalog's voters. */
 public final class VoterPlanner {
@@ -16,8 +17,9 @@ public final class VoterPlanner {
 
   /**
    * Returns five or six voters if that many nodes can serve, and otherwise up to three, across
-   * zones. Current voters stay where they can; an evicted one stays only if there would be fewer
-   * than three.
+   * zones. It returns fewer if only those keep a majority after the loss of any zone. Of two zones,
+   * one gets two of five. Current voters stay where they can; an evicted one stays only if there
+   * would be fewer than three.
    */
   public static List<Integer> planVoters(List<Candidate> nodes, List<Integer> currentIds) {
     List<Candidate> remaining = new ArrayList<>(nodes);
@@ -40,12 +42,26 @@ public final class VoterPlanner {
       remaining.remove(next);
       voters.add(next);
     }
-    // Five voters survive the loss of a zone that has two, and six not of one that has three.
-    if (voterCount == MAX_VOTER_COUNT
-        && voters.stream().filter(voters.getLast()::sharesZoneWith).count()
-            == MAX_VOTER_COUNT / 2) {
-      voters.removeLast();
-    }
-    return voters.stream().map(Candidate::id).toList();
+    // Each prefix is spread over the zones as evenly as possible.
+    List<Candidate> chosen =
+        Stream.of(MAX_VOTER_COUNT, MIN_LARGE_VOTER_COUNT, ReplicaPlanner.REPLICA_COUNT)
+            .filter(count -> count <= voterCount)
+            .map(count -> voters.subList(0, count))
+            .filter(VoterPlanner::survivesEachZoneLoss)
+            .findFirst()
+            .orElse(
+                voterCount == MAX_VOTER_COUNT
+                        && countZoneVoters(voters, voters.getLast()) == MAX_VOTER_COUNT / 2
+                    ? voters.subList(0, MIN_LARGE_VOTER_COUNT)
+                    : voters);
+    return chosen.stream().map(Candidate::id).toList();
+  }
+
+  private static boolean survivesEachZoneLoss(List<Candidate> voters) {
+    return voters.stream().allMatch(voter -> 2 * countZoneVoters(voters, voter) < voters.size());
+  }
+
+  private static long countZoneVoters(List<Candidate> voters, Candidate voter) {
+    return voters.stream().filter(voter::sharesZoneWith).count();
   }
 }

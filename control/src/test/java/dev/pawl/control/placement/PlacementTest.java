@@ -195,7 +195,7 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"aabbcc, 6", "aaabbc, 5", "aaaaabbc, 5", "aaabbb, 5", "aaaabc, 6", "aaaaaa, 6"})
+  @CsvSource({"aabbcc, 6", "aaabbc, 5", "aaaaabbc, 5", "aaabbb, 5", "aaaabc, 3", "aaaaaa, 6"})
   void catalogHasNoSixthVoterThatWouldMakeTheLossOfItsZoneFatal(String zones, int expectedCount) {
     List<Candidate> nodes =
         IntStream.range(0, zones.length())

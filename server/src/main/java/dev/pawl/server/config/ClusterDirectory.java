@@ -180,6 +180,11 @@ public record ClusterDirectory(Path root) {
         writeNodeFiles(NodeConfig.parse(settings), settings);
       }
     }
+    // The file of a copy still lists the original's addresses.
+    List<Address> nodeAddresses = readNodeConfigs().stream().map(NodeConfig::address).toList();
+    if (!nodeAddresses.isEmpty()) {
+      addresses.retainAll(nodeAddresses);
+    }
     addresses.add(address);
     credentials.with("address", formatAddresses(addresses)).write(CREDENTIALS_COMMENT);
   }

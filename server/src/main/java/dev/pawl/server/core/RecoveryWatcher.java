@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Reports once, on the control loop, that peers have replaced this node's quarantined data: every
- * replica has caught up, and no operator has accepted the loss of that data. Other quarantined data
+ * replica has caught up, and no operator has accepted the loss of any node. Other quarantined data
  * expires while every replica is normal.
  */
 final class RecoveryWatcher {
@@ -97,7 +97,7 @@ final class RecoveryWatcher {
           isRecoveryDecided = statuses.size() == nodeIds.size();
           schedulePoll();
           if (isRecoveryDecided
-              && statuses.values().stream().noneMatch(it -> it.givenUpNodeIds().contains(nodeId))) {
+              && statuses.values().stream().allMatch(it -> it.givenUpNodeIds().isEmpty())) {
             onRecovered.run();
           }
         });

@@ -9,6 +9,7 @@ import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.Credentials;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -31,6 +32,7 @@ public final class AddressChange {
                   statuses.isEmpty() ? "no member of a cluster answers" : "several clusters run",
                   credentials.addresses()));
     }
+    requireDistinctNodes(statuses, nodeId);
     List<Address> connected =
         statuses.entrySet().stream()
             .filter(node -> node.getValue().catalogLeaderId() != 0)
@@ -53,5 +55,19 @@ public final class AddressChange {
       }
     }
     return missingIds;
+  }
+
+  /** The catalog's leader refuses to move {@code movedId} while it runs at its old address. */
+  private static void requireDistinctNodes(Map<Address, NodeStatus> statuses, int movedId) {
+    Map<Integer, NodeStatus> statusesByNodeId = new HashMap<>();
+    for (NodeStatus status : statuses.values()) {
+      NodeStatus other = statusesByNodeId.put(status.spec().id(), status);
+      if (other != null && other.bootId() != status.bootId() && status.spec().id() != movedId) {
+        throw new PawlException(
+            ErrorCode.INVALID_ARGUMENT,
+            "node %d runs at both %s and %s, so these addresses reach a cluster and its copy; give only those of one"
+                .formatted(status.spec().id(), other.spec().address(), status.spec().address()));
+      }
+    }
   }
 }

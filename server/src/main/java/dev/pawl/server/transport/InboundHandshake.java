@@ -67,10 +67,37 @@ final class InboundHandshake implements Connection.Listener {
           String secret =
               PeerGreeting.verifyProof(
                   proof, transport.getConfig().clusterSecrets(), Side.CONNECTOR, remote, local);
-          connection.writeHandshakeFrame(
-              PeerGreeting.computeProof(secret, Side.ACCEPTOR, remote, local));
-          transport.acceptPeer(remote, connection);
+          byte[] answer = PeerGreeting.computeProof(secret, Side.ACCEPTOR, remote, local);
+          if (transport.hasRivalConnection(remote)) {
+            acceptUnlessClone(remote, answer);
+          } else {
+            acceptPeer(remote, answer);
+          }
         };
+  }
+
+  /**
+   * A restarted peer replaces its half-open connection, but a clone must not replace a live one.
+   */
+  private void acceptUnlessClone(PeerGreeting remote, byte[] proof) {
+    nextStep = _ -> connection.abort("a frame arrived before the end of the handshake");
+    var _ =
+        CloneProbe.start(transport, remote, connection.getChannel().eventLoop())
+            .thenAccept(
+                isClone -> {
+                  if (isClone) {
+                    connection.abort(
+                        "another process runs as node %d at %s, so this one is a clone and must be stopped"
+                            .formatted(remote.nodeId(), remote.address()));
+                  } else if (connection.getChannel().isActive()) {
+                    acceptPeer(remote, proof);
+                  }
+                });
+  }
+
+  private void acceptPeer(PeerGreeting remote, byte[] proof) {
+    connection.writeHandshakeFrame(proof);
+    transport.acceptPeer(remote, connection);
   }
 
   private void onClientHello(long requestId, Hello hello) {

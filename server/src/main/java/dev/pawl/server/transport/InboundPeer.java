@@ -15,14 +15,16 @@ final class InboundPeer implements Connection.Listener {
   private final Connection connection;
   private final int nodeId;
   private final Address address;
+  private final long processId;
   private final ReadWindow readWindow;
   private boolean hasEnded;
 
-  InboundPeer(Transport transport, Connection connection, int nodeId, Address address) {
+  InboundPeer(Transport transport, Connection connection, PeerGreeting greeting) {
     this.transport = transport;
     this.connection = connection;
-    this.nodeId = nodeId;
-    this.address = address;
+    nodeId = greeting.nodeId();
+    address = greeting.address();
+    processId = greeting.processId();
     Channel channel = connection.getChannel();
     readWindow =
         new ReadWindow(
@@ -30,6 +32,10 @@ final class InboundPeer implements Connection.Listener {
             transport.getLoops(),
             channel.eventLoop(),
             this::updateReading);
+  }
+
+  long getProcessId() {
+    return processId;
   }
 
   /** Returns the address that the peer is configured with. */

@@ -19,11 +19,14 @@ import java.util.List;
  * connector <- acceptor   HMAC(secret, ACCEPTOR  | both greetings)
  *
  * greeting: | type u8 | version u32 | node id u32 | loop count u32 | cluster id u64 | address | nonce |
+ *           | process id u64 |
  * </pre>
  *
+ * @param processId random for each start; 0 from a node that sends none
  * @param frame the encoded greeting
  */
-record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, byte[] frame) {
+record PeerGreeting(
+    int nodeId, int loopCount, long clusterId, Address address, long processId, byte[] frame) {
   /** Distinct from every client frame type. */
   static final int FRAME_TYPE = 0x40;
 
@@ -39,7 +42,8 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
     ACCEPTOR
   }
 
-  static PeerGreeting create(TransportConfig config, int loopCount, long clusterId) {
+  static PeerGreeting create(
+      TransportConfig config, int loopCount, long clusterId, long processId) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     byte[] frame =
@@ -51,8 +55,10 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
             .writeLong(clusterId)
             .writeString(config.address().toString())
             .writeSized(nonce)
+            .writeLong(processId)
             .toByteArray();
-    return new PeerGreeting(config.nodeId(), loopCount, clusterId, config.address(), frame);
+    return new PeerGreeting(
+        config.nodeId(), loopCount, clusterId, config.address(), processId, frame);
   }
 
   static PeerGreeting decode(byte[] frame) {
@@ -70,8 +76,10 @@ record PeerGreeting(int nodeId, int loopCount, long clusterId, Address address, 
     int loopCount = reader.readInt();
     long clusterId = reader.readLong();
     try {
-      return new PeerGreeting(
-          nodeId, loopCount, clusterId, Address.parse(reader.readString()), frame);
+      Address address = Address.parse(reader.readString());
+      reader.skip(reader.readCount());
+      long processId = reader.hasRemaining() ? reader.readLong() : 0;
+      return new PeerGreeting(nodeId, loopCount, clusterId, address, processId, frame);
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("node " + nodeId + " sent an invalid address");
     }

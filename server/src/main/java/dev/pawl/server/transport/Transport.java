@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class Transport implements AutoCloseable {
   /** A full frame plus the largest log entry, 64 MiB, with room to spare. */
   private static final int MAX_PEER_FRAME_BYTES = 128 << 20;
 
+  private final long processId = new SecureRandom().nextLong();
   private final TransportConfig config;
   private final List<? extends Executor> loops;
   private final Pools pools;
@@ -132,7 +134,15 @@ public final class Transport implements AutoCloseable {
   }
 
   PeerGreeting createGreeting() {
-    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId());
+    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId(), processId);
+  }
+
+  /** Returns whether another process with the id and address of {@code greeting} is connected. */
+  boolean hasRivalConnection(PeerGreeting greeting) {
+    InboundPeer current = inboundPeers.get(greeting.nodeId());
+    return current != null
+        && current.getAddress().equals(greeting.address())
+        && current.getProcessId() != greeting.processId();
   }
 
   /** Opens a connection, and then runs one of the two callbacks on {@code ioThread}. */
@@ -206,7 +216,7 @@ public final class Transport implements AutoCloseable {
     removeHandshake(connection);
     // A node with an empty disk has no catalog yet, and learns the sender's address here.
     getOrAddPeer(greeting.nodeId(), greeting.address());
-    InboundPeer peer = new InboundPeer(this, connection, greeting.nodeId(), greeting.address());
+    InboundPeer peer = new InboundPeer(this, connection, greeting);
     connection.getReader().expectPeerFrames(MAX_PEER_FRAME_BYTES);
     connection.completeHandshake(peer);
     InboundPeer previous = inboundPeers.put(greeting.nodeId(), peer);

@@ -3,12 +3,14 @@ package dev.pawl.server.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
 import dev.pawl.protocol.ClusterStatus.DiskAge;
 import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.Principal;
@@ -163,6 +165,43 @@ class AvailabilityTest {
     List.of(1, 2, 3).forEach(nodeId -> cluster.getDisk(nodeId).setHung(false));
     cluster.waitUntilHealthy();
     cluster.callCatalog(new CreateTenant("later"));
+  }
+
+  @Test
+  void nodeThatDiesDuringMovesIsDemotedSoThatAnotherCanRestart() {
+    for (int elapsedMillis = 0; elapsedMillis <= 600; elapsedMillis += 100) {
+      TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+      cluster.start(4);
+      cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+      while (cluster.callNode(4, new GetNodeStatus()).groupIds().size() < 2) {
+        cluster.events.runFor(10);
+      }
+      cluster.events.runFor(elapsedMillis);
+      cluster.kill(3);
+      cluster.events.runFor(8_000);
+      cluster.kill(2);
+      cluster.start(2);
+      cluster.events.runFor(8_000);
+
+      assertThat(cluster.waitUntil(_ -> true).blockers())
+          .as("blockers after a death at %d ms", elapsedMillis)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst() {
+    TestCluster cluster = TestCluster.createHealthy(6, 2);
+    cluster.events.runFor(3_000);
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      cluster.events.runUntil(cluster.findProcess(nodeId).node.prepareStop()::isDone, 13_000);
+      cluster.kill(nodeId);
+      cluster.events.runFor(1_000);
+    }
+
+    IntStream.rangeClosed(2, 6).forEach(cluster::start);
+
+    assertThat(cluster.getCatalogLeaderId()).isBetween(2, 6);
   }
 
   private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {

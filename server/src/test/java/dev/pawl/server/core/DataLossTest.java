@@ -92,8 +92,7 @@ class DataLossTest {
     cluster.waitUntilHealthy();
     cluster.events.runFor(10_000);
 
-    assertThat(Stream.of(1, 2, 3).filter(id -> cluster.findProcess(id).hasRecovered))
-        .containsExactly(3);
+    assertThat(Stream.of(1, 2, 3).filter(id -> cluster.findProcess(id).hasRecovered)).isEmpty();
   }
 
   @Test
@@ -350,6 +349,69 @@ class DataLossTest {
       lostIds.stream().filter(id -> cluster.findProcess(id) == null).forEach(cluster::start);
       cluster.waitUntilHealthy();
     }
+  }
+
+  @Test
+  void quarantinedDataIsKeptIfOnlyAnotherNodesLossIsAccepted() {
+    createCluster(3, 2);
+    List.of(1, 2).forEach(cluster::wipe);
+    startWithQuarantinedData(1);
+    cluster.events.runFor(5_000);
+    cluster.callNode(3, new ProceedWithout(2, true));
+    cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+    cluster.start(2);
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.findProcess(1).hasRecovered).isFalse();
+  }
+
+  @Test
+  void deposedCatalogLeaderDropsItsUncommittedChange() {
+    createCluster(3, 2);
+    int survivorId = cluster.getCatalogLeaderId();
+    ChangeId changeId = cluster.beginChange();
+    cluster.isolate(List.of(survivorId));
+    var _ =
+        cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
+    cluster.events.runFor(3_000);
+    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList());
+    cluster.heal();
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
+  @Test
+  void oldDiskOfASoleSurvivorDoesNotOverwriteTheRepairedPartition() {
+    createCluster(5, 1);
+    List<Integer> lostIds = getReplicaIds(1).subList(1, 3);
+    int survivorId = getReplicaIds(1).getFirst();
+    lostIds.forEach(cluster::wipe);
+    cluster.events.runFor(3_000);
+    cluster.callNode(survivorId, new ProceedWithout(lostIds, true));
+    cluster.events.runFor(3_000);
+    SimulatedDisk.Copy oldDisk = cluster.getDisk(survivorId).copy();
+    lostIds.forEach(cluster::start);
+    cluster.waitUntilHealthy();
+    TestStream stream =
+        new TestStream(
+            cluster,
+            "later",
+            "s",
+            """
+    (module (import "pawl" "state_resize" (func $resize (param i32))) (memory (export "memory") 1)
+      (func (export "on_message") (call $resize (i32.const 8))))
+    """);
+    assertThat(stream.sendMessages(0, List.of("key"), "")).isEqualTo(1);
+    cluster.events.runFor(3_000);
+
+    IntStream.rangeClosed(1, 5).forEach(cluster::kill);
+    cluster.getDisk(survivorId).restore(oldDisk);
+    IntStream.rangeClosed(1, 5).forEach(cluster::start);
+    cluster.waitUntilHealthy();
+
+    assertThat(stream.getState("key")).hasSize(8);
   }
 
   private void createCluster(int nodeCount, int partitionCount) {

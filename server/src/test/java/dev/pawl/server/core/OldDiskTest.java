@@ -2,6 +2,7 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
 import dev.pawl.protocol.ClusterStatus;
@@ -89,6 +90,27 @@ class OldDiskTest {
 
     cluster.callNode(1, new ProceedWithout(3, false));
     cluster.waitUntil(ClusterStatus::hasEveryPartitionLeader);
+  }
+
+  @Test
+  void diskFromBeforeTheClusterGrewWaitsForTheConfiguredPeers() {
+    createCluster(1);
+    SimulatedDisk.Copy oldDisk = cluster.getDisk(1).copy();
+    List.of(2, 3).forEach(cluster::start);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(2), TestCluster.getSpec(3))));
+    cluster.configuredPeerIds.addAll(List.of(2, 3));
+    cluster.events.runFor(20_000);
+    createTenant("kept");
+
+    List.of(1, 2, 3).forEach(cluster::kill);
+    cluster.getDisk(1).restore(oldDisk);
+    cluster.start(1);
+    cluster.events.runFor(5_000);
+    assertThat(getStatus(1).ledGroupIds()).isEmpty();
+
+    List.of(2, 3).forEach(cluster::start);
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
   }
 
   private void createCluster(int nodeCount) {

@@ -55,6 +55,7 @@ final class TestCluster {
   /** How long each task takes on a node's one background thread. */
   long backgroundTaskNanos;
 
+  final Set<Integer> configuredPeerIds = new HashSet<>();
   private int lastBinaryIndex;
 
   /** Starts nodes 1 to {@code nodeCount}, which have no cluster yet. */

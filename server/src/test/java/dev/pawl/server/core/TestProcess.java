@@ -107,6 +107,12 @@ final class TestProcess implements NodeEnvironment {
   }
 
   @Override
+  public Set<Integer> getConfiguredPeerIds() {
+    cluster.configuredPeerIds.forEach(id -> setPeerAddress(id, TestCluster.getSpec(id).address()));
+    return cluster.configuredPeerIds;
+  }
+
+  @Override
   public void removePeer(int peerId) {
     addressesByPeer.remove(peerId);
   }

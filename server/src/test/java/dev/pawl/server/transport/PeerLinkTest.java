@@ -114,6 +114,33 @@ class PeerLinkTest {
   }
 
   @Test
+  void cloneWithTheSameAddressDoesNotSupersedeTheProcessThatListensThere() throws Exception {
+    TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
+    TestNode original = startNode(1, SECRET, null, LOOP_COUNT);
+    TestNode clone =
+        new TestNode(
+            new TransportConfig(
+                1,
+                original.address,
+                findFreeAddress(),
+                List.of(SECRET),
+                null,
+                1,
+                TestNode.MAX_QUEUED_BYTES,
+                60_000),
+            LOOP_COUNT);
+    nodes.add(clone);
+    sendFrame(original, receiver);
+    takeNext(receiver.peerFrames);
+
+    sendFrame(clone, receiver);
+
+    assertThat(takeNext(clone.disconnectedNodeIds)).isEqualTo(2);
+    assertThat(receiver.peerFrames).isEmpty();
+    assertThat(receiver.disconnectedNodeIds).isEmpty();
+  }
+
+  @Test
   void processAtAnOldAddressDoesNotSupersedeTheRegisteredOne() throws Exception {
     TestNode receiver = startNode(2, SECRET, null, LOOP_COUNT);
     TestNode old = startNode(1, SECRET, null, LOOP_COUNT);

@@ -215,7 +215,9 @@ final class GroupCommitter {
     index.setStoreSequence(storeSequence);
     long firstIntact = Math.min(segments.getLastDamagedNumber() + 1, writer.getSegmentNumber());
     return window.advance(
-        Math.max(reclaimer.getForcedLogStart(), firstIntact), reclaimer.getOverdueLogStart());
+        Math.max(reclaimer.getForcedLogStart(), firstIntact),
+        Math.max(reclaimer.getSpaceLogStart(), firstIntact),
+        reclaimer.getOverdueLogStart());
   }
 
   /** The segments before the checkpoint's log start become history once it is durable. */

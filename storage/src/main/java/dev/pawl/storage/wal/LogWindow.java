@@ -45,16 +45,23 @@ final class LogWindow {
    * Moves the log's start as far as released entries allow, and returns whether it moved.
    *
    * @param forcedStart a segment to move to even if the window is not full
+   * @param urgentStart a segment to move to even for a group with extended retention, which
+   *     otherwise keeps its entries until they are overdue
    * @param overdueStart a group with unreleased entries before this segment counts as stalled
    */
-  boolean advance(long forcedStart, long overdueStart) {
+  boolean advance(long forcedStart, long urgentStart, long overdueStart) {
     List<GroupIndex> groups = index.getGroups();
     extraBytes =
         BYTES_PER_REFERENCED_BYTE * groups.stream().mapToLong(GroupIndex::getReferencedBytes).sum();
     long oldStart = index.getLogStartSegment();
     long minStart = Math.max(oldStart, forcedStart);
     long targetStart = Math.max(minStart, findFirstWithinBytes(logBytes));
-    long extendedStart = Math.max(minStart, findFirstWithinBytes(extendedBytes));
+    long extendedStart =
+        Math.min(
+            targetStart,
+            Math.max(
+                Math.max(oldStart, urgentStart),
+                Math.max(overdueStart, findFirstWithinBytes(extendedBytes))));
     long newStart = targetStart;
     // Copies widen the window, or they could push each other out of it without end.
     long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();

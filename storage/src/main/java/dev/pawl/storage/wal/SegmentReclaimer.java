@@ -24,6 +24,7 @@ final class SegmentReclaimer {
   private final Clock clock;
   private final Threads.Signal wakeUps;
   private volatile long forcedLogStart;
+  private volatile long spaceLogStart;
   private volatile long overdueLogStart;
   private long sampledFirstByAge;
   private long sampleNanos;
@@ -63,6 +64,11 @@ final class SegmentReclaimer {
     return overdueLogStart;
   }
 
+  /** Returns the segment where the log should start because of a lack of space alone. */
+  long getSpaceLogStart() {
+    return spaceLogStart;
+  }
+
   void wakeUp() {
     wakeUps.raise();
   }
@@ -87,7 +93,8 @@ final class SegmentReclaimer {
     long sizeBytes = segments.getSealedSizeBytes();
     long firstByAge =
         segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
-    forcedLogStart = Math.max(firstByAge, findFirstAfterFreeing(volume.getLogDeficitBytes()));
+    spaceLogStart = findFirstAfterFreeing(volume.getLogDeficitBytes());
+    forcedLogStart = Math.max(firstByAge, spaceLogStart);
     long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - sampleNanos >= config.getPurgeInterval().toNanos()) {
       overdueLogStart = sampledFirstByAge;

@@ -5,6 +5,7 @@ import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A loop's view of one group's log, until the group is deleted. */
 final class WalLog implements GroupLog {
@@ -14,6 +15,10 @@ final class WalLog implements GroupLog {
   private volatile long flushOrdinal;
   private volatile long relocatedBytes;
   private volatile long referencedBytes;
+
+  /** The group as of the last read that waited for a commit, so that the next need not wait. */
+  private volatile @Nullable GroupIndex durableCopy;
+
   private long relocationOrdinal;
   private boolean deleted;
 
@@ -155,7 +160,26 @@ final class WalLog implements GroupLog {
             return hasMoved;
           }
         };
-    wal.copyGroup(groupId, group -> wal.getReaders().read(group, fromIndex, maxBytes, onRead));
+    GroupIndex recent = durableCopy;
+    if (recent != null && isPrefixWithEntry(recent.getState(), fromIndex)) {
+      wal.getReaders().read(recent, fromIndex, maxBytes, onRead);
+      return;
+    }
+    wal.copyGroup(
+        groupId,
+        group -> {
+          durableCopy = group;
+          wal.getReaders().read(group, fromIndex, maxBytes, onRead);
+        });
+  }
+
+  /** Returns whether {@code earlier} has {@code index}, and no entry from there on was replaced. */
+  private boolean isPrefixWithEntry(LogState earlier, long index) {
+    long lastIndex = earlier.getLastIndex();
+    return earlier.hasOrdinal(index)
+        && earlier.hasOrdinal(lastIndex)
+        && contains(lastIndex)
+        && earlier.getOrdinal(lastIndex) == state.getOrdinal(lastIndex);
   }
 
   @Override
