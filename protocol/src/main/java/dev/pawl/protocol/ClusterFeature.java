@@ -26,6 +26,9 @@ public enum ClusterFeature {
 
   /** A node that has not recovered every replica sends marks for the groups that it has. */
   SCOPED_DISK_MARKS(3),
+
+  /** A new replica copies the history that precedes its snapshot. */
+  HISTORY_COPIES(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3);
 

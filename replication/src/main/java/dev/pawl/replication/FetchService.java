@@ -7,10 +7,14 @@ import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Answers an {@link EntryFetcher} from this replica's history, one chunk at a time. */
+/**
+ * Answers an {@link EntryFetcher} or a {@link HistoryCopy} from this replica's history, one chunk
+ * at a time.
+ */
 final class FetchService {
   private final Group group;
   private boolean isReading;
+  private boolean isExporting;
 
   FetchService(Group group) {
     this.group = group;
@@ -29,6 +33,26 @@ final class FetchService {
           group.reply(envelope, new FetchResponse(request, collector.payloads));
         };
     group.log.getWal().readHistory(request.positions().getFirst().index(), collector, respond);
+  }
+
+  /** Ignores a request that arrives during an export; its sender repeats it. */
+  void onHistoryRequest(Envelope envelope, Message.HistoryRequest request) {
+    if (isExporting) {
+      return;
+    }
+    isExporting = true;
+    LogPosition successor = request.successor();
+    group
+        .log
+        .getWal()
+        .exportHistory(
+            successor.index(),
+            successor.term(),
+            group.host.chunkBytes,
+            chunk -> {
+              isExporting = false;
+              group.reply(envelope, new Message.HistoryResponse(successor, chunk));
+            });
   }
 
   /** Collects the requested commands up to the first that is absent, damaged or without inputs. */

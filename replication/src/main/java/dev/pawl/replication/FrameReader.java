@@ -18,6 +18,7 @@ import dev.pawl.replication.Message.TimeoutNow;
 import dev.pawl.replication.Message.VolumeStatus;
 import dev.pawl.replication.Message.VoteRequest;
 import dev.pawl.replication.Message.VoteResponse;
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.LogEntry;
 import java.util.ArrayList;
@@ -118,6 +119,8 @@ final class FrameReader {
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->
           new FetchResponse(readFetchRequest(), readList(this::readPayload));
+      case FrameWriter.HISTORY_REQUEST -> new Message.HistoryRequest(readPosition());
+      case FrameWriter.HISTORY_RESPONSE -> readHistoryResponse();
       case FrameWriter.TIMEOUT_NOW -> new TimeoutNow();
       case FrameWriter.SNAPSHOT_CHUNK ->
           new SnapshotChunk(
@@ -168,6 +171,17 @@ final class FrameReader {
       minTerm = term;
     }
     return entries;
+  }
+
+  private Message.HistoryResponse readHistoryResponse() {
+    LogPosition successor = readPosition();
+    long ageMillis = readNonNegative();
+    long previousIndex = readNonNegative();
+    List<LogEntry> entries = readEntries(new LogPosition(0, previousIndex), successor.term());
+    if (previousIndex + entries.size() + 1 != successor.index()) {
+      throw new MalformedDataException("history does not end before entry " + successor.index());
+    }
+    return new Message.HistoryResponse(successor, new HistoryChunk(entries.reversed(), ageMillis));
   }
 
   private FetchRequest readFetchRequest() {

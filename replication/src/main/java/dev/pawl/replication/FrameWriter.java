@@ -53,6 +53,8 @@ final class FrameWriter {
   static final int FETCH_REQUEST = 12;
   static final int FETCH_RESPONSE = 13;
   static final int VOLUME_STATUS = 14;
+  static final int HISTORY_REQUEST = 15;
+  static final int HISTORY_RESPONSE = 16;
 
   private static final int HEADER_BYTES = 25;
 
@@ -160,6 +162,15 @@ final class FrameWriter {
         fields.writeVarint(response.payloads().size());
         response.payloads().forEach(this::writePayload);
       }
+      case Message.HistoryRequest request ->
+          request.successor().writeTo(fields.writeByte(HISTORY_REQUEST));
+      case Message.HistoryResponse response -> {
+        response.successor().writeTo(fields.writeByte(HISTORY_RESPONSE));
+        fields
+            .writeVarint(response.chunk().ageMillis())
+            .writeVarint(response.successor().index() - response.chunk().entries().size() - 1);
+        writeEntries(response.chunk().entries().reversed());
+      }
       case TimeoutNow _ -> fields.writeByte(TIMEOUT_NOW);
       case SnapshotChunk chunk -> writeSnapshotChunk(chunk);
       case SnapshotResponse response -> {
@@ -179,8 +190,12 @@ final class FrameWriter {
       target.electorate().writeTo(fields);
       fields.writeVarint(target.lastIndex());
     }
-    fields.writeVarint(append.entries().size());
-    for (LogEntry entry : append.entries()) {
+    writeEntries(append.entries());
+  }
+
+  private void writeEntries(List<LogEntry> entries) {
+    fields.writeVarint(entries.size());
+    for (LogEntry entry : entries) {
       fields.writeVarint(entry.term()).writeByte(entry.type());
       writePayload(entry.payload());
     }

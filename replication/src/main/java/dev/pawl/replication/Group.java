@@ -50,6 +50,7 @@ final class Group {
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
   private final FetchService fetchService = new FetchService(this);
+  private final HistoryCopy historyCopy = new HistoryCopy(this);
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
@@ -58,6 +59,7 @@ final class Group {
   private int leaderId = Replica.NO_NODE;
   private int announcedLeaderId = Replica.NO_NODE;
   private long announcedTerm;
+  private long installedIndex;
   private Membership announcedMembership = Membership.EMPTY;
 
   /** False while the store is read or replaced, and once closed. Messages are then dropped. */
@@ -85,6 +87,13 @@ final class Group {
 
   long getTerm() {
     return log.getHardState().term();
+  }
+
+  /**
+   * Returns the base of a log that was empty when it was loaded, as after a snapshot, or else 0.
+   */
+  long getInstalledIndex() {
+    return installedIndex;
   }
 
   int getLeaderId() {
@@ -175,6 +184,9 @@ final class Group {
           rebuildPoll.onPollResponse(envelope.senderId(), response);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
       case FetchRequest request -> fetchService.onRequest(envelope, request);
+      case Message.HistoryRequest request -> fetchService.onHistoryRequest(envelope, request);
+      case Message.HistoryResponse response ->
+          historyCopy.onResponse(envelope.senderId(), response);
       case VoteRequest request -> election.onVoteRequest(envelope, request);
       case VoteResponse response -> election.onVoteResponse(envelope, response);
       case Append _, KeepAlive _, SnapshotChunk _, TimeoutNow _ -> onLeaderMessage(envelope);
@@ -213,6 +225,7 @@ final class Group {
     }
     recovery.onHeartbeatInterval();
     rebuildPoll.onHeartbeatInterval();
+    historyCopy.onHeartbeatInterval();
     if (applier != null) {
       applier.onHeartbeatInterval();
     }
@@ -398,12 +411,14 @@ final class Group {
         recovery.getBlockingFlaggedIds(),
         leader != null && leader.isSuspended(),
         leader != null && leader.needsSecondVoter(),
-        host.walSyncer.getPendingNanos() >= host.maxStallNanos);
+        host.walSyncer.getPendingNanos() >= host.maxStallNanos,
+        historyCopy.isPending());
   }
 
   void close() {
     stepDown();
     closeApplier();
+    historyCopy.finish();
     snapshotReceiver.abort();
     log.getCache().clear();
     isRunning = false;
@@ -430,6 +445,8 @@ final class Group {
   /** A poll or a pre-vote may come from a removed node, so its term must not depose a leader. */
   private static boolean carriesTerm(Message message) {
     return !(message instanceof PollRequest
+        || message instanceof Message.HistoryRequest
+        || message instanceof Message.HistoryResponse
         || (message instanceof VoteRequest request
             && request.phase() == Message.VotePhase.PRE_VOTE));
   }
@@ -449,6 +466,7 @@ final class Group {
             return;
           }
           log.load(cut, isSnapshot);
+          installedIndex = log.getLastIndex() == log.getBaseIndex() ? log.getBaseIndex() : 0;
           if (cut.currentTerm() > getTerm()) {
             adoptTerm(cut.currentTerm());
           }

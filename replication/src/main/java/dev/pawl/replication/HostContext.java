@@ -4,6 +4,7 @@ import dev.pawl.protocol.Clock;
 import dev.pawl.storage.Storage;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The settings, services and budgets that the groups of one host share. */
 final class HostContext {
@@ -36,6 +37,12 @@ final class HostContext {
 
   /** False while the cluster may have a node that does not understand demoted replicas. */
   boolean isDemotionEnabled = true;
+
+  /** False while the cluster may have a node that does not understand requests for history. */
+  boolean isHistoryCopyEnabled;
+
+  /** The one copy in progress, which bounds their memory and bandwidth. */
+  @Nullable HistoryCopy runningHistoryCopy;
 
   DiskEvidence diskEvidence = DiskEvidence.NONE;
 

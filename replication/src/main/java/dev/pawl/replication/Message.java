@@ -1,5 +1,6 @@
 package dev.pawl.replication;
 
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.LogEntry;
 import java.util.List;
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 sealed interface Message {
   /** Returns whether this is valid only for the boot of the receiver that the envelope names. */
   default boolean isBoundToReceiverBoot() {
-    return !(this instanceof PollRequest || this instanceof VoteRequest || this instanceof Append);
+    return !(this instanceof PollRequest
+        || this instanceof VoteRequest
+        || this instanceof Append
+        || this instanceof HistoryRequest);
   }
 
   /** Returns whether this only keeps an idle group's timeouts from expiring. */
@@ -119,6 +123,11 @@ sealed interface Message {
 
   /** The first of the requested commands; none if the sender lacks the very first. */
   record FetchResponse(FetchRequest request, List<byte[]> payloads) implements Message {}
+
+  /** Asks any replica for the history that precedes {@code successor}. */
+  record HistoryRequest(LogPosition successor) implements Message {}
+
+  record HistoryResponse(LogPosition successor, HistoryChunk chunk) implements Message {}
 
   /** The leader hands over: the receiver campaigns at once, without a pre-vote. */
   record TimeoutNow() implements Message {}

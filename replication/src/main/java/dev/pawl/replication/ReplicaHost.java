@@ -199,6 +199,13 @@ public final class ReplicaHost {
   }
 
   /**
+   * Sets whether replicas that began with a snapshot copy older history, which is off by default.
+   */
+  public void setHistoryCopyEnabled(boolean isEnabled) {
+    context.isHistoryCopyEnabled = isEnabled;
+  }
+
+  /**
    * Begins a planned stop, which lasts until the process exits: the replicas hand over their
    * leaderships, and their leaders demote them. Idempotent.
    *

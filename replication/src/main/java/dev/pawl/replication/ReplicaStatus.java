@@ -19,6 +19,7 @@ import java.util.List;
  *     Replica#isStalled stalled} for five election timeouts, or needs a second voter
  * @param needsSecondVoter whether it leads a partition that an accepted loss has left with one
  *     voter
+ * @param isCopyingHistory whether it may still lack history that its peers have
  * @param isDiskStalled whether a sync of its loop has been pending for five election timeouts
  */
 public record ReplicaStatus(
@@ -40,7 +41,8 @@ public record ReplicaStatus(
     List<Integer> blockingFlaggedIds,
     boolean isSuspended,
     boolean needsSecondVoter,
-    boolean isDiskStalled) {
+    boolean isDiskStalled,
+    boolean isCopyingHistory) {
 
   /** Returns the newest history epoch of which the replica has heard. */
   public long getHistoryEpoch() {

@@ -2,6 +2,7 @@ package dev.pawl.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group's part of the shared WAL. Writes are visible at once, and durable in call order after
@@ -72,6 +73,24 @@ public interface GroupLog {
    * no gap, until the visitor returns false. History may reach below the base index.
    */
   void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone);
+
+  /**
+   * Passes the oldest entry of a history that began with a snapshot, or null if no older entry
+   * would extend it: it is complete, has a gap, or has begun to expire.
+   */
+  void findHistoryStart(Consumer<@Nullable LogEntry> callback);
+
+  /**
+   * Reads about {@code maxBytes} of the history that precedes the entry with {@code index} and
+   * {@code term}. The chunk is empty if this log lacks that entry.
+   */
+  void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback);
+
+  /**
+   * Durably adds {@code chunk}, which precedes {@code historyStart}, and passes whether it was
+   * within the budgets of history.
+   */
+  void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback);
 
   /** Receives history, newest entry first. */
   interface HistoryVisitor {

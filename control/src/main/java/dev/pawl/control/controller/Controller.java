@@ -235,6 +235,11 @@ public final class Controller {
     if (assignment.groupId() == Frames.CATALOG_GROUP) {
       return assignment.isReachedBy(catalogStatus.get());
     }
+    // The replica that leaves may have history that no other has.
+    if (assignment.target().stream().anyMatch(id -> monitor.isCopyingHistory(id, assignment))
+        && assignment.getHostIds().stream().noneMatch(monitor::isSilent)) {
+      return false;
+    }
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);
     return assignment.isNew()
         ? assignment.target().stream().anyMatch(hasArrived)

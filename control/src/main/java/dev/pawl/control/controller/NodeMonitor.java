@@ -63,9 +63,19 @@ final class NodeMonitor {
   }
 
   boolean hasArrived(int nodeId, Assignment assignment) {
+    return hasArrival(nodeId, assignment, false) || isCopyingHistory(nodeId, assignment);
+  }
+
+  boolean isCopyingHistory(int nodeId, Assignment assignment) {
+    return hasArrival(nodeId, assignment, true);
+  }
+
+  private boolean hasArrival(int nodeId, Assignment assignment, boolean isCopyingHistory) {
     return getContact(nodeId)
         .arrivals()
-        .contains(new ControlMessage.Arrival(assignment.groupId(), assignment.version()));
+        .contains(
+            new ControlMessage.Arrival(
+                assignment.groupId(), assignment.version(), isCopyingHistory));
   }
 
   /** Returns whether a node leads the partition with fewer voters, as after an override. */

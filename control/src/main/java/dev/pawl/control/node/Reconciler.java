@@ -79,6 +79,7 @@ public final class Reconciler {
    * @param isInitialBoot see {@link IdentityStore#isInitialBoot}
    */
   public void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
+    host.setHistoryCopyEnabled(catalog.isEnabled(ClusterFeature.HISTORY_COPIES));
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     if (!hasOpenedRecovered) {
       hasOpenedRecovered = true;
@@ -154,7 +155,13 @@ public final class Reconciler {
       }
       ReplicaStatus status = host.getStatus(assignment.groupId());
       if (!assignment.isSettled() && assignment.isReachedBy(status)) {
-        arrivals.add(new ControlMessage.Arrival(assignment.groupId(), assignment.version()));
+        arrivals.add(
+            new ControlMessage.Arrival(
+                assignment.groupId(),
+                assignment.version(),
+                status.isCopyingHistory()
+                    && !assignment.isNew()
+                    && !assignment.settled().contains(nodeId)));
       }
       if (status.role() == Role.LEADER && hosted.intakeBytes > 0) {
         loads.add(new ControlMessage.Load(assignment.groupId(), hosted.intakeBytes));

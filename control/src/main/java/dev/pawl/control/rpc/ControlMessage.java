@@ -36,7 +36,7 @@ public sealed interface ControlMessage {
       int maxClusterVersion)
       implements ControlMessage {}
 
-  record Arrival(int partition, long assignmentVersion) {}
+  record Arrival(int partition, long assignmentVersion, boolean isCopyingHistory) {}
 
   record Load(int partition, long intakeBytes) {}
 

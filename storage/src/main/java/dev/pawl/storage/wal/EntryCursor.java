@@ -59,6 +59,11 @@ final class EntryCursor {
     return lastReadOrdinal;
   }
 
+  /** Returns the segment of the entry that {@link #find} has just returned. */
+  long getSegmentNumber() {
+    return SegmentFormat.getSegmentNumber(path.getLast().position);
+  }
+
   private @Nullable Node descend(long ordinal, long position) throws IOException {
     lastReadOrdinal = ordinal;
     RecordCodec.Decoded decoded = reader.read(position);

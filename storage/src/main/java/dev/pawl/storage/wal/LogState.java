@@ -114,6 +114,15 @@ final class LogState {
         && !runs.get(findRun(index)).isGap();
   }
 
+  /** Returns the oldest index of the log and its history, or 0; its segment may be gone. */
+  long getFirstIndex() {
+    return runs.isEmpty() ? 0 : runs.getFirst().firstIndex;
+  }
+
+  boolean hasGap() {
+    return runs.stream().anyMatch(Run::isGap);
+  }
+
   long getTerm(long index) {
     return index == baseIndex ? baseTerm : runs.get(findRun(index)).term;
   }

@@ -17,6 +17,7 @@ final class SegmentReclaimer {
   private final Segments segments;
   private final FirstSegmentMarker marker;
   private final FutureSegments futureSegments;
+  private final HistoryArchive archive;
   private final SparePool spares;
   private final SegmentTrimmer trimmer;
   private final Volume volume;
@@ -34,6 +35,7 @@ final class SegmentReclaimer {
       WalDirectory directory,
       Segments segments,
       FirstSegmentMarker marker,
+      HistoryArchive archive,
       SparePool spares,
       SegmentTrimmer trimmer,
       StorageContext context,
@@ -42,6 +44,7 @@ final class SegmentReclaimer {
     this.segments = segments;
     this.marker = marker;
     futureSegments = new FutureSegments(segments, config.historyAge(), context.clock());
+    this.archive = archive;
     this.spares = spares;
     this.volume = context.volume();
     this.clock = context.clock();
@@ -90,7 +93,9 @@ final class SegmentReclaimer {
   void removeExpiredSegments() throws IOException {
     volume.refresh();
     futureSegments.backdateIfConfirmed();
-    long sizeBytes = segments.getSealedSizeBytes();
+
+    archive.removeExpiredFiles();
+    long sizeBytes = segments.getSealedSizeBytes() + archive.getSizeBytes();
     long firstByAge =
         segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
     spaceLogStart = findFirstAfterFreeing(volume.getLogDeficitBytes());

@@ -138,4 +138,12 @@ final class Segments {
     firstNumber = number;
     return number;
   }
+
+  /** Returns {@code nowMillis} for a segment that is not sealed, and 0 for one that is removed. */
+  synchronized long findWriteMillis(long number, long nowMillis) {
+    if (number < firstNumber) {
+      return 0;
+    }
+    return number < firstNumber + sealedSegments.size() ? getLastWriteMillis(number) : nowMillis;
+  }
 }

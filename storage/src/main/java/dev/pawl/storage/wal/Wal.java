@@ -37,6 +37,7 @@ public final class Wal implements Closeable {
   private final SegmentReclaimer reclaimer;
   private final GroupCommitter committer;
   private final WalReaders readers;
+  private final HistoryArchive archive;
   private final Scrubber scrubber;
 
   /** Recovers the WAL in {@code path}. Nothing is written yet, and no thread starts. */
@@ -63,12 +64,16 @@ public final class Wal implements Closeable {
             metrics,
             context);
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
+
+    archive = new HistoryArchive(directory, segments, config, context);
     reclaimer =
         new SegmentReclaimer(
-            directory, segments, recovery.marker(), spares, trimmer, context, config);
+            directory, segments, recovery.marker(), archive, spares, trimmer, context, config);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
     committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
-    readers = new WalReaders(directory, segments, owner.directoryId(), config.logBytes(), context);
+    readers =
+        new WalReaders(
+            directory, segments, archive, owner.directoryId(), config.logBytes(), context);
     scrubber = new Scrubber("wal-scrubber", context);
     for (GroupIndex group : tail.index().getGroups()) {
       unopenedStates.put(group.getGroupId(), group.getState().copy());
@@ -167,6 +172,7 @@ public final class Wal implements Closeable {
   public void finishRecovery() throws IOException {
     recovery.makeDurable(directory);
     tail.index().setFirstSegmentMarked();
+    archive.loadFiles();
     reclaimer.removeExpiredSegments();
   }
 
@@ -191,7 +197,7 @@ public final class Wal implements Closeable {
   }
 
   public long getSizeBytes() {
-    return segments.getSealedSizeBytes() + writer.getCapacityBytes();
+    return segments.getSealedSizeBytes() + archive.getSizeBytes() + writer.getCapacityBytes();
   }
 
   @Override

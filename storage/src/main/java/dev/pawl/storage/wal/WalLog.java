@@ -1,9 +1,11 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.DamagedDataException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +192,44 @@ final class WalLog implements GroupLog {
     } else {
       wal.copyGroup(
           groupId, group -> wal.getReaders().readHistory(group, fromIndex, visitor, onRead));
+    }
+  }
+
+  @Override
+  public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
+    if (deleted || state.getFirstIndex() <= 1 || state.hasGap()) {
+      wal.execute(() -> callback.accept(null));
+    } else {
+      queryHistory(
+          cursor -> Optional.ofNullable(cursor.findOldest()),
+          Optional.<LogEntry>empty(),
+          entry -> callback.accept(entry.orElse(null)));
+    }
+  }
+
+  @Override
+  public void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback) {
+    queryHistory(
+        cursor -> cursor.readChunkBefore(index, term, maxBytes), HistoryChunk.EMPTY, callback);
+  }
+
+  @Override
+  public void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback) {
+    HistoryArchive.Key key =
+        new HistoryArchive.Key(
+            groupId, state.getGeneration(), historyStart.index(), historyStart.term());
+    wal.getReaders()
+        .importHistory(key, chunk, isStored -> wal.execute(() -> callback.accept(isStored)));
+  }
+
+  private <T> void queryHistory(
+      WalReaders.HistoryQuery<T> query, T fallback, Consumer<T> callback) {
+    Consumer<T> onResult = result -> wal.execute(() -> callback.accept(result));
+    if (deleted) {
+      onResult.accept(fallback);
+    } else {
+      wal.copyGroup(
+          groupId, group -> wal.getReaders().queryHistory(group, query, fallback, onResult));
     }
   }
 

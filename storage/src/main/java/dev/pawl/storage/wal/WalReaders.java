@@ -1,6 +1,7 @@
 package dev.pawl.storage.wal;
 
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.disk.BackgroundTasks;
 import dev.pawl.storage.disk.DamagedDataException;
@@ -9,11 +10,12 @@ import dev.pawl.storage.disk.Threads;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The threads that read entries. History has its own, so a long replay delays no follower. */
 final class WalReaders implements AutoCloseable {
   /** Counted for each entry besides its payload, so that empty entries also fill a result. */
-  private static final int ENTRY_OVERHEAD_BYTES = 16;
+  static final int ENTRY_OVERHEAD_BYTES = 16;
 
   /** Receives the outcome of a read of the log. */
   interface ReadCallback {
@@ -23,11 +25,16 @@ final class WalReaders implements AutoCloseable {
     void onDamage(long ordinal, DamagedDataException damage);
   }
 
+  interface HistoryQuery<T> {
+    T readFrom(HistoryCursor cursor) throws IOException;
+  }
+
   private final Threads.Pool logThreads;
   private final Threads.Pool historyThreads;
   private final Prefetcher prefetcher;
   private final WalDirectory directory;
   private final Segments segments;
+  private final HistoryArchive archive;
   private final long walId;
   private final BackgroundTasks tasks;
   private volatile boolean closed;
@@ -35,11 +42,13 @@ final class WalReaders implements AutoCloseable {
   WalReaders(
       WalDirectory directory,
       Segments segments,
+      HistoryArchive archive,
       long walId,
       long logBytes,
       StorageContext context) {
     this.directory = directory;
     this.segments = segments;
+    this.archive = archive;
     this.walId = walId;
     tasks = context.tasks();
     logThreads = context.threads().createPool("wal-reader", 4);
@@ -80,7 +89,7 @@ final class WalReaders implements AutoCloseable {
         historyThreads,
         () -> {
           try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
-            EntryCursor cursor = new EntryCursor(group, reader);
+            HistoryCursor cursor = new HistoryCursor(group, reader, archive);
             LogEntry entry = cursor.find(fromIndex);
             while (entry != null && visitor.visit(entry)) {
               if (closed) {
@@ -93,6 +102,25 @@ final class WalReaders implements AutoCloseable {
           }
           onDone.run();
         });
+  }
+
+  /** Passes {@code fallback} if the history is damaged, which a replay of it reports. */
+  <T> void queryHistory(GroupIndex group, HistoryQuery<T> query, T fallback, Consumer<T> callback) {
+    submit(
+        historyThreads,
+        () -> {
+          T result;
+          try (RecordReader reader = new RecordReader(directory, segments, walId, null)) {
+            result = query.readFrom(new HistoryCursor(group, reader, archive));
+          } catch (IOException _) {
+            result = fallback;
+          }
+          callback.accept(result);
+        });
+  }
+
+  void importHistory(HistoryArchive.Key key, HistoryChunk chunk, Consumer<Boolean> callback) {
+    submit(historyThreads, () -> callback.accept(archive.tryAddChunk(key, chunk)));
   }
 
   @Override

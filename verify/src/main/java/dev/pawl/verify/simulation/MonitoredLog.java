@@ -1,9 +1,11 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.storage.GroupLog;
+import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A log that reports each appended entry. */
 record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupLog {
@@ -81,5 +83,20 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupL
   @Override
   public void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone) {
     log.readHistory(fromIndex, visitor, onDone);
+  }
+
+  @Override
+  public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
+    log.findHistoryStart(callback);
+  }
+
+  @Override
+  public void exportHistory(long index, long term, int maxBytes, Consumer<HistoryChunk> callback) {
+    log.exportHistory(index, term, maxBytes, callback);
+  }
+
+  @Override
+  public void importHistory(LogEntry historyStart, HistoryChunk chunk, Consumer<Boolean> callback) {
+    log.importHistory(historyStart, chunk, callback);
   }
 }

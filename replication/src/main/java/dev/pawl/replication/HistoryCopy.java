@@ -1,0 +1,152 @@
+package dev.pawl.replication;
+
+import dev.pawl.replication.Message.HistoryRequest;
+import dev.pawl.replication.Message.HistoryResponse;
+import dev.pawl.storage.HistoryChunk;
+import dev.pawl.storage.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the history that precedes a replica's first snapshot from the other replicas, newest chunk
+ * first. It asks them in turn until it has a chunk with all inputs.
+ */
+final class HistoryCopy {
+  /** The requests, one election timeout apart, after which a silent source is left out. */
+  private static final int MAX_CONNECTED_ATTEMPT_COUNT = 30;
+
+  private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+
+  private final Group group;
+  private final List<Integer> sourceIds = new ArrayList<>();
+  private int sourceIndex;
+  private int attemptCount;
+  private long retryNanos;
+
+  /** The oldest entry here, while a request for its predecessors is in flight. */
+  private @Nullable LogEntry successor;
+
+  private HistoryChunk chunk = HistoryChunk.EMPTY;
+  private boolean isSearching;
+  private boolean isQueued;
+  private boolean isFinished;
+
+  HistoryCopy(Group group) {
+    this.group = group;
+  }
+
+  boolean isPending() {
+    return group.host.isHistoryCopyEnabled && !isFinished;
+  }
+
+  void onHeartbeatInterval() {
+    HostContext host = group.host;
+    if (successor != null && host.getNowNanos() >= retryNanos) {
+      boolean isConnected = host.peers.get(sourceIds.get(sourceIndex)).isConnected;
+      if (attemptCount
+          >= (isConnected ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT)) {
+        sourceIds.remove(/* index */ sourceIndex);
+        attemptCount = 0;
+      }
+      requestOrImport(successor);
+    } else if (isPending()
+        && !isSearching
+        && (!isQueued || host.runningHistoryCopy == null)
+        && group.recovery.isNormal()
+        && group.log.getCommitIndex() > group.getInstalledIndex()) {
+      isSearching = true;
+      group.log.getWal().findHistoryStart(this::onHistoryStart);
+    }
+  }
+
+  void onResponse(int senderId, HistoryResponse response) {
+    if (successor == null
+        || response.successor().index() != successor.index()
+        || senderId != sourceIds.get(sourceIndex)) {
+      return;
+    }
+    attemptCount = 0;
+    if (response.chunk().entries().isEmpty()) {
+      sourceIds.remove(/* index */ sourceIndex);
+    } else {
+      chunk = chunk.entries().isEmpty() ? response.chunk() : mergeInputs(response.chunk());
+      sourceIndex++;
+    }
+    requestOrImport(successor);
+  }
+
+  void finish() {
+    isFinished = true;
+    successor = null;
+    if (equals(group.host.runningHistoryCopy)) {
+      group.host.runningHistoryCopy = null;
+    }
+  }
+
+  private void onHistoryStart(@Nullable LogEntry oldest) {
+    isSearching = false;
+    isQueued = true;
+    if (oldest == null) {
+      finish();
+    } else if (group.host.runningHistoryCopy == null && !isFinished) {
+      group.host.runningHistoryCopy = this;
+      // A replica that a move has replaced is among the settled voters, and is deleted afterwards.
+      Stream.concat(
+              group.log.getMembership().getAllMembers().stream(),
+              group.demotionRules.getSettledVoters().stream())
+          .distinct()
+          .filter(id -> id != group.host.nodeId)
+          .forEach(sourceIds::add);
+      requestOrImport(oldest);
+    }
+  }
+
+  private void requestOrImport(LogEntry oldest) {
+    List<LogEntry> entries = chunk.entries();
+    if (sourceIndex < sourceIds.size()
+        && (entries.isEmpty() || entries.stream().anyMatch(HistoryCopy::lacksInputs))) {
+      successor = oldest;
+      attemptCount++;
+      retryNanos = group.host.getNowNanos() + group.host.electionTimeoutNanos;
+      group.send(
+          sourceIds.get(sourceIndex),
+          Envelope.UNKNOWN_BOOT,
+          new HistoryRequest(new LogPosition(oldest.term(), oldest.index())));
+    } else if (entries.isEmpty()) {
+      finish();
+    } else {
+      group
+          .log
+          .getWal()
+          .importHistory(
+              oldest,
+              chunk,
+              isStored -> {
+                if (isStored && !isFinished) {
+                  requestOrImport(entries.getLast());
+                } else {
+                  finish();
+                }
+              });
+      successor = null;
+      chunk = HistoryChunk.EMPTY;
+      sourceIndex = 0;
+    }
+  }
+
+  /** Returns the entries that both chunks have, each with its inputs if either has those. */
+  private HistoryChunk mergeInputs(HistoryChunk other) {
+    List<LogEntry> merged = new ArrayList<>();
+    for (int index = 0; index < Math.min(chunk.entries().size(), other.entries().size()); index++) {
+      LogEntry entry = chunk.entries().get(index);
+      merged.add(lacksInputs(entry) ? other.entries().get(index) : entry);
+    }
+    return new HistoryChunk(merged, Math.max(chunk.ageMillis(), other.ageMillis()));
+  }
+
+  private static boolean lacksInputs(LogEntry entry) {
+    return entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS;
+  }
+}
