@@ -35,6 +35,9 @@ final class HeldRows implements Closeable {
     output.writeBoolean(row.isHeader());
     output.writeInt(checksum);
     rowCount++;
+    if (storage.getFile() != null) {
+      storage.getFile().deleteOnExit(); // A signal ends the command without closing this.
+    }
   }
 
   /** Passes each row to {@code sender} until that returns false, and returns whether none did. */

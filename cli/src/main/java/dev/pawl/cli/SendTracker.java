@@ -67,6 +67,17 @@ final class SendTracker implements SendCallback {
     return firstFailure == null;
   }
 
+  /** Waits until every permitted message has ended. */
+  void waitForOutcomes() {
+    while (firstFailure == null && getEndedCount() < permitCount) {
+      LockSupport.parkNanos(WINDOW_POLL_NANOS);
+    }
+  }
+
+  private long getEndedCount() {
+    return getAcknowledgedCount() + getCount(SendStatus.REJECTED) - skippedCount;
+  }
+
   /** Counts messages that an earlier run has applied. */
   void addSkipped(long messageCount) {
     skippedCount += messageCount;
@@ -75,12 +86,13 @@ final class SendTracker implements SendCallback {
 
   @Override
   public void onComplete(long lineNumber, SendStatus status, @Nullable Failure failure) {
-    countsByStatus.incrementAndGet(status.ordinal());
     if (failure != null && failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
       firstExpiry = keepEarlier(firstExpiry, new LineFailure(lineNumber, failure));
     } else if (failure != null) {
       firstFailure = keepEarlier(firstFailure, new LineFailure(lineNumber, failure));
     }
+    // This is last, so that a thread that sees the count also sees the failure.
+    countsByStatus.incrementAndGet(status.ordinal());
   }
 
   private static LineFailure keepEarlier(@Nullable LineFailure known, LineFailure other) {
@@ -151,7 +163,7 @@ final class SendTracker implements SendCallback {
    * so that a slow module or a low quota does not let queued messages time out.
    */
   private boolean extendWindow() {
-    long endedCount = getAcknowledgedCount() + getCount(SendStatus.REJECTED) - skippedCount;
+    long endedCount = getEndedCount();
     if (getElapsedNanos() - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
       long elapsedNanos = getElapsedNanos() - sampleStartNanos;
       previousSampleCount =

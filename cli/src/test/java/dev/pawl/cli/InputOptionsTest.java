@@ -191,6 +191,13 @@ class InputOptionsTest {
   @Test
   void valuesMayEqualColumnNames() throws IOException {
     assertThat(readAll("id,source,target\n7,target,source\n", KEY_FIELD)).hasSize(1);
+    assertThat(readAll("id,type,status,alarm\na,status,ALARM,door\n", KEY_FIELD)).hasSize(1);
+  }
+
+  @Test
+  void refusesASecondHeaderThatHasANumericName() {
+    assertThatThrownBy(() -> readAll("id,lat,lon,2024\na,1,2,3\nID,Lon,Lat,2024\n", KEY_FIELD))
+        .hasMessageContaining("second header");
   }
 
   @ParameterizedTest
@@ -200,6 +207,9 @@ class InputOptionsTest {
 
     assertThatThrownBy(() -> readAll(input, KEY_FIELD))
         .hasMessageContainingAll("line 2", "--quotes");
+    assertThatThrownBy(
+            () -> readAll(input.replace("\"late", "late").replace("note", "\"note"), KEY_FIELD))
+        .hasMessageContainingAll("line 1", "--quotes");
     assertThat(readAll(input, "--key-field=id", "--quotes=ENCLOSING")).hasSize(2);
     assertThat(readAll(input, "--key-field=id", "--quotes=LITERAL"))
         .hasSize(4)

@@ -96,6 +96,24 @@ class SendFilesTest extends ClientCommandsTestBase {
     assertThat(getState("a") + getState("b")).isEqualTo("xyy");
   }
 
+  /**
+   * The two kinds have separate sources, so a later line must wait for the outcome of the earlier.
+   */
+  @Test
+  void lineWithASequenceDoesNotOvertakeOneWithout() throws IOException {
+    run("tenant", "quota", tenant, "--source-count=0").assertSuccess();
+    String lines =
+        """
+        {"key": "a", "payload": "x"}
+        {"key": "a", "sequence": 7, "payload": "y"}
+        """;
+
+    run("send", stream, "--timeout=1s", "--file", writeFile("spool.jsonl", lines).toString())
+        .assertFailure("line 1");
+
+    run("instance", "get", module, "a").assertFailure("NOT_FOUND");
+  }
+
   @Test
   void refusesAMessageForAnotherStream() throws IOException {
     String lines =

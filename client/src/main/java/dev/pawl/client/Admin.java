@@ -126,7 +126,7 @@ public final class Admin {
 
   /** Returns a new id for {@link #withChangeId}, as URL-safe text. */
   public String createChangeId() {
-    return TextCodec.encode(ChangeId.class, beginChange());
+    return TextCodec.encode(ChangeId.class, beginChange().withExistingTarget());
   }
 
   /**
@@ -396,7 +396,14 @@ public final class Admin {
     changeCatalog(
         () -> {
           if (!discardsUnread) {
-            requireNoSoleBacklog(streamId, name);
+            try {
+              requireNoSoleBacklog(streamId, name);
+            } catch (PawlException e) {
+              // The catalog knows whether an earlier request with this id has deleted it.
+              if (sharedChangeId == null || e.getCode() != ErrorCode.NOT_FOUND) {
+                throw e;
+              }
+            }
           }
           return new DeleteSubscription(streamId, name, /* checksUnread= */ !discardsUnread);
         });

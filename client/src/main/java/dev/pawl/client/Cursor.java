@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.InitCluster;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * version 1: | 1 | scope | each sequence + 1 |
  * </pre>
  *
- * <p>The upper 32 bits of the scope are the id of the subscription that was read, or 0. Earlier
+ * <p>The upper 32 bits of the scope are the tag of the subscription that was read, or 0. Earlier
  * releases ignore them. A sequence may be {@link PartitionRequest#STORED_CURSOR}.
  */
 public final class Cursor {
@@ -37,7 +39,7 @@ public final class Cursor {
   private static final int TYPICAL_SEQUENCE_BYTES = 4;
 
   private final int scope;
-  private final int subscriptionId;
+  private final int subscriptionTag;
   private final Shard shard;
 
   /** Indexed by partition - 1, as is the next. Those outside the shard are ignored. */
@@ -47,9 +49,9 @@ public final class Cursor {
   private final long[] checkedPositions;
 
   /** {@code scope} is a fingerprint of the cluster and stream. Takes ownership of the arrays. */
-  Cursor(int scope, int subscriptionId, Shard shard, long[] sequences, long[] checkedPositions) {
+  Cursor(int scope, int subscriptionTag, Shard shard, long[] sequences, long[] checkedPositions) {
     this.scope = scope;
-    this.subscriptionId = subscriptionId;
+    this.subscriptionTag = subscriptionTag;
     this.shard = shard;
     this.sequences = sequences;
     this.checkedPositions = checkedPositions;
@@ -67,11 +69,11 @@ public final class Cursor {
     }
     long scopeBits = reader.readVarint();
     int scope = (int) scopeBits;
-    int subscriptionId = (int) (scopeBits >>> Integer.SIZE);
+    int subscriptionTag = (int) (scopeBits >>> Integer.SIZE);
     long[] numbers = readNumbers(reader);
     if (version == 1) {
       long[] sequences = Arrays.stream(numbers).map(number -> number - 1).toArray();
-      return new Cursor(scope, subscriptionId, Shard.ALL, sequences, new long[sequences.length]);
+      return new Cursor(scope, subscriptionTag, Shard.ALL, sequences, new long[sequences.length]);
     }
     if (numbers.length < HEADER_LENGTH
         || Arrays.stream(numbers, 0, HEADER_LENGTH)
@@ -96,7 +98,7 @@ public final class Cursor {
         checkedPositions[indexes[offset - indexes.length]] = number;
       }
     }
-    return new Cursor(scope, subscriptionId, shard, sequences, checkedPositions);
+    return new Cursor(scope, subscriptionTag, shard, sequences, checkedPositions);
   }
 
   private static long[] readNumbers(WireReader reader) {
@@ -112,7 +114,7 @@ public final class Cursor {
     WireWriter writer = new WireWriter(sequences.length * TYPICAL_SEQUENCE_BYTES);
     writer
         .writeVarint(FORMAT_VERSION)
-        .writeVarint((long) subscriptionId << Integer.SIZE | Integer.toUnsignedLong(scope))
+        .writeVarint((long) subscriptionTag << Integer.SIZE | Integer.toUnsignedLong(scope))
         .writeVarint(sequences.length);
     writer.writeVarint(shard.index()).writeVarint(shard.count());
     boolean hasCheckedPosition = false;
@@ -132,11 +134,18 @@ public final class Cursor {
   public Cursor advance(Output output) {
     long[] advanced = copySequences();
     advanced[output.partition() - 1] = output.sequence();
-    return new Cursor(scope, subscriptionId, shard, advanced, checkedPositions);
+    return new Cursor(scope, subscriptionTag, shard, advanced, checkedPositions);
   }
 
-  int getSubscriptionId() {
-    return subscriptionId;
+  /** Mixes a subscription's name into its id, or out of the result. It keeps 0. */
+  static int computeSubscriptionTag(int id, String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return id == 0 ? 0 : id ^ (int) Partitioner.computeHash(0, 0, bytes, 0, bytes.length);
+  }
+
+  /** Returns the id of the subscription that was read, or a random one if it had another name. */
+  int decodeSubscriptionId(String name) {
+    return computeSubscriptionTag(subscriptionTag, name);
   }
 
   /**

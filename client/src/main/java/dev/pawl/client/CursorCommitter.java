@@ -67,9 +67,9 @@ final class CursorCommitter {
         .thenApply(committed -> new Done());
   }
 
-  /** Commits a cursor of any consumer. One of a deleted subscription is refused. */
+  /** Commits a cursor of any consumer. One of an earlier subscription of this name is refused. */
   void commitForeignCursor(Cursor cursor) {
-    bindSubscription(cursor.getSubscriptionId());
+    int readId = bindSubscription(cursor.decodeSubscriptionId(subscription));
     try {
       PawlClient.await(commit(cursor, cursor.getShard()));
     } catch (PawlException e) {
@@ -77,8 +77,7 @@ final class CursorCommitter {
           || PawlClient.await(listSubscriptions()).stream()
               .noneMatch(
                   other ->
-                      other.id() == cursor.getSubscriptionId()
-                          && !other.name().equals(subscription))) {
+                      other.name().equals(subscription) && (readId < 0 || readId > other.id()))) {
         throw e;
       }
       PawlClient.await(

@@ -182,10 +182,23 @@ public final class OutputConsumer implements AutoCloseable {
    * Returns the position after the outputs that {@link #poll} has returned.
    *
    * <p>A consumer that was given no cursor learns from each partition where it starts, and waits
-   * for that here in its first 5 seconds. Until a partition has answered, the cursor stands for the
-   * subscription's committed one there or, with no subscription, precedes the very first output.
+   * for that here in its first 5 seconds. Until a partition has answered, the cursor is before its
+   * very first output, so that it cannot skip any.
    */
   public Cursor getCursor() {
+    return createCursor(0);
+  }
+
+  /**
+   * Like {@link #getCursor}, but where a partition has not answered, it stands for the
+   * subscription's committed cursor. So it repeats no committed output. It suits only a reader that
+   * stores each cursor before anyone commits it, and resumes from the last.
+   */
+  public Cursor getCursorFromCommitted() {
+    return createCursor(committer == null ? 0 : PartitionRequest.STORED_CURSOR);
+  }
+
+  private Cursor createCursor(long minSequence) {
     if (Arrays.stream(partitionIndexes)
         .anyMatch(index -> sequences[index] == PartitionRequest.STORED_CURSOR)) {
       awaitFirstReads();
@@ -196,10 +209,10 @@ public final class OutputConsumer implements AutoCloseable {
         }
       }
     }
-    long minSequence = committer == null ? 0 : PartitionRequest.STORED_CURSOR;
+    String subscription = options.subscription();
     return new Cursor(
         scope,
-        getSubscriptionId(),
+        subscription == null ? 0 : Cursor.computeSubscriptionTag(getSubscriptionId(), subscription),
         options.shard(),
         Arrays.stream(sequences).map(sequence -> Math.max(sequence, minSequence)).toArray(),
         checkedPositions.clone());

@@ -80,6 +80,31 @@ class OutputConsumerTest extends FakeClusterTestBase {
   }
 
   @Test
+  void unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn() {
+    sendMessages(200);
+    long unreadableCount =
+        cluster.getOutputs().stream().filter(output -> output.partition() == 1).count();
+    cluster.unreadablePartitions.add(1);
+    Cursor cursor;
+    try (OutputConsumer consumer =
+        client.createConsumer(ConsumerOptions.of(1).withSubscription("alerts"))) {
+      for (int count = 0; count < 200 - unreadableCount; ) {
+        count += consumer.poll(POLL_TIMEOUT).size();
+      }
+      cursor = consumer.getCursor();
+    }
+    cluster.unreadablePartitions.clear();
+    ConsumerOptions options = TO_END.withSubscription("alerts");
+    OutputConsumer other = client.createConsumer(options);
+    readAll(other);
+    other.commit();
+
+    assertThat(readAll(client.createConsumer(options.withCursor(cursor))))
+        .hasSize((int) unreadableCount)
+        .allMatch(output -> output.partition() == 1);
+  }
+
+  @Test
   void unavailablePartitionDelaysNoOutputAndResumesAtTheCommittedCursor() {
     ConsumerOptions options = TO_END.withSubscription("alerts");
     sendMessages(200);
@@ -95,7 +120,7 @@ class OutputConsumerTest extends FakeClusterTestBase {
       for (int count = 0; count < 200 - unreadableCount; ) {
         count += consumer.poll(POLL_TIMEOUT).size();
       }
-      cursor = Cursor.parse(consumer.getCursor().encode());
+      cursor = Cursor.parse(consumer.getCursorFromCommitted().encode());
     }
     cluster.unreadablePartitions.clear();
 

@@ -202,7 +202,7 @@ final class KafkaSink {
       producer.abortTransaction();
       return false;
     }
-    Cursor cursor = consumer.getCursor();
+    Cursor cursor = consumer.getCursorFromCommitted();
     writtenOutputs.removePassed(cursor);
     commitProgress(cursor, committedRecords.withEntries(entries));
     return true;

@@ -100,9 +100,12 @@ final class CsvColumns {
       return true;
     }
     long similarCount = otherNames.stream().filter(namesIgnoringCase::contains).count();
+    boolean hasOnlyAnotherAnchor =
+        similarCount >= distinctNames.size() - 1
+            && otherNames.stream().noneMatch(CsvHeaderFinder::isNumber);
     boolean hasSimilarNames =
         similarCount >= Math.min(2, distinctNames.size())
-            && otherNames.stream().noneMatch(CsvHeaderFinder::isNumber);
+            && (hasOnlyAnotherAnchor || otherNames.stream().anyMatch(anchorName::equalsIgnoreCase));
     otherNames.retainAll(distinctNames);
     if (hasSimilarNames
         || (otherNames.size() > 1 && otherNames.contains(anchorName))

@@ -97,6 +97,7 @@ public final class CsvRowReader implements RowReader {
 
   private void readHeader(CsvRecord header) {
     builder.startRow(header.getStartingLineNumber());
+    requireNoEnclosedRows(header);
     headerNames = CsvColumns.getNames(header);
     columns = new CsvColumns(headerNames, keySource, options.sequenceColumn(), builder);
   }
@@ -117,9 +118,8 @@ public final class CsvRowReader implements RowReader {
   private InputRow createRow(CsvRecord record) throws IOException {
     if (isRefusedTotal(record) && isAtEnd()) {
       throw createTotalRowError();
-    } else if (options.quotes() == null && delimiter != ',') {
-      requireNoEnclosedRows(record);
     }
+    requireNoEnclosedRows(record);
     return requireNonNull(columns).createRow(record);
   }
 
@@ -135,6 +135,9 @@ public final class CsvRowReader implements RowReader {
 
   /** Only commas have a standard for quotes. With other delimiters, many writers use none. */
   private void requireNoEnclosedRows(CsvRecord record) {
+    if (options.quotes() != null || delimiter == ',') {
+      return;
+    }
     for (String field : record.getFields()) {
       if (field.indexOf(delimiter) < 0) {
         continue;

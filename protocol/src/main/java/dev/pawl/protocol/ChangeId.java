@@ -29,6 +29,11 @@ public record ChangeId(
         newNonce, position, lastStreamId, lastObjectId, didStreamExist, didModuleExist);
   }
 
+  /** Returns this id for a change that must create no stream or module. */
+  public ChangeId withExistingTarget() {
+    return new ChangeId(nonce, position, lastStreamId, lastObjectId, true, true);
+  }
+
   /** Returns this id for the objects that had the change's names when {@code first} was issued. */
   public ChangeId withTargetsOf(ChangeId first) {
     return new ChangeId(

@@ -254,6 +254,44 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
+  void changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult() throws Exception {
+    Caller admin = createTenant("removing-once");
+    String query =
+        "?change_id="
+            + JSON.readTree(admin.withPrefix("").callSuccessfully("POST", "/v1/change-ids", ""))
+                .get("change_id")
+                .asText();
+    admin.callSuccessfully("DELETE", "/subscriptions/default" + query, "");
+    int repeatStatus = admin.call("DELETE", "/subscriptions/default" + query, "").statusCode();
+    admin.callSuccessfully("DELETE", "", "");
+
+    int deployStatus =
+        admin.call("PUT", "/modules/echo" + query, "export function onMessage() {}").statusCode();
+
+    assertThat(new int[] {repeatStatus, deployStatus}).containsExactly(204, 409);
+  }
+
+  @Test
+  void cursorOfADeletedSubscriptionCommitsToAnotherButNotToANamesake() throws Exception {
+    Caller admin = createTenant("replacing");
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+    String cursor =
+        admin
+            .callSuccessfully("GET", "/outputs?subscription=default&follow=false", "")
+            .lines()
+            .filter(line -> line.startsWith("id: "))
+            .findFirst()
+            .orElseThrow()
+            .substring("id: ".length());
+    admin.callSuccessfully("PUT", "/subscriptions/alerts?replace_default=true", "");
+
+    admin.callSuccessfully("PUT", "/subscriptions/alerts/cursor", cursor);
+
+    admin.callSuccessfully("PUT", "/subscriptions/default", "");
+    assertProblem(admin.call("PUT", "/subscriptions/default/cursor", cursor), 404, "NOT_FOUND");
+  }
+
+  @Test
   void resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce() throws Exception {
     Caller admin = createTenant("resetting");
     String reset = "/modules/echo/instances/k/reset";
