@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -502,6 +503,12 @@ class DetectorExamplesTest {
       Trip trip = new Trip(40 * 60).addIncident(FUEL_THEFT, 20 * 60, 20 * 60).sampleReports(60);
       assertThat(getAlertsOfBothForms(FUEL_THEFT, trip.shiftTime(20, count, seconds))).hasSize(1);
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "missed-thefts", message = "Expected size: 1 but was: 0")
+  void clockChangeOfADayDoesNotHideTheft() throws Exception {
+    clockChangeBetweenInfrequentReportsDoesNotHideTheft(-86_400);
   }
 
   @Test

@@ -8,10 +8,13 @@ import dev.pawl.control.catalog.Row.ClusterRow;
 import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.catalog.VersionRules;
 import dev.pawl.control.service.ModuleValidator.ValidModule;
+import dev.pawl.protocol.CatalogBackup.SavedTenant;
+import dev.pawl.protocol.CatalogRequest.BeginRestore;
 import dev.pawl.protocol.CatalogRequest.CreateToken;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.ListSubscriptions;
 import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RestoreObjects;
 import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.SetModuleConfig;
 import dev.pawl.protocol.CatalogRequest.Tenant;
@@ -23,6 +26,8 @@ import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.sandbox.ExecutionLevel;
 import java.util.ArrayList;
@@ -110,6 +115,26 @@ class CommandsTest {
     setClusterVersion(3);
     assertThat(new ModuleCommands(new Transaction(catalog), OPERATOR).getSource(request).level())
         .isEqualTo(ExecutionLevel.CURRENT);
+  }
+
+  @Test
+  void restoreOfTheSecondScriptEngineNeedsClusterVersion3() {
+    setClusterVersion(2);
+    var begin =
+        new BeginRestore(
+            List.of(new SavedTenant(1, "saved", Quotas.DEFAULT, List.of())),
+            List.of(new StreamOrigin(1, 1, 0, 1, 2, List.of())));
+    var ids = commit(transaction -> new BackupCommands(transaction).beginRestore(begin));
+    var code = new VersionRules.Code("a", 1, ExecutionLevel.CURRENT.ordinal(), 0, false);
+    var module =
+        new ModuleDefinition(0, "m", List.of(VersionRules.createDeploy(List.of(), 1, code, 0)));
+    var stream =
+        new StreamDefinition(
+            ids.firstStreamIds().getFirst(), 0, "saved", "s", false, List.of(module), List.of());
+    var request = new RestoreObjects(ids.firstTenantId(), List.of(), List.of(stream), List.of());
+
+    assertThatThrownBy(() -> new BackupCommands(new Transaction(catalog)).restoreObjects(request))
+        .hasMessageContaining("needs cluster version 3");
   }
 
   @Test
