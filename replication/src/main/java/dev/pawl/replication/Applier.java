@@ -170,7 +170,11 @@ final class Applier implements Replica {
 
   @Override
   public boolean hasCapacity() {
-    return leader != null && leader.hasCapacity() && log.getCommitIndex() >= startIndex;
+    return leader != null
+        && leader.hasCapacity()
+        && log.getCommitIndex() >= startIndex
+        && (group.id == ReplicaHost.CATALOG_GROUP_ID
+            || !group.host.storage.isIntakeRateExceeded(group.host.getNowNanos()));
   }
 
   @Override
@@ -206,6 +210,7 @@ final class Applier implements Replica {
   @Override
   public long propose(byte[] payload) {
     markApplied(requireLeader().append(LogEntry.COMMAND, payload));
+    flusher.onProposed(stateMachine, payload.length);
     return appliedIndex;
   }
 
@@ -244,6 +249,7 @@ final class Applier implements Replica {
   @Override
   public void requestDeletionFlush() {
     group.store.expectDeletion();
+    flusher.expectDeletion();
     requestFlush();
   }
 

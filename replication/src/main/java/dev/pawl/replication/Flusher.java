@@ -22,6 +22,9 @@ final class Flusher {
 
   private final Group group;
   private final HostContext host;
+  private FlushQueue queue;
+  private boolean isDeletionExpected;
+  private long lastUncollectedBytes;
   private @Nullable Collected collected;
   private long unflushedBytes;
 
@@ -42,11 +45,23 @@ final class Flusher {
   Flusher(Group group) {
     this.group = group;
     host = group.host;
+    queue = host.flushQueue;
   }
 
   void requestFlush() {
     forbidsReferences = true;
     isRequested = true;
+  }
+
+  void expectDeletion() {
+    isDeletionExpected = true;
+  }
+
+  /** Counts a leader's entry toward the node's intake. A small entry may create large states. */
+  void onProposed(StateMachine stateMachine, int entryBytes) {
+    long addedRowBytes = stateMachine.getUncollectedBytes() - lastUncollectedBytes;
+    host.storage.addIntakeBytes(Math.max(entryBytes, addedRowBytes), host.getNowNanos());
+    reserveSpace(stateMachine);
   }
 
   boolean isRequested() {
@@ -80,7 +95,15 @@ final class Flusher {
     if (isInProgress || !(isRequested || unflushedBytes >= host.config.flushThresholdBytes())) {
       return false;
     }
-    isInProgress = host.flushQueue.tryBegin(group);
+    FlushQueue nextQueue =
+        isDeletionExpected && !host.storage.hasFreeSpace()
+            ? host.deletionFlushQueue
+            : host.flushQueue;
+    if (!nextQueue.equals(queue)) {
+      queue.remove(group);
+      queue = nextQueue;
+    }
+    isInProgress = queue.tryBegin(group);
     return isInProgress;
   }
 
@@ -89,6 +112,7 @@ final class Flusher {
     long minReferencedIndex = getMinReferencedIndex(appliedIndex);
     isRequested = false;
     forbidsReferences = false;
+    isDeletionExpected = false;
     unflushedBytes = 0;
     deadlineNanos = NO_DEADLINE;
     WriteBatch batch = new WriteBatch();
@@ -112,7 +136,7 @@ final class Flusher {
       group.activate();
       return;
     }
-    host.flushQueue.remove(group);
+    queue.remove(group);
     long index = collected.position().index();
     long releasableIndex = Math.min(index, stateMachine.getFirstReferencedIndex() - 1);
     StoreCut cut =
@@ -135,7 +159,7 @@ final class Flusher {
     cut.writeTo(batch);
     group.log.setStoredCut(cut);
     unwrittenBytes = batch.getSizeBytes();
-    host.flushQueue.addUnwrittenBytes(unwrittenBytes);
+    queue.addUnwrittenBytes(unwrittenBytes);
     boolean isSynced = isSyncNeeded && !isRequested;
     group.store.write(batch, () -> onVisible(stateMachine), () -> onDurable(cut, isSynced));
     if (isSynced) {
@@ -150,7 +174,8 @@ final class Flusher {
 
   /** Tells the storage how much the changes in memory will take, so that intake leaves it free. */
   void reserveSpace(StateMachine stateMachine) {
-    long uncollectedBytes = Math.max(unflushedBytes, stateMachine.getUncollectedBytes());
+    lastUncollectedBytes = stateMachine.getUncollectedBytes();
+    long uncollectedBytes = Math.max(unflushedBytes, lastUncollectedBytes);
     long collectedBytes = collected == null ? 0 : collected.batch().getSizeBytes();
     group.store.setUnflushedBytes(uncollectedBytes + collectedBytes + unwrittenBytes);
   }
@@ -158,12 +183,12 @@ final class Flusher {
   void close() {
     group.store.setUnflushedBytes(0);
     isClosed = true;
-    host.flushQueue.remove(group);
+    queue.remove(group);
     releaseUnwrittenBytes();
   }
 
   private void releaseUnwrittenBytes() {
-    host.flushQueue.addUnwrittenBytes(-unwrittenBytes);
+    queue.addUnwrittenBytes(-unwrittenBytes);
     unwrittenBytes = 0;
   }
 

@@ -32,6 +32,10 @@ final class HostContext {
   final Peers peers;
   final CatchUpThrottle catchUpThrottle;
   final FlushQueue flushQueue;
+
+  /** On a full volume, flushes that free space do not queue behind those that wait for it. */
+  final FlushQueue deletionFlushQueue;
+
   final LogReadLimit logReadLimit;
   final Overrides overrides;
 
@@ -86,6 +90,7 @@ final class HostContext {
             config.maxClockSkewMillis());
     catchUpThrottle = new CatchUpThrottle(scheduler, config.catchUpBytesPerSecond());
     flushQueue = new FlushQueue(config.windowBytes());
+    deletionFlushQueue = new FlushQueue(config.windowBytes());
     logReadLimit = new LogReadLimit(config.windowBytes());
     overrides = new Overrides(this);
   }

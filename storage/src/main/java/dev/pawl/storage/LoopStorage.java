@@ -63,6 +63,16 @@ final class LoopStorage implements Storage {
   }
 
   @Override
+  public void addIntakeBytes(long sizeBytes, long nowNanos) {
+    node.getIntakeRateLimit().addBytes(sizeBytes, nowNanos);
+  }
+
+  @Override
+  public boolean isIntakeRateExceeded(long nowNanos) {
+    return node.getIntakeRateLimit().isExceeded(nowNanos);
+  }
+
+  @Override
   public long getTenantLimitBytes() {
     return node.getTenantLimitBytes();
   }

@@ -3,6 +3,7 @@ package dev.pawl.storage;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.ForeignDataException;
+import dev.pawl.storage.disk.IntakeRateLimit;
 import dev.pawl.storage.disk.Platform;
 import dev.pawl.storage.disk.Quarantine;
 import dev.pawl.storage.disk.StorageContext;
@@ -30,6 +31,7 @@ public final class NodeStorage implements Closeable {
   private final Duration quarantineAge;
   private final StorageContext context;
   private final Threads.Pool directoryThread;
+  private final IntakeRateLimit intakeRateLimit;
   private final Wal wal;
   private final StateStore store;
   private final Set<Integer> recoveredGroupIds;
@@ -49,6 +51,7 @@ public final class NodeStorage implements Closeable {
     this.directory = directory;
     this.quarantine = quarantine;
     this.context = context;
+    intakeRateLimit = new IntakeRateLimit(context.volume());
     quarantineAge = config.historyAge().plus(config.purgeDelay().dividedBy(2));
     directoryThread = context.threads().createPool("storage-directory", 1);
     directory.checkFormatVersion();
@@ -224,6 +227,10 @@ public final class NodeStorage implements Closeable {
 
   Set<Integer> getRecoveredGroupIds() {
     return recoveredGroupIds;
+  }
+
+  IntakeRateLimit getIntakeRateLimit() {
+    return intakeRateLimit;
   }
 
   boolean isSpaceExhausted() {

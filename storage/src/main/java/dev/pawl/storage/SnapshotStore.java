@@ -25,7 +25,10 @@ public interface SnapshotStore extends StoreReader {
   /** Returns the size of the stored rows, with the garbage that no merge has removed yet. */
   long getSizeBytes();
 
-  /** Returns whether some rows are damaged that no read has needed yet. */
+  /**
+   * Returns whether some rows are damaged that no read has needed yet, or the rows leave no space
+   * for a smaller snapshot. Either way, peers should rebuild the replica.
+   */
   boolean hasLatentDamage();
 
   /** Reports latent damage to the {@linkplain Storage#setDamageListener listener}. */

@@ -36,6 +36,12 @@ public interface Storage {
   /** Returns whether the volume has so little room that the rest must be kept for deletions. */
   boolean isSpaceExhausted();
 
+  /** Counts {@code sizeBytes} that a leader has added to its log or its rows. */
+  void addIntakeBytes(long sizeBytes, long nowNanos);
+
+  /** Returns whether intake must wait briefly, because it fills the volume too fast. */
+  boolean isIntakeRateExceeded(long nowNanos);
+
   /** Returns what a tenant may store in one group, which is limited only while space is low. */
   default long getTenantLimitBytes() {
     return Long.MAX_VALUE;

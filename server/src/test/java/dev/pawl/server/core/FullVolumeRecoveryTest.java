@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.storage.StorageConfig;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ class FullVolumeRecoveryTest {
       """;
 
   @Test
-  @ExpectedFailure(value = "storage/09", message = "is full")
   void fullFollowerRecoversAfterMostOfItsDataIsRemoved() {
     TestCluster cluster = TestCluster.createHealthy(3, 1);
     writeStates(cluster, "removed", 72);
@@ -45,7 +43,6 @@ class FullVolumeRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "known/12", message = "small tenant")
   void burstOfOneTenantLeavesRoomForASmallTenantAndForItsRemoval() {
     TestCluster cluster = new TestCluster(0);
     for (int nodeId : NODE_IDS) {

@@ -82,7 +82,7 @@ public final class Volume {
     return 5 * getReserveBytes() / 2 - getFreeBytesAfterFlushes();
   }
 
-  private long getFreeBytesAfterFlushes() {
+  long getFreeBytesAfterFlushes() {
     return freeBytes - unflushedBytes.get();
   }
 

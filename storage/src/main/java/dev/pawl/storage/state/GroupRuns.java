@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The runs of one generation of a group, newest first, and their merging. Thread-safe. */
 final class GroupRuns {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupRuns.class);
+
   /** A write waits for merges at this count, which bounds the cost of a read. */
   private static final int MAX_RUN_COUNT = 4 * MergePolicy.TARGET_RUN_COUNT;
 
@@ -38,6 +42,7 @@ final class GroupRuns {
   private final DamagedGroups damagedGroups;
   private volatile boolean isDamaged;
   private volatile boolean isDeletionPending;
+  private volatile boolean blocksInstall;
   private volatile @Nullable LatentDamage latentDamage;
   private long unflushedBytes;
 
@@ -131,6 +136,43 @@ final class GroupRuns {
     return reclaimWriteCount.get() > 0;
   }
 
+  /** Returns whether a snapshot may be staged up to {@code runBytes} now. */
+  boolean canStageSnapshot(long runBytes) throws IOException {
+    if (isAbandoned() || files.canExtendRun(runBytes, isDeletionExpected())) {
+      blocksInstall = false;
+      return true;
+    }
+    if (isDeletionExpected() && !blocksInstall && getSizeBytes() > runBytes) {
+      blocksInstall = files.tryAcquireDiscardPermit();
+    }
+    return false;
+  }
+
+  long getSizeBytes() {
+    return getRuns().stream().mapToLong(Run::getSizeBytes).sum();
+  }
+
+  /** Returns whether these runs take the space that a snapshot with fewer rows needs. */
+  boolean blocksInstall() {
+    return blocksInstall;
+  }
+
+  void onInstallEnded() {
+    blocksInstall = false;
+  }
+
+  /** Tells the listener to delete the group. Its runs are obsolete, so none is kept. */
+  synchronized void discardIfBlockingInstall() {
+    if (blocksInstall && !isDeleted && !isDamaged) {
+      LOGGER.warn(
+          "Group {} has no space for a snapshot beside its obsolete rows; it starts empty, to be rebuilt from peers",
+          groupId);
+      isDamaged = true;
+      isQuarantined = true;
+      damageListener.run();
+    }
+  }
+
   /** Writes {@code batch} as the newest run. One thread at a time may write. */
   void write(WriteBatch batch, long batchPurgeMillis) throws IOException {
     if (isAbandoned() || !tryRunUpdates(batch)) {
@@ -153,6 +195,7 @@ final class GroupRuns {
   /** Replaces all runs with {@code staged}, and takes over its references. */
   synchronized void install(List<Run> staged) {
     reclaimWriteCount.set(0);
+    onInstallEnded();
     replaceRuns(0, runs.size(), staged);
   }
 

@@ -86,16 +86,18 @@ final class GroupStore implements SnapshotStore {
 
   @Override
   public long getSizeBytes() {
-    return group.getRuns().stream().mapToLong(Run::getSizeBytes).sum();
+    return group.getSizeBytes();
   }
 
   @Override
   public boolean hasLatentDamage() {
-    return group.findLatentDamage() != null;
+    return group.findLatentDamage() != null || group.blocksInstall();
   }
 
   @Override
   public void reportLatentDamage() {
+    // The executor is blocked by the chunk that waits for this space.
+    group.discardIfBlockingInstall();
     executor.submit(Pool.READ, group::quarantineLatentDamage);
   }
 
@@ -190,12 +192,9 @@ final class GroupStore implements SnapshotStore {
       long runBytes = stagedBytes;
       executor.submitWhenReady(
           Pool.WRITE,
-          () ->
-              isAborted
-                  || group.isAbandoned()
-                  || files.canExtendRun(runBytes, group.isDeletionExpected()),
+          () -> isAborted || group.canStageSnapshot(runBytes),
           () -> {
-            if (isAborted) {
+            if (isAborted || group.isAbandoned()) {
               return;
             }
             for (KeyValue next : ownedChunk) {
@@ -227,7 +226,12 @@ final class GroupStore implements SnapshotStore {
         isAborted = true;
       }
       isFinished = true;
-      executor.submit(Pool.READ, writer::close);
+      executor.submit(
+          Pool.READ,
+          () -> {
+            group.onInstallEnded();
+            writer.close();
+          });
     }
 
     private void addRow(byte[] key, byte[] value) throws IOException {

@@ -56,6 +56,7 @@ final class RunFiles {
   private static final long NO_DEADLINE = Long.MAX_VALUE;
   private static final double MAX_SPARE_FRACTION = 0.2;
   private static final Duration MAX_SPARE_AGE = Duration.ofSeconds(30);
+  private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration TRIM_INTERVAL = Duration.ofMillis(100);
   private static final long TRIM_BYTES_PER_INTERVAL = 32 << 20;
 
@@ -114,6 +115,7 @@ final class RunFiles {
   // Guarded by this.
   private final Deque<RunFile> spares = new ArrayDeque<>();
   private boolean isTrimScheduled;
+  private long nextDiscardNanos = Long.MIN_VALUE;
 
   RunFiles(
       Path directory,
@@ -254,6 +256,16 @@ final class RunFiles {
   boolean canExtendRun(long runBytes, boolean isReclaiming) throws IOException {
     long maxBytes = isReclaiming ? getMaxReclaimRunBytes() : getMaxRunBytes();
     return runBytes <= SMALL_RUN_BYTES || maxBytes > SMALL_RUN_BYTES;
+  }
+
+  /** Lets one group at a time discard its runs, since that may free enough for the others. */
+  synchronized boolean tryAcquireDiscardPermit() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos < nextDiscardNanos) {
+      return false;
+    }
+    nextDiscardNanos = nowNanos + DISCARD_INTERVAL.toNanos();
+    return true;
   }
 
   boolean isSpaceLow() {

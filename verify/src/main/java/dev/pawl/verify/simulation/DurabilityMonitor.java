@@ -192,6 +192,16 @@ final class DurabilityMonitor {
     }
 
     @Override
+    public void addIntakeBytes(long sizeBytes, long nowNanos) {
+      storage.addIntakeBytes(sizeBytes, nowNanos);
+    }
+
+    @Override
+    public boolean isIntakeRateExceeded(long nowNanos) {
+      return storage.isIntakeRateExceeded(nowNanos);
+    }
+
+    @Override
     public long getTenantLimitBytes() {
       return storage.getTenantLimitBytes();
     }

@@ -1,0 +1,36 @@
+package dev.pawl.storage.disk;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Limits what a node's leaders add in a second to a fraction of its free space. A leader learns of
+ * the other nodes' writes and volumes only after some heartbeats, in which an unlimited burst could
+ * take the space that flushes and removals need. Thread-safe.
+ */
+public final class IntakeRateLimit {
+  /** The time in which the highest rate would add as many bytes as are free. */
+  private static final long FILL_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Volume volume;
+
+  /** When the bytes so far will have been added at the highest rate. */
+  private final AtomicLong dueNanos = new AtomicLong(Long.MIN_VALUE);
+
+  public IntakeRateLimit(Volume volume) {
+    this.volume = volume;
+  }
+
+  public boolean isExceeded(long nowNanos) {
+    return dueNanos.get() > nowNanos + BURST_NANOS;
+  }
+
+  public void addBytes(long sizeBytes, long nowNanos) {
+    double fraction =
+        Math.min(1, sizeBytes / (double) Math.max(1, volume.getFreeBytesAfterFlushes()));
+    long durationNanos = (long) (fraction * FILL_NANOS);
+    dueNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos) + durationNanos);
+  }
+}
