@@ -312,12 +312,22 @@ public final class ReplicaHost {
     if (scheduler.pollHeartbeat()) {
       List.copyOf(groupsById.values()).forEach(Group::onHeartbeatInterval);
       damagedReplicas.deleteReplacedData();
+      checkClock();
       context.handoverPacer.setWarmingUp(groupsById.values().stream().anyMatch(Group::isWarmingUp));
     }
     // No acknowledgement waits for a follower to apply, so the sync and the frames go first.
     processActiveGroups(0);
     processActiveGroups(APPLY_BUDGET_BYTES);
     scheduler.endTurn();
+  }
+
+  private void checkClock() {
+    if (!groupsById.isEmpty()
+        && groupsById.values().stream()
+            .noneMatch(
+                group -> context.peers.isClockTrusted(context.nodeId, group.log.getMembership()))) {
+      context.storage.reportClockDisagreement();
+    }
   }
 
   private void processActiveGroups(int applyBudgetBytes) {

@@ -73,6 +73,11 @@ final class LoopStorage implements Storage {
   }
 
   @Override
+  public void reportClockDisagreement() {
+    node.reportClockDisagreement();
+  }
+
+  @Override
   public long getTenantLimitBytes() {
     return node.getTenantLimitBytes();
   }

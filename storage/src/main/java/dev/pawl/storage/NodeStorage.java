@@ -183,8 +183,10 @@ public final class NodeStorage implements Closeable {
    * it every few seconds while all of the node's replicas are normal. It never blocks.
    */
   public void expireQuarantinedData() {
-    long cutoffMillis = context.clock().getEpochMillis() - quarantineAge.toMillis();
-    directoryThread.execute(() -> quarantine.expireDirectories(cutoffMillis));
+    long nowMillis = context.clock().getEpochMillis();
+    if (wal.getExpiryClock().isWallClockConfirmed()) {
+      directoryThread.execute(() -> quarantine.expireDirectories(nowMillis, quarantineAge));
+    }
   }
 
   /** Samples the metrics. It never blocks. */
@@ -231,6 +233,10 @@ public final class NodeStorage implements Closeable {
 
   IntakeRateLimit getIntakeRateLimit() {
     return intakeRateLimit;
+  }
+
+  void reportClockDisagreement() {
+    wal.getExpiryClock().reportDisagreement();
   }
 
   boolean isSpaceExhausted() {

@@ -42,6 +42,11 @@ public interface Storage {
   /** Returns whether intake must wait briefly, because it fills the volume too fast. */
   boolean isIntakeRateExceeded(long nowNanos);
 
+  /**
+   * Call it every few seconds while no quorum confirms the wall clock, so no data expires by it.
+   */
+  void reportClockDisagreement();
+
   /** Returns what a tenant may store in one group, which is limited only while space is low. */
   default long getTenantLimitBytes() {
     return Long.MAX_VALUE;

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasure relies on each WAL segment expiring within the history's age and the purge delay. */
 class SegmentExpiryTest {
@@ -47,6 +49,28 @@ class SegmentExpiryTest {
     Path segment = node.listFiles("data/wal", ".wal").getFirst();
     assertThat(node.getDisk().createPlatform().files().findAttributes(segment).modifiedMillis())
         .isGreaterThan(node.getEpochMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clockThatIsAheadDeletesHistoryOnlyOnceThePeersAgree(boolean restarts) {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    node.getLog(1).release(200);
+    node.runFor(Duration.ofMinutes(1));
+
+    node.setClockOffset(Duration.ofDays(2));
+    for (int second = 0; second < 900; second++) {
+      if (restarts && second % 300 == 0) {
+        node.kill();
+        node.getLog(1).release(200);
+      }
+      node.runFor(Duration.ofSeconds(1));
+      node.getStorage().reportClockDisagreement();
+    }
+    assertThat(node.readHistory(1, 200)).hasSize(200);
+
+    node.runFor(Duration.ofSeconds(10));
+    assertThat(node.readHistory(1, 200)).isEmpty();
   }
 
   private void setFutureModificationTimes() throws IOException {

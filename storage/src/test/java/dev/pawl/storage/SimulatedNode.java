@@ -33,6 +33,7 @@ public final class SimulatedNode extends TestNode implements Scheduler {
   private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
   private final SimulatedDisk disk;
   private long nowNanos;
+  private Duration clockOffset = Duration.ZERO;
   private Storage storage;
 
   /** The storage opens at its first use, in this and each later boot. */
@@ -79,6 +80,10 @@ public final class SimulatedNode extends TestNode implements Scheduler {
     waitUntil(() -> nowNanos >= endNanos, duration.plus(TIMEOUT));
   }
 
+  void setClockOffset(Duration offset) {
+    clockOffset = offset;
+  }
+
   /** Ends the process, without a power loss. */
   void kill() {
     disk.kill();
@@ -97,7 +102,7 @@ public final class SimulatedNode extends TestNode implements Scheduler {
 
   @Override
   public long getEpochMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos) + clockOffset.toMillis();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.pawl.storage.disk;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -61,10 +62,10 @@ public final class Quarantine {
   }
 
   /**
-   * Marks each directory as released, and deletes those that were released before {@code
-   * cutoffMillis}. No erasure reaches into them, so they cannot be kept for ever.
+   * Marks each directory as released, and deletes those that were released more than {@code maxAge}
+   * ago. No erasure reaches into them, so they cannot be kept for ever.
    */
-  public void expireDirectories(long cutoffMillis) {
+  public void expireDirectories(long nowMillis, Duration maxAge) {
     for (Path path : List.copyOf(knownDirectories)) {
       try {
         FileSystem.Attributes marker = files.findAttributes(path.resolve(RELEASE_MARKER));
@@ -72,10 +73,11 @@ public final class Quarantine {
           knownDirectories.remove(path);
         } else if (marker == null) {
           files.createFile(path.resolve(RELEASE_MARKER));
+          files.setModifiedMillis(path.resolve(RELEASE_MARKER), nowMillis);
           files.syncDirectory(path);
           LOGGER.info(
               "No replica waits for {}; it is deleted after history-hours at the latest", path);
-        } else if (marker.modifiedMillis() < cutoffMillis) {
+        } else if (marker.modifiedMillis() < nowMillis - maxAge.toMillis()) {
           deleteDirectory(path);
         }
       } catch (IOException error) {

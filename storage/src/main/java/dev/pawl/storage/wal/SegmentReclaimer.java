@@ -3,6 +3,7 @@ package dev.pawl.storage.wal;
 import dev.pawl.protocol.Clock;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
 import dev.pawl.storage.disk.Volume;
@@ -23,6 +24,7 @@ final class SegmentReclaimer {
   private final Volume volume;
   private final StorageConfig config;
   private final Clock clock;
+  private final ExpiryClock expiryClock;
   private final Threads.Signal wakeUps;
   private volatile long forcedLogStart;
   private volatile long spaceLogStart;
@@ -38,6 +40,7 @@ final class SegmentReclaimer {
       HistoryArchive archive,
       SparePool spares,
       SegmentTrimmer trimmer,
+      ExpiryClock expiryClock,
       StorageContext context,
       StorageConfig config) {
     this.directory = directory;
@@ -51,6 +54,7 @@ final class SegmentReclaimer {
     this.wakeUps = context.threads().createSignal();
     this.config = config;
     this.trimmer = trimmer;
+    this.expiryClock = expiryClock;
     sampleNanos = clock.getMonotonicNanos();
   }
 
@@ -92,12 +96,15 @@ final class SegmentReclaimer {
 
   void removeExpiredSegments() throws IOException {
     volume.refresh();
-    futureSegments.backdateIfConfirmed();
+    if (expiryClock.isWallClockConfirmed()) {
+      futureSegments.backdateIfConfirmed();
+    }
 
     archive.removeExpiredFiles();
     long sizeBytes = segments.getSealedSizeBytes() + archive.getSizeBytes();
     long firstByAge =
-        segments.findFirstWrittenAfter(clock.getEpochMillis() - config.historyAge().toMillis());
+        segments.findFirstWrittenAfter(
+            expiryClock.getEpochMillis() - config.historyAge().toMillis());
     spaceLogStart = findFirstAfterFreeing(volume.getLogDeficitBytes());
     forcedLogStart = Math.max(firstByAge, spaceLogStart);
     long nowNanos = clock.getMonotonicNanos();

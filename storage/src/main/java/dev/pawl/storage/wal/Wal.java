@@ -2,6 +2,7 @@ package dev.pawl.storage.wal;
 
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.BackgroundTasks;
+import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.ForeignDataException;
@@ -30,6 +31,7 @@ public final class Wal implements Closeable {
   private final WalMetrics metrics;
   private final SegmentScanner.Result tail;
   private final Segments segments;
+  private final ExpiryClock expiryClock;
   private final long requiredStoreSequence;
   private final WalRecovery recovery;
   private final SegmentPreparer preparer;
@@ -63,12 +65,27 @@ public final class Wal implements Closeable {
             segments::markDamaged,
             metrics,
             context);
+    long firstNumber = segments.getFirstNumber();
+    long oldestWriteMillis =
+        firstNumber < segments.getActiveNumber()
+            ? segments.getLastWriteMillis(firstNumber)
+            : recovery.tailWriteMillis();
+    expiryClock =
+        new ExpiryClock(context.clock(), oldestWriteMillis, config.getPurgeInterval().dividedBy(2));
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
 
     archive = new HistoryArchive(directory, segments, config, context);
     reclaimer =
         new SegmentReclaimer(
-            directory, segments, recovery.marker(), archive, spares, trimmer, context, config);
+            directory,
+            segments,
+            recovery.marker(),
+            archive,
+            spares,
+            trimmer,
+            expiryClock,
+            context,
+            config);
     LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
     committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
     readers =
@@ -186,6 +203,10 @@ public final class Wal implements Closeable {
 
   public LoopWal createLoopWal(Executor loop, LoopWal.DamageListener damageListener) {
     return new LoopWal(loop, damageListener, committer, readers, unopenedStates);
+  }
+
+  public ExpiryClock getExpiryClock() {
+    return expiryClock;
   }
 
   public WalMetrics getMetrics() {

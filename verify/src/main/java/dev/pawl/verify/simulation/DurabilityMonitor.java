@@ -201,8 +201,9 @@ final class DurabilityMonitor {
       return storage.isIntakeRateExceeded(nowNanos);
     }
 
-    @Override
-    public long getTenantLimitBytes() {
+    @Override public void reportClockDisagreement() { storage.reportClockDisagreement(); }
+
+@Override public long getTenantLimitBytes() {
       return storage.getTenantLimitBytes();
     }
 
