@@ -25,6 +25,10 @@ final class Flusher {
   private FlushQueue queue;
   private boolean isDeletionExpected;
   private long lastUncollectedBytes;
+
+  /** The part of {@link ReplicaLog#getAppendedBytes} that is applied or overwritten. */
+  private long appliedBytes;
+
   private @Nullable Collected collected;
   private long unflushedBytes;
 
@@ -46,6 +50,7 @@ final class Flusher {
     this.group = group;
     host = group.host;
     queue = host.flushQueue;
+    appliedBytes = group.log.getAppendedBytes();
   }
 
   void requestFlush() {
@@ -70,6 +75,11 @@ final class Flusher {
 
   void onApplied(LogEntry entry) {
     unflushedBytes += EntryCache.getSizeBytes(entry);
+    long appendedBytes = group.log.getAppendedBytes();
+    appliedBytes =
+        entry.index() == group.log.getLastIndex()
+            ? appendedBytes
+            : Math.min(appendedBytes, appliedBytes + EntryCache.getSizeBytes(entry));
     setDeadlineIfAbsent();
   }
 
@@ -172,12 +182,17 @@ final class Flusher {
     }
   }
 
-  /** Tells the storage how much the changes in memory will take, so that intake leaves it free. */
+  /**
+   * Tells the storage how much the changes in memory and the unapplied entries will take, so that
+   * intake leaves it free.
+   */
   void reserveSpace(StateMachine stateMachine) {
     lastUncollectedBytes = stateMachine.getUncollectedBytes();
     long uncollectedBytes = Math.max(unflushedBytes, lastUncollectedBytes);
     long collectedBytes = collected == null ? 0 : collected.batch().getSizeBytes();
-    group.store.setUnflushedBytes(uncollectedBytes + collectedBytes + unwrittenBytes);
+    long unappliedBytes = group.log.getAppendedBytes() - appliedBytes;
+    group.store.setUnflushedBytes(
+        unappliedBytes + uncollectedBytes + collectedBytes + unwrittenBytes);
   }
 
   void close() {

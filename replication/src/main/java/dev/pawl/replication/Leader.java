@@ -113,6 +113,11 @@ final class Leader {
             id -> matches(id, it -> it.isNormal() && it.isResponsive() && !isExcluded.test(it)));
   }
 
+  /** If the quorum needs an exhausted follower, a lagging one would fill its volume to catch up. */
+  private boolean needsFewerEntries(Replicator follower, Replicator other) {
+    return other.getMatchIndex() < Math.min(caughtUpIndex, follower.getMatchIndex());
+  }
+
   boolean isCongested() {
     return !handover.isInProgress() && uncommitted.isCongested(host.getNowNanos());
   }
@@ -286,7 +291,8 @@ final class Leader {
       replicator.setPaused(
           replicator.isVolumeExhausted()
               && group.id != ReplicaHost.CATALOG_GROUP_ID
-              && hasQuorumWithout(Replicator::isVolumeExhausted));
+              && hasQuorumWithout(
+                  it -> it.isVolumeExhausted() && !needsFewerEntries(it, replicator)));
       long lastIndex =
           deferral == null || handover.isInProgress()
               ? log.getLastIndex()

@@ -61,6 +61,21 @@ class FullFollowerTest {
         () -> third.getStatus(GROUP).lastIndex() == leader.getStatus(GROUP).lastIndex());
   }
 
+  @Test
+  void laggingFollowerStaysPausedWhenTheOtherIsExhaustedToo() {
+    fillVolume(third);
+    long lastIndex = third.getStatus(GROUP).lastIndex();
+    cluster.commitCommands(500);
+
+    fillVolume(second);
+    long commitIndex = leader.getStatus(GROUP).commitIndex();
+    leader.execute(leader.getMachine(GROUP)::write);
+    cluster.runFor(2_000);
+
+    assertThat(leader.getStatus(GROUP).commitIndex()).isGreaterThan(commitIndex);
+    assertThat(third.getStatus(GROUP).lastIndex()).isEqualTo(lastIndex);
+  }
+
   private void fillVolume(TestNode node) {
     node.disk.setFull(true);
     cluster.runFor(2_000);

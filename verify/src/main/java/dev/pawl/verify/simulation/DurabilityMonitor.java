@@ -201,9 +201,13 @@ final class DurabilityMonitor {
       return storage.isIntakeRateExceeded(nowNanos);
     }
 
-    @Override public void reportClockDisagreement() { storage.reportClockDisagreement(); }
+    @Override
+    public void reportClockDisagreement() {
+      storage.reportClockDisagreement();
+    }
 
-@Override public long getTenantLimitBytes() {
+    @Override
+    public long getTenantLimitBytes() {
       return storage.getTenantLimitBytes();
     }
 
