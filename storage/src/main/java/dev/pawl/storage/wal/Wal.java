@@ -100,18 +100,24 @@ public final class Wal implements Closeable {
   /** Creates the directory {@code path} with an empty WAL. */
   public static void create(Path path, FileOwner owner, StorageContext context) throws IOException {
     context.files().createDirectory(path);
-    WalDirectory directory = new WalDirectory(context.files(), path);
+    createSegment(new WalDirectory(context.files(), path), owner, new WalIndex(), context);
+  }
+
+  /** Creates the segment at which the log of {@code index} starts, with only that checkpoint. */
+  static void createSegment(
+      WalDirectory directory, FileOwner owner, WalIndex index, StorageContext context)
+      throws IOException {
     WalMetrics metrics = new WalMetrics(context.clock());
     SegmentPreparer preparer =
         new SegmentPreparer(directory, owner, new SparePool(directory, 0, metrics), context);
-    SegmentFormat.Header header = preparer.tryCreateSegment(0);
+    SegmentFormat.Header header = preparer.tryCreateSegment(index.getLogStartSegment());
     if (header == null) {
       throw preparer.createNoSpaceException();
     }
     // The calling thread writes a frame of one block, so no other thread starts.
     SegmentWriter writer =
         new SegmentWriter(directory, header, 0, preparer, (_, _) -> {}, metrics, context);
-    writer.startSegment(header, new WalIndex());
+    writer.startSegment(header, index);
     writer.commit();
   }
 

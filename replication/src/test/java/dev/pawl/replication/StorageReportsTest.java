@@ -1,0 +1,81 @@
+package dev.pawl.replication;
+
+import static dev.pawl.replication.TestCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a host does so that its storage keeps space for removals, and expires no recent history. */
+class StorageReportsTest {
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  @Test
+  void unappliedEntriesCountAsUsedSpace() {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    HashChainMachine leader = cluster.getNode(1).getMachine(GROUP);
+    TestNode follower = cluster.getNode(3);
+    follower.getMachine(GROUP).setApplyBlocked(true);
+
+    // Each command takes 8 bytes.
+    cluster
+        .getNode(1)
+        .execute(
+            () -> {
+              IntStream.range(0, 50_000).forEach(_ -> leader.stageCommand());
+              leader.proposePending();
+            });
+    cluster.runFor(1_000);
+    follower.disk.setFreeBytes(RESERVE_BYTES + 100_000);
+    cluster.runFor(500);
+
+    assertThat(follower.disk.getFreeBytes()).isGreaterThan(RESERVE_BYTES);
+    assertThat(follower.disk.getStorage().hasFreeSpace()).isFalse();
+  }
+
+  @Test
+  void deletionFlushOnAFullVolumeDoesNotWaitForOtherGroupsWrites() {
+    TestCluster cluster = new TestCluster(1, 1, TestCluster.SMALL_CONFIG);
+    TestNode node = cluster.getNode(1);
+    List<Integer> groupIds = IntStream.rangeClosed(1, 60).boxed().toList();
+    groupIds.forEach(groupId -> cluster.bootstrap(groupId, List.of(node)));
+    cluster.runFor(5_000);
+    node.disk.setFull(true);
+    cluster.runFor(5_000);
+    List<HashChainMachine> machines = groupIds.stream().map(node::getMachine).toList();
+    node.disk.setHung(true);
+    node.execute(() -> machines.forEach(machine -> machine.getReplica().requestFlush()));
+    cluster.runFor(200);
+    assertThat(machines.getLast().isFlushing()).isFalse();
+
+    node.execute(machines.getLast().getReplica()::requestDeletionFlush);
+    cluster.runFor(200);
+
+    assertThat(machines.getLast().isFlushing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedFollowerExpiresHistoryOnlyIfItsClockAgreesWithAQuorum(boolean isClockWrong) {
+    TestCluster cluster = TestCluster.startGroup(3, 3);
+    TestNode follower = cluster.getNode(3);
+    follower.kill();
+    follower.disk.setConfig(
+        new StorageConfig(Duration.ofMinutes(1), 4 << 20, 256 << 10, Duration.ofMinutes(5)));
+    cluster.runFor(120_000);
+
+    follower.setClockSkewMillis(isClockWrong ? 120_000 : 0);
+    follower.start();
+    cluster.runFor(30_000);
+
+    Path segment = SimulatedDisk.DIRECTORY.resolve("data/wal/0000000000.wal");
+    assertThat(follower.disk.listFiles(segment)).hasSize(isClockWrong ? 1 : 0);
+  }
+}
