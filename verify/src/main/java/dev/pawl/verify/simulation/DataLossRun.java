@@ -13,9 +13,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The phases of a run that exceeds the fault bound. In each round, under other faults, one node is
- * cut off and most or all of the others lose their disks. The faults end, the groups that wait must
- * keep waiting, and the operator then runs the command that the cluster's status prints.
+ * The phases of a run that exceeds the fault bound. In each round, under other faults and often
+ * during a change of nodes, one node is cut off and most or all of the others lose their disks. The
+ * faults end, the groups that wait must keep waiting, and the operator then runs the command that
+ * the cluster's status prints.
  */
 final class DataLossRun {
   private static final long FAULT_MILLIS = 4_000;
@@ -58,11 +59,16 @@ final class DataLossRun {
   }
 
   void run() {
+    operator.disableAddressProbes();
     workload.start();
     waitForAcknowledgement();
     waitUntilSettled();
     for (int remaining = environment.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
-      environment.scheduleWithin(FAULT_MILLIS / 2, this::loseDisks);
+      List<Integer> settledIds = operator.getMemberIds();
+      if (environment.drawBoolean(0.5)) {
+        environment.scheduleWithin(FAULT_MILLIS / 2, operator::changeMembership);
+      }
+      environment.scheduleWithin(FAULT_MILLIS / 2, () -> loseDisks(settledIds));
       faults.injectFor(FAULT_MILLIS);
       recover();
     }
@@ -82,11 +88,17 @@ final class DataLossRun {
     waiter.waitUntil(() -> history.getAcknowledgedCount() > count, () -> "no message is applied");
   }
 
-  private void loseDisks() {
+  /** The survivor is among {@code settledIds}, because a new node may have no catalog yet. */
+  private void loseDisks(List<Integer> settledIds) {
     List<Machine> machines =
-        new ArrayList<>(cluster.getMachines().subList(0, cluster.getScenario().initialNodeCount()));
+        new ArrayList<>(operator.getMemberIds().stream().map(cluster::getMachine).toList());
     Collections.shuffle(machines, environment.getRandom());
-    Machine survivor = machines.removeFirst();
+    Machine survivor =
+        machines.stream()
+            .filter(machine -> settledIds.contains(machine.getId()))
+            .findFirst()
+            .orElseThrow();
+    machines.remove(survivor);
     int lostCount = environment.getRandom().nextInt(machines.size() / 2 + 1, machines.size() + 1);
     faults.isolateThenWipe(survivor, machines.subList(0, lostCount), FAULT_MILLIS / 2);
   }
@@ -130,6 +142,7 @@ final class DataLossRun {
             .map(Integer::valueOf)
             .toList();
     history.onLossAccepted();
+    operator.onLossAccepted();
     cluster.getCommits().allowLoss();
     isCommandPending = true;
     client.callUntilSuccess(

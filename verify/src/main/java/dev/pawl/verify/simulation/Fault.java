@@ -64,9 +64,9 @@ enum Fault {
   static final List<Fault> GENERAL =
       Stream.of(values()).filter(fault -> fault != REMOVED_NODES_ON_OLD_DISKS).toList();
 
-  /** A lost catalog would not know an added node, and a probe's sources are not renewed. */
+  /** A probe's sources are not renewed. */
   boolean fitsDataLossRun() {
-    return this != MEMBERSHIP_CHANGE && this != LONG_OUTAGE;
+    return this != LONG_OUTAGE;
   }
 
   boolean losesData() {

@@ -3,6 +3,7 @@ package dev.pawl.verify.simulation;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
+import dev.pawl.protocol.CatalogRequest.ListNodes;
 import dev.pawl.protocol.CatalogRequest.Nodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.protocol.ClusterStatus;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the cluster, changes its nodes, and watches its health. */
@@ -35,6 +37,8 @@ final class Operator {
   private final Set<Integer> removedNodeIds = new HashSet<>();
   private int lastAddedNodeId;
   private boolean isChanging = true;
+  private boolean probesAddresses = true;
+  private boolean mayHaveLostChanges;
   private long normalAtNanos = -1;
   private long settledAtNanos = -1;
   private long changedAtNanos = -1;
@@ -60,7 +64,9 @@ final class Operator {
 
   /** Returns whether, moreover, every partition had a leader and the last change was complete. */
   boolean hasSettledSince(long timeNanos) {
-    return !isChanging && settledAtNanos > Math.max(timeNanos, changedAtNanos);
+    return !isChanging
+        && !mayHaveLostChanges
+        && settledAtNanos > Math.max(timeNanos, changedAtNanos);
   }
 
   /** Returns the last status, if it was requested after {@code timeNanos}. */
@@ -72,16 +78,31 @@ final class Operator {
     return removedNodeIds.contains(nodeId);
   }
 
+  /** Returns the nodes that were added and not removed. */
+  List<Integer> getMemberIds() {
+    return Stream.concat(activeNodeIds.stream(), drainingNodeIds.stream()).toList();
+  }
+
+  /** An {@link AddressProbe} needs its nodes to remain members, which a loss may undo. */
+  void disableAddressProbes() {
+    probesAddresses = false;
+  }
+
+  /** The catalog may lose answered changes of nodes, so the operator repeats them. */
+  void onLossAccepted() {
+    mayHaveLostChanges = true;
+  }
+
   boolean isChanging() {
     return isChanging;
   }
 
   /** Adds, drains, undrains or removes a node, unless a command is still in progress. */
   void changeMembership() {
-    if (isChanging) {
+    if (isChanging || mayHaveLostChanges) {
       return;
     }
-    if (environment.drawBoolean(0.3)) {
+    if (environment.drawBoolean(0.3) && probesAddresses) {
       isChanging = true;
       new AddressProbe(environment, cluster, client)
           .probeNodes(
@@ -168,18 +189,57 @@ final class Operator {
 
   private void onCreated() {
     isChanging = false;
-    pollStatus();
+    pollStatus(activeNodeIds);
   }
 
   private void sendChange(CatalogRequest<Done> request) {
+    sendChanges(List.of(request));
+  }
+
+  private void repeatChanges() {
+    mayHaveLostChanges = false;
     isChanging = true;
-    environment.addTrace("send " + request);
     client.callUntilSuccess(
         Frames.CATALOG_GROUP,
+        new ListNodes(),
+        listed ->
+            sendChanges(
+                List.of(
+                    new AddNodes(
+                        getMemberIds().stream()
+                            .map(id -> cluster.getMachine(id).getSpec())
+                            .toList()),
+                    new DrainNodes(List.copyOf(activeNodeIds), false),
+                    new DrainNodes(List.copyOf(drainingNodeIds), true),
+                    new RemoveNodes(
+                        listed.nodes().stream()
+                            .map(node -> node.id())
+                            .filter(this::hasRemoved)
+                            .toList()))));
+  }
+
+  /** Sends {@code requests} in order. Only an accepted loss explains a refusal. */
+  private void sendChanges(List<CatalogRequest<Done>> requests) {
+    isChanging = !requests.isEmpty();
+    if (requests.isEmpty()) {
+      changedAtNanos = environment.getNowNanos();
+      return;
+    }
+    CatalogRequest<Done> request = requests.getFirst();
+    environment.addTrace("send " + request);
+    client.callUntilDecided(
+        Frames.CATALOG_GROUP,
         request,
-        _ -> {
-          isChanging = false;
-          changedAtNanos = environment.getNowNanos();
+        _ -> sendChanges(requests.subList(1, requests.size())),
+        failure -> {
+          boolean isRefused =
+              failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.INVALID_ARGUMENT;
+          if (mayHaveLostChanges && isRefused) {
+            sendChanges(List.of());
+          } else {
+            Client.requireExpected(request, failure);
+            client.scheduleRetry(() -> sendChanges(requests));
+          }
         });
   }
 
@@ -196,27 +256,45 @@ final class Operator {
                 request, failure, ErrorCode.INVALID_ARGUMENT, ErrorCode.NOT_FOUND));
   }
 
-  private void pollStatus() {
+  private void pollStatus(List<Integer> nodeIds) {
     long startNanos = environment.getNowNanos();
-    Runnable pollAgain = () -> client.scheduleWithin(MAX_POLL_INTERVAL_MILLIS, this::pollStatus);
-    client.setLeader(Frames.NO_GROUP, environment.drawElement(activeNodeIds));
+    client.setLeader(Frames.NO_GROUP, environment.drawElement(nodeIds));
     client.call(
         Frames.NO_GROUP,
         new GetClusterStatus(),
         status -> {
           onStatus(status, startNanos);
-          pollAgain.run();
+          schedulePoll(activeNodeIds);
         },
         failure -> {
           Client.requireExpected("GetClusterStatus", failure);
-          pollAgain.run();
+          // Every active node may have an empty disk, while one that drains or leaves has the
+          // catalog.
+          schedulePoll(
+              failure.code() == ErrorCode.NOT_INITIALIZED && lastStatus != null
+                  ? listKnownNodeIds(lastStatus)
+                  : activeNodeIds);
         });
+  }
+
+  /** The last node may have been added after {@code status}. */
+  private List<Integer> listKnownNodeIds(ClusterStatus status) {
+    return Stream.concat(
+            status.members().stream().map(member -> member.spec().id()), Stream.of(lastAddedNodeId))
+        .toList();
+  }
+
+  private void schedulePoll(List<Integer> nodeIds) {
+    client.scheduleWithin(MAX_POLL_INTERVAL_MILLIS, () -> pollStatus(nodeIds));
   }
 
   private void onStatus(ClusterStatus status, long startNanos) {
     AddressProbe.checkAddresses(cluster, status);
     lastStatus = status;
     lastStatusNanos = startNanos;
+    if (mayHaveLostChanges && !isChanging) {
+      repeatChanges();
+    }
     if (cluster.getScenario().usesOverride()) {
       Invariant.ANSWERS_ARE_TRUE.require(
           status.members().stream()
