@@ -8,12 +8,18 @@ import org.jspecify.annotations.Nullable;
 final class LogCursor {
   private static final int LARGE_ENTRY_BYTES = 512 << 10;
 
+  /** A read must exceed what the log gains meanwhile, or its reader never catches up. */
+  private static final int READ_BYTES_PER_GROWTH_BYTE = 8;
+
   private final Group group;
   private final int chunkBytes;
   private List<LogEntry> chunk = List.of();
   private long chunkTruncationCount;
   private long missingIndex;
   private boolean isReading;
+
+  /** How much the log grew during one of the last reads. */
+  private long growthBytes;
 
   LogCursor(Group group, int chunkBytes) {
     this.group = group;
@@ -74,7 +80,20 @@ final class LogCursor {
     isReading = true;
     chunk = List.of();
     chunkTruncationCount = group.log.getTruncationCount();
-    group.log.getWal().read(fromIndex, chunkBytes, entries -> onChunk(fromIndex, entries));
+    long startBytes = group.log.getAppendedBytes();
+    int maxBytes =
+        Math.clamp(
+            READ_BYTES_PER_GROWTH_BYTE * growthBytes, chunkBytes, group.host.config.windowBytes());
+    group
+        .log
+        .getWal()
+        .read(
+            fromIndex,
+            maxBytes,
+            entries -> {
+              growthBytes = Math.max(growthBytes / 2, group.log.getAppendedBytes() - startBytes);
+              onChunk(fromIndex, entries);
+            });
   }
 
   private void onChunk(long fromIndex, List<LogEntry> entries) {
