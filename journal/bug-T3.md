@@ -12,3 +12,6 @@ The printed `--accept-data-loss` succeeded, and the catalog never elected a lead
 
 **Not done.** The operator still acts only when every member is up, so no lost node stays down. One seed in 3,200 removes the only survivor just before all
 other disks are lost. It fails with "No running node has stored the catalog", which is probably a fault of the scenario.
+
+**A hang that it found.** In about 1 of 1,000 seeds, the catalog elected nobody after the printed command, once a learner had been removed. The cause was not traced. We suspect that the candidate had to consult
+the removed node, whose address it had dropped, so an override now introduces all running nodes to one another. 500 seeds passed afterwards, which is too few to confirm that.

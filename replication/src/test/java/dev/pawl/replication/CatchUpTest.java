@@ -3,6 +3,7 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.storage.simulated.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
 /** A follower that lags yields to intake, unless commits need it. */
@@ -27,6 +28,48 @@ class CatchUpTest {
     cluster.getNode(2).kill();
 
     assertThat(measureCatchUpMillis(cluster, true)).isLessThan(usualMillis / 2);
+  }
+
+  @Test
+  void followerGainsOnALogThatGrowsByMoreThanAChunkDuringEachRead() {
+    TestCluster hot =
+        new TestCluster(
+            1,
+            3,
+            new ReplicationConfig(
+                200, 1_000, 3_600_000, Long.MAX_VALUE, 4_096, 8_192, 128 << 20, 5_000));
+    for (TestNode node : hot.getNodes()) {
+      node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withLogBytes(256 << 20));
+      node.restart();
+    }
+    hot.bootstrap(GROUP, hot.getNodes());
+    hot.commitCommands(1);
+    hot.runFor(1_000);
+    TestNode leader = hot.waitForLeader();
+    hot.network.isolate(hot.getNode(3));
+    for (int turn = 0; turn < 600; turn++) {
+      if (turn == 50) {
+        hot.network.heal();
+      }
+      for (int command = 1; command <= 160; command++) {
+        leader.getMachine(GROUP).stageCommand();
+        if (command % 20 == 0) {
+          leader.getMachine(GROUP).proposePending();
+        }
+      }
+      // A busy loop runs a turn only every few milliseconds.
+      int turnCount = leader.getTurnCount();
+      leader.setPaused(false);
+      hot.waitUntil("a turn has run", () -> leader.getTurnCount() > turnCount);
+      leader.setPaused(true);
+      hot.runFor(10);
+    }
+
+    assertThat(
+            hot.getNode(1).getStatus(GROUP).lastIndex()
+                - hot.getNode(3).getStatus(GROUP).lastIndex())
+        .as("the follower's lag")
+        .isLessThan(100);
   }
 
   /** Node 3 has missed 40 commands, and is connected again. */

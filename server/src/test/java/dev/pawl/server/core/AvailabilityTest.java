@@ -15,6 +15,7 @@ import dev.pawl.protocol.NodeRequest.GetRouting;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.Principal;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,21 @@ class AvailabilityTest {
     IntStream.rangeClosed(2, 6).forEach(cluster::start);
 
     assertThat(cluster.getCatalogLeaderId()).isBetween(2, 6);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/13", message = "leaders beside the dead node")
+  void groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff() {
+    TestCluster cluster = TestCluster.createHealthy(3, 1);
+    cluster.isolate(List.of(3));
+    cluster.events.runFor(4_000);
+    cluster.kill(2);
+    cluster.heal();
+    cluster.events.runFor(30_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .as("leaders beside the dead node")
+        .doesNotContain(0);
   }
 
   private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {

@@ -25,6 +25,7 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -412,6 +413,25 @@ class DataLossTest {
     cluster.waitUntilHealthy();
 
     assertThat(stream.getState("key")).hasSize(8);
+  }
+
+  @Test
+  @ExpectedFailure(value = "core2/04", message = "streams after the loss")
+  void acceptedLossKeepsACatalogThatTheSurvivorHasFetched() {
+    createCluster(3, 1);
+    cluster.cutLink(cluster.getCatalogLeaderId(), 3);
+    long oldRevision = cluster.findProcess(3).node.findDefinitions().getRevision();
+    deploy("fetched");
+    cluster.events.runFor(5_000);
+    assertThat(cluster.findProcess(3).node.findDefinitions().getRevision())
+        .isGreaterThan(oldRevision);
+    wipeAndStart(List.of(1, 2));
+    cluster.heal();
+    runPrintedCommand(3);
+
+    assertThat(cluster.callCatalog(new ListStreams(null)).streams())
+        .as("streams after the loss")
+        .hasSize(1);
   }
 
   private void createCluster(int nodeCount, int partitionCount) {
