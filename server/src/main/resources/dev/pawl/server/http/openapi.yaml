@@ -287,7 +287,7 @@ paths:
     delete:
       operationId: eraseKey
       x-commands: [key erase]
-      summary: Erases a key's instances, outputs, dead letters, log lines and history. They leave the nodes' files within history-hours plus 10 minutes.
+      summary: Erases a key's instances, outputs, dead letters, log lines and history. They leave the nodes' files within history-hours plus 10 minutes, or later on a node that is down, cut off, full or damaged.
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }

@@ -2,8 +2,8 @@ package dev.pawl.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +98,7 @@ record RetryingFileSystem(FileSystem files, Threads threads) implements FileSyst
       for (int attemptCount = 1; ; attemptCount++) {
         try {
           return file.read(offset, target, length);
-        } catch (ClosedChannelException interruption) {
+        } catch (InterruptedIOException interruption) {
           throw interruption;
         } catch (IOException error) {
           if (attemptCount == MAX_READ_ATTEMPT_COUNT) {

@@ -3,8 +3,10 @@ package dev.pawl.storage.local;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 
 /** An open file of a {@link LocalFileSystem}. */
@@ -32,7 +34,14 @@ final class LocalFile implements FileHandle {
 
   @Override
   public int read(long offset, byte[] target, int length) throws IOException {
-    return isDirect ? readDirect(offset, target, length) : readCached(offset, target, length);
+    try {
+      return isDirect ? readDirect(offset, target, length) : readCached(offset, target, length);
+    } catch (ClosedChannelException closed) {
+      InterruptedIOException interruption =
+          new InterruptedIOException("the read at offset " + offset + " was interrupted");
+      interruption.initCause(closed);
+      throw interruption;
+    }
   }
 
   @Override

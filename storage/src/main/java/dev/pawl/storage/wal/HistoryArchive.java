@@ -7,6 +7,7 @@ import dev.pawl.storage.HistoryChunk;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.DamagedDataException;
+import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.StorageContext;
@@ -53,6 +54,7 @@ final class HistoryArchive {
   private final Path directory;
   private final FileSystem files;
   private final Segments segments;
+  private final ExpiryClock expiryClock;
   private final StorageConfig config;
   private final StorageContext context;
   private final Map<Key, ChunkFile> filesByKey = new HashMap<>();
@@ -63,9 +65,14 @@ final class HistoryArchive {
   private long sizeBytes;
 
   HistoryArchive(
-      WalDirectory directory, Segments segments, StorageConfig config, StorageContext context) {
+      WalDirectory directory,
+      Segments segments,
+      ExpiryClock expiryClock,
+      StorageConfig config,
+      StorageContext context) {
     this.directory = directory.path();
     this.segments = segments;
+    this.expiryClock = expiryClock;
     this.config = config;
     this.context = context;
     files = directory.files();
@@ -206,7 +213,7 @@ final class HistoryArchive {
     boolean isOverBudget =
         context.volume().getHistoryDeficitBytes() > 0
             || segments.getSealedSizeBytes() + getSizeBytes() + addedBytes > config.historyBytes();
-    return getAgeMillis(file.writeMillis()) >= config.historyAge().toMillis()
+    return expiryClock.getEpochMillis() - file.writeMillis() >= config.historyAge().toMillis()
         || (isOverBudget && file.writeMillis() <= getSegmentMillis(segments.getFirstNumber()));
   }
 

@@ -74,7 +74,7 @@ public final class Wal implements Closeable {
         new ExpiryClock(context.clock(), oldestWriteMillis, config.getPurgeInterval().dividedBy(2));
     SegmentTrimmer trimmer = new SegmentTrimmer(directory, segments, writer::getDurablePosition);
 
-    archive = new HistoryArchive(directory, segments, config, context);
+    archive = new HistoryArchive(directory, segments, expiryClock, config, context);
     reclaimer =
         new SegmentReclaimer(
             directory,
