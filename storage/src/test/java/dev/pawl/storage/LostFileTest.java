@@ -98,6 +98,21 @@ class LostFileTest {
     assertThat(node.getDamagedFileCount()).isEqualTo(1);
   }
 
+  @Test
+  void runsOnWithoutItsActiveSegment() throws IOException {
+    node.restart();
+    node.getLog(1).release(ENTRY_COUNT);
+    node.runFor(Duration.ofSeconds(1));
+    deleteFile(node.listFiles("data/wal", ".wal").reversed().get(1));
+
+    appendAndReleaseEntries();
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+    node.restart();
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(2 * ENTRY_COUNT);
+    assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
   private void appendAndReleaseEntries() {
     node.appendEntries(1, 1, ENTRY_COUNT, PAYLOAD_BYTES);
     node.syncLogs();
