@@ -4,5 +4,5 @@
 - **How it showed:** With 12 tenants at two changes a second, all five attempts failed.
 - **Cause:** Any version that expired between the two reads of the catalog discarded the cut.
 - **Fix:** The binaries are copied before the cut, and the backup keeps the versions of both catalogs (`CutCatalog`).
-- **Cost and limits:** A reset or a removed stream during the cut still takes another one.
+- **Cost and limits:** A stream that is removed with forwarded messages in the cut takes another one.
 - **Test:** `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut`.

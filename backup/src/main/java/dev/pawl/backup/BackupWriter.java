@@ -9,6 +9,7 @@ import dev.pawl.protocol.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Copies one cut of a cluster to a target. */
 final class BackupWriter {
@@ -60,8 +61,10 @@ final class BackupWriter {
       progress.startPhase("copying", 0);
       List<StoredObject> binaries = workers.mapAll(listBinaryHashes(catalog), this::copyBinary);
       binaries.forEach(binary -> progress.addBytes(binary.sizeBytes()));
+      Consumer<byte[]> itemCheck = CutCatalog.createItemCheck(earlierCatalog, catalog);
       List<StoredObject> indexes =
-          workers.mapAll(cluster.listPartitions(), partition -> copyPartition(cut, partition));
+          workers.mapAll(
+              cluster.listPartitions(), partition -> copyPartition(cut, partition, itemCheck));
       return upload.writeManifest(
           new Manifest(
               createdAtMillis,
@@ -105,11 +108,12 @@ final class BackupWriter {
     return binary;
   }
 
-  private StoredObject copyPartition(ClusterCut cut, int partition) {
+  private StoredObject copyPartition(ClusterCut cut, int partition, Consumer<byte[]> itemCheck) {
     PackWriter packs = new PackWriter(readReusableIndex(partition), upload::writeObject);
     cut.readPartition(
         partition,
         items -> {
+          itemCheck.accept(items);
           packs.addBytes(items);
           progress.addBytes(items.length);
         });

@@ -1,5 +1,6 @@
 package dev.pawl.backup;
 
+import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Joins the catalogs from before and after a cut into one under which all of the cut can run. */
 final class CutCatalog {
@@ -27,24 +29,41 @@ final class CutCatalog {
       CatalogBackup before, CatalogBackup after, Set<String> copiedHashes) {
     Map<Integer, StreamDefinition> earlierStreamsById = new HashMap<>();
     before.streams().forEach(stream -> earlierStreamsById.put(stream.id(), stream));
-    Set<Integer> tenantIds = new HashSet<>();
     List<StreamDefinition> streams = new ArrayList<>();
     for (StreamDefinition stream : after.streams()) {
-      tenantIds.add(stream.tenantId());
       StreamDefinition earlier = earlierStreamsById.remove(stream.id());
       if (earlier == null && stream.isRestored()) {
         throw createInterruption(stream, "was restored");
       }
       streams.add(earlier == null ? stream : joinStreams(earlier, stream, copiedHashes));
     }
-    for (StreamDefinition removed : earlierStreamsById.values()) {
-      // The cut may have messages in its outbox that the tenant's other streams have received
-      // since.
-      if (tenantIds.contains(removed.tenantId())) {
-        throw createInterruption(removed, "was removed");
-      }
-    }
     return after.withStreams(streams);
+  }
+
+  /**
+   * Returns a check of the cut's encoded items. It throws like {@link #joinCatalogs} if a removed
+   * stream has a forwarded message, which the tenant's other streams may have received since.
+   */
+  static Consumer<byte[]> createItemCheck(CatalogBackup before, CatalogBackup after) {
+    Set<Integer> tenantIds = new HashSet<>();
+    Map<Integer, StreamDefinition> removedById = new HashMap<>();
+    before.streams().forEach(stream -> removedById.put(stream.id(), stream));
+    for (StreamDefinition stream : after.streams()) {
+      tenantIds.add(stream.tenantId());
+      removedById.remove(stream.id());
+    }
+    removedById.values().removeIf(stream -> !tenantIds.contains(stream.tenantId()));
+    if (removedById.isEmpty()) {
+      return _ -> {};
+    }
+    return items -> {
+      for (BackupItem item : BackupItem.decodeAll(items)) {
+        StreamDefinition removed = removedById.get(item.streamId());
+        if (removed != null && item instanceof BackupItem.SavedForward) {
+          throw createInterruption(removed, "was removed");
+        }
+      }
+    };
   }
 
   private static StreamDefinition joinStreams(
@@ -56,10 +75,9 @@ final class CutCatalog {
               .filter(other -> other.name().equals(module.name()))
               .findAny()
               .orElse(null);
-      if (namesake != null && namesake.id() != module.id()) {
-        throw createInterruption(later, "had module " + module.name() + " reset");
-      }
-      List<Version> earlierVersions = namesake == null ? List.of() : namesake.versions();
+      // A reset after the cut counts as one at the cut.
+      List<Version> earlierVersions =
+          namesake == null || namesake.id() != module.id() ? List.of() : namesake.versions();
       modules.add(
           module.withVersions(
               joinVersions(later, earlierVersions, module.versions(), copiedHashes)));

@@ -151,6 +151,30 @@ class BackupRacesTest {
   }
 
   @Test
+  void removalAndResetAfterTheCutNeedNoSecondCut() throws IOException {
+    deploy("acme/temporary/counter", COUNTER);
+    String script = writeFile("reset.js", COUNTER);
+    AtomicInteger cutCount = new AtomicInteger();
+    ClusterAccess counting =
+        intercept(
+            ClusterAccess.class,
+            interceptAfterCut(
+                () -> {
+                  run("stream", "remove", "acme/temporary");
+                  run("module", "deploy", "acme/gps/counter", script, "--reset-state");
+                }),
+            request -> request instanceof ResumeForwarding && cutCount.incrementAndGet() < 0,
+            () -> {});
+
+    String id = backups.createBackup(counting, false).id();
+
+    assertThat(cutCount).hasValue(1);
+    run("tenant", "remove", "acme");
+    backups.restoreBackup(access, id, null);
+    assertThat(countInstances("acme/gps/counter")).isZero();
+  }
+
+  @Test
   void sharesNoDamagedObjectWithTheBackupBefore() throws IOException {
     backups.createBackup(access, false);
     try (Stream<Path> files = Files.list(directory.resolve("target/data"))) {

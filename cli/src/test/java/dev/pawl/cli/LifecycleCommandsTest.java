@@ -68,6 +68,8 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
     String listed = run("instance", "list", module, "--json").assertSuccess().out();
     try (PawlClient client = cluster.connect()) {
       InstanceImport beforeUpgrade = startImport(client);
+      assertThatThrownBy(() -> beforeUpgrade.add(new InstanceState("bus", new byte[1], 2)))
+          .hasMessageContaining("deploy that version first");
       deployCallbacks(storeCharacter('M'), "", storeCharacter('U'));
 
       assertThatThrownBy(beforeUpgrade::finish).hasMessageContaining("a state has layout 1");

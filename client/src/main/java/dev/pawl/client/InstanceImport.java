@@ -56,13 +56,26 @@ public final class InstanceImport {
 
   /** Throws if the import would refuse the state's layout, so that a file can be checked first. */
   public void checkLayout(InstanceState instance) {
+    checkVersionExists(instance);
     instance.checkLayout(module, module.getCurrentVersion().layout());
+  }
+
+  /** A later deploy of that version would convert the state a second time. */
+  private void checkVersionExists(InstanceState instance) {
+    int newestVersion = module.getCurrentVersion().number();
+    if (instance.moduleVersion() > newestVersion) {
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "a state has module_version %d, but the newest version of module %s is %d; deploy that version first, or change or remove the field"
+              .formatted(instance.moduleVersion(), module.name(), newestVersion));
+    }
   }
 
   /**
    * Adds a state, which the caller must not change afterwards. It may wait for an earlier batch.
    */
   public void add(InstanceState instance) {
+    checkVersionExists(instance);
     int sizeBytes = instance.checkSize() + OVERHEAD_BYTES;
     int partition = partitioner.getPartition(streamId, instance.key().getBytes(UTF_8));
     Batches batches = batchesByPartition.get(partition - 1);

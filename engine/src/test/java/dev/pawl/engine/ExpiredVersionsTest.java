@@ -115,4 +115,25 @@ class ExpiredVersionsTest {
     assertThat(fixture.getState("k")).isEqualTo(event.equals("$version") ? "aa" : "a");
     assertThat(fixture.getUsage().instanceCount()).isOne();
   }
+
+  @Test
+  void messageKeepsTheGenerationOfAnEmptyInstance() {
+    module.deployBinary("log ignored", false);
+    long generation = ((Rebuilt) module.rebuildInstance("k")).after().generation();
+
+    fixture.send(1, "k", "$version");
+
+    assertThat(fixture.getInstance("k").generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void messageDeletesAnEmptyInstanceWhileOlderNodesMayApplyIt() {
+    fixture.changeCatalog(catalog -> catalog.setClusterVersion(2));
+    module.deployBinary("log ignored", false);
+    module.rebuildInstance("k");
+
+    fixture.send(1, "k", "$version");
+
+    assertThat(fixture.getUsage().instanceCount()).isZero();
+  }
 }

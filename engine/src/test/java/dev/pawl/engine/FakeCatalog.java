@@ -1,11 +1,13 @@
 package dev.pawl.engine;
 
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,10 @@ final class FakeCatalog implements Definitions {
   private List<Subscription> clusterSubscriptions = List.of();
   private long revision;
   private int lastModuleId;
+  private List<StreamOrigin> origins = List.of();
   private long restoreEpoch;
+  private int finishedStreamId;
+  private int clusterVersion = ClusterFeature.LATEST_VERSION;
   final Set<Integer> removedTenantIds = new HashSet<>();
   Quotas quotas = Quotas.DEFAULT;
 
@@ -116,6 +121,7 @@ final class FakeCatalog implements Definitions {
             old.subscriptions(),
             true));
     restoreEpoch = epochMillis / 1_000;
+    finishedStreamId = streamId;
     revision++;
   }
 
@@ -169,7 +175,7 @@ final class FakeCatalog implements Definitions {
 
   @Override
   public Partitioner getPartitioner() {
-    return new Partitioner(1, 2, 1);
+    return new Partitioner(1, 2, 1, origins);
   }
 
   @Override
@@ -206,8 +212,21 @@ final class FakeCatalog implements Definitions {
   }
 
   @Override
+  public boolean isEnabled(ClusterFeature feature) {
+    return clusterVersion >= feature.getVersion();
+  }
+
+  void beginRestore(int streamId) {
+    origins = List.of(new StreamOrigin(streamId, streamId, 0, 1, 2, List.of()));
+  }
+
+  void setClusterVersion(int clusterVersion) {
+    this.clusterVersion = clusterVersion;
+  }
+
+  @Override
   public int getFinishedStreamId() {
-    return 0;
+    return finishedStreamId;
   }
 
   @Override

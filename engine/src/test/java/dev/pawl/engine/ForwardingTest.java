@@ -181,8 +181,7 @@ class ForwardingTest {
     assertThat(retryCount).hasValueBetween(3_000, 12_000);
   }
 
-  @Test
-  void queuesStayWithinTheirMemoryWhileOtherMessagesApply() {
+  private static PartitionFixture createFixtureWithFewQueues() {
     PartitionFixture small =
         new PartitionFixture(
             () ->
@@ -201,6 +200,25 @@ class ForwardingTest {
                         () -> 0)));
     small.catalog.resetModule(NEXT_STREAM_ID);
     small.changeCatalog(catalog -> catalog.addStreamsWithoutModules(200));
+    return small;
+  }
+
+  @Test
+  void forwardedMessagesDrainWhileTheQueuesArePastEveryLimit() {
+    PartitionFixture small = createFixtureWithFewQueues();
+    StringBuilder script = new StringBuilder("send next d send s last append x");
+    IntStream.range(0, 60).forEach(index -> script.append("; send empty-" + index + " d x"));
+    assertThat(small.send(1, "k", script.toString())).isEqualTo("APPLIED");
+
+    small.runFor(3_000);
+
+    assertThat(small.getState("last")).isEqualTo("x");
+    assertThat(small.send(1, "k", "send empty-199 d x")).startsWith("UNAVAILABLE");
+  }
+
+  @Test
+  void queuesStayWithinTheirMemoryWhileOtherMessagesApply() {
+    PartitionFixture small = createFixtureWithFewQueues();
     small.isForwardFrameLost = _ -> true;
     small.send(1, "k", "send next d send s last append x");
 

@@ -42,6 +42,19 @@ class OutputsTest {
   }
 
   @Test
+  void outputsOfAnUnfinishedRestoreAreWithheldOnlyFromClusterVersion3() {
+    emitOutputs(1, 5);
+    ReadOutputs read = new ReadOutputs(ALL_STREAMS, null, STORED_CURSOR, 0);
+    fixture.changeCatalog(catalog -> catalog.beginRestore(1));
+    fixture.changeCatalog(catalog -> catalog.setClusterVersion(2));
+    assertThat(fixture.call(read).outputs()).hasSize(5);
+
+    fixture.changeCatalog(catalog -> catalog.setClusterVersion(3));
+
+    assertThat(fixture.call(read).outputs()).isEmpty();
+  }
+
+  @Test
   void allStreamsReaderPassesOnlyTheOutputsThatWereDroppedBeforeItStarted() {
     emitOutputs(1, 5_000);
     emitOutputs(2, 1);

@@ -5,7 +5,6 @@ import static dev.pawl.engine.FakeCatalog.NEXT_STREAM_ID;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.engine.guest.SendTraps;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ModuleDefinition.Version;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
@@ -71,17 +70,17 @@ class QuotaDeadlockTest {
   }
 
   @Test
-  void timerThatSendsAndRepeatsCannotGrowAFullOutbox() {
+  void timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes() {
     setQuotas(new Limit(Kind.INSTANCE_COUNT, 1), new Limit(Kind.BACKLOG_BYTES, 1_000));
     fixture.send(
-        NEXT_STREAM_ID, "k", "size 1; timer " + (ScriptedGuests.EXPIRING_TIMER_ID + 900) + " 0");
+        NEXT_STREAM_ID, "k", "size 1; timer " + (ScriptedGuests.EXPIRING_TIMER_ID + 90_000) + " 0");
 
-    fixture.runFor(30_000);
+    fixture.runFor(400_000);
 
-    assertThat(getUsage(NEXT_STREAM_ID).backlogBytes()).isBetween(2_000L, 2_200L);
-    assertThat(listDeadLetters(NEXT_STREAM_ID))
-        .extracting(DeadLetter::reason)
-        .containsExactly(SendTraps.FULL_CYCLE);
+    assertThat(getUsage(NEXT_STREAM_ID).backlogBytes())
+        .isBetween((1 << 20) + 8_000L, (1 << 20) + 8_200L);
+    assertThat(listDeadLetters(NEXT_STREAM_ID)).isEmpty();
+    assertThat(getUsage(NEXT_STREAM_ID).timerCount()).isOne();
   }
 
   static IntStream listSeeds() {

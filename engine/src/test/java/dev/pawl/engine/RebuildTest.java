@@ -285,6 +285,20 @@ class RebuildTest {
   }
 
   @Test
+  void trappedTimerThatAnotherTimerSetRunsOnce() {
+    ModuleFixture module = new ModuleFixture(fixture);
+    module.deployBinary("timer 199 5000", false);
+    fixture.send(1, "k", "append a; $version");
+    fixture.runFor(5_100);
+    module.deployBinary(ScriptedGuests.WITHOUT_ON_TIMER, false);
+    fixture.advanceMillis(6_000);
+    module.deployBinary("timer 199 2000", false);
+    fixture.call(new ResubmitDeadLetter(1, fixture.listDeadLetters().getFirst().sequence(), false));
+
+    assertThat(rebuildInstance("k").after().state()).asString(UTF_8).isEqualTo("aT");
+  }
+
+  @Test
   void firesAnEarlierTimerWithTheIdOfOneThatTrapped() {
     ModuleFixture module = new ModuleFixture(fixture);
     module.deployBinary("timer 100 5000", false);

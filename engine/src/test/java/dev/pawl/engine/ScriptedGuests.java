@@ -111,6 +111,7 @@ final class ScriptedGuests implements GuestRuntime, GuestExecutor, ModuleProvide
     return switch (id) {
       case EXPIRING_TIMER_ID -> "size 0";
       case 100 -> "append T; emit T";
+      case 199 -> "timer 100 1000";
       case 101 -> "timer 101 0";
       default -> id < 0 ? "trap timer" : "emit timer" + id;
     };

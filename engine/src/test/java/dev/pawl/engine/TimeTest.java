@@ -135,6 +135,17 @@ class TimeTest {
   }
 
   @Test
+  void restoreHoldsNoTimerOfAnEarlierRestore() {
+    fixture.changeCatalog(catalog -> catalog.finishRestore(1, fixture.epochMillis - 3_600_000));
+    fixture.send(1, "silent", "timer 2 100");
+    fixture.changeCatalog(catalog -> catalog.finishRestore(2, fixture.epochMillis));
+
+    fixture.runFor(1_000);
+
+    assertThat(fixture.readOutputs()).hasSize(1);
+  }
+
+  @Test
   void timerDoesNotOvertakeAMessageThatWaitsForItsTurn() {
     fixture.send(1, "reporting", "timer 1 1000");
     Quotas.Limit rate = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 30);

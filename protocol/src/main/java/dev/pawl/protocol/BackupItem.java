@@ -1,5 +1,7 @@
 package dev.pawl.protocol;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,6 +19,17 @@ public sealed interface BackupItem {
       writer.writeInt(encoded.length).writeRaw(encoded, 0, encoded.length);
     }
     return writer.toByteArray();
+  }
+
+  /** The inverse of {@link #encodeAll}. */
+  static List<BackupItem> decodeAll(byte[] encoded) {
+    List<BackupItem> items = new ArrayList<>();
+    for (int offset = 0; offset < encoded.length; ) {
+      int start = offset + Integer.BYTES;
+      offset = start + Bytes.getInt(encoded, offset);
+      items.add(RecordCodec.decode(BackupItem.class, Arrays.copyOfRange(encoded, start, offset)));
+    }
+    return items;
   }
 
   /**

@@ -8,6 +8,9 @@ public interface Clock {
   /** Returns the wall-clock time, which may jump in either direction. */
   long getEpochMillis();
 
+  /** Reports a time that {@link #getEpochMillis} has returned on another node. */
+  default void onPeerTime(long epochMillis) {}
+
   /**
    * Returns the CPU time of the calling thread. By default, as in a simulation, work takes none.
    */

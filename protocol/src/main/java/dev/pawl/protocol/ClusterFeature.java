@@ -27,6 +27,9 @@ public enum ClusterFeature {
   /** A node that has not recovered every replica sends marks for the groups that it has. */
   SCOPED_DISK_MARKS(3),
 
+  /** A checkpoint may keep an instance that was empty before its callback too. */
+  EMPTY_INSTANCES(3),
+
   /** A new replica copies the history that precedes its snapshot. */
   HISTORY_COPIES(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */

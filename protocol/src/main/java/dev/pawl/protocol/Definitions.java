@@ -8,6 +8,8 @@ public interface Definitions {
   /** Returns a number that rises when another answer here changes, or a token is revoked. */
   long getRevision();
 
+  boolean isEnabled(ClusterFeature feature);
+
   Partitioner getPartitioner();
 
   @Nullable StreamDefinition findStream(int streamId);

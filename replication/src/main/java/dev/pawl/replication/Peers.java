@@ -100,6 +100,7 @@ final class Peers {
     Peer peer = get(senderId);
     peer.isConnected = true;
     peer.frameAgeNanos = ageNanos;
+    clock.onPeerTime(frame.epochMillis());
     peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;

@@ -70,6 +70,19 @@ final class JumpFilteringClock implements Clock {
     }
   }
 
+  /** A jump of a clock that was behind a peer's is a correction. */
+  @Override
+  public void onPeerTime(long epochMillis) {
+    if (offsets.isAhead() && epochMillis - getEpochMillis() > MAX_STEP_MILLIS) {
+      acceptJump();
+    }
+  }
+
+  private synchronized void acceptJump() {
+    long observedMillis = measureOffsetMillis();
+    offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
+  }
+
   private synchronized void updateOffsets() {
     long observedMillis = measureOffsetMillis();
     long previousSuspendedMillis = suspendedMillis;

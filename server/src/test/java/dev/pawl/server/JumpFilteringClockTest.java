@@ -30,6 +30,18 @@ class JumpFilteringClockTest implements Clock {
   }
 
   @Test
+  void followsAJumpAtOnceOnlyIfItWasBehindAPeer() {
+    errorMillis = 40_000;
+    assertThat(measureErrorMillis()).isZero();
+    clock.onPeerTime(START_MILLIS + 4_000);
+    assertThat(measureErrorMillis()).isZero();
+
+    clock.onPeerTime(START_MILLIS + 20_000);
+
+    assertThat(measureErrorMillis()).isEqualTo(40_000);
+  }
+
+  @Test
   void followsAJumpThatLasts() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();

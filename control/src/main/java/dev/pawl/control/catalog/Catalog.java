@@ -256,6 +256,7 @@ public final class Catalog implements Definitions {
     return counters.revision();
   }
 
+  @Override
   public boolean isEnabled(ClusterFeature feature) {
     return getCluster().clusterVersion() >= feature.getVersion();
   }

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Discards an unfinished restore: on request, or once its command has been silent for a minute.
- * Readers of all tenants wait at its outputs until then.
+ * Discards an unfinished restore on request. Its streams go once its command has been silent for a
+ * minute, because readers of all tenants wait at their outputs. Its tenants stay, so that no
+ * scheduled backup deletes the backup that they need.
  */
 final class UnfinishedRestore {
   private static final long POLL_INTERVAL_MILLIS = 1_000;
@@ -23,6 +24,7 @@ final class UnfinishedRestore {
 
   private final CatalogWriter writer;
   private long silenceMillis;
+  private boolean areStreamsDiscarded;
 
   /** Watches for one term of the catalog's leader. */
   UnfinishedRestore(CatalogWriter writer, Timers timers) {
@@ -32,15 +34,17 @@ final class UnfinishedRestore {
 
   void onRequest() {
     silenceMillis = 0;
+    areStreamsDiscarded = false;
   }
 
   private void discardIfSilent() {
     silenceMillis += POLL_INTERVAL_MILLIS;
     if (silenceMillis >= MAX_SILENCE_MILLIS
+        && !areStreamsDiscarded
         && writer.getCatalog().getRestores().firstTenantId() != 0
         && writer.getCatalog().isEnabled(ClusterFeature.ATOMIC_RESTORE)
         && writer.hasCapacity()) {
-      writer.update(UnfinishedRestore::discardPart);
+      writer.update(transaction -> areStreamsDiscarded = discardStreams(transaction, PART_BYTES));
     }
   }
 
@@ -65,31 +69,39 @@ final class UnfinishedRestore {
     if (restores.firstTenantId() == 0) {
       return true;
     }
-    List<TenantRow> tenants = listTenants(catalog);
     boolean isComplete =
-        deleteRows(
-                transaction,
-                tenants.stream().flatMap(tenant -> catalog.getStreams(tenant).stream()),
-                maxBytes)
-            && deleteRows(transaction, listUnreferencedBinaries(transaction.getCatalog()), maxBytes)
-            && deleteRows(
-                transaction,
-                catalog.getTokens().stream()
-                    .filter(token -> restores.isRestoringTenant(token.tenantId())),
-                maxBytes)
-            && deleteRows(transaction, tenants.stream(), maxBytes);
-    transaction.put(
-        isComplete
-            ? new RestoresRow(
-                restores.origins(), restores.finishedStreamId(), restores.epoch(), 0, 0, false)
-            : new RestoresRow(
-                restores.origins(),
-                restores.finishedStreamId(),
-                restores.epoch(),
-                restores.firstTenantId(),
-                restores.lastTenantId(),
-                true));
+        discardStreams(transaction, maxBytes)
+            && deleteRows(transaction, listTenants(catalog).stream(), maxBytes);
+    if (isComplete) {
+      transaction.put(
+          new RestoresRow(
+              restores.origins(), restores.finishedStreamId(), restores.epoch(), 0, 0, false));
+    }
     return isComplete;
+  }
+
+  /** Returns whether only the tenants' rows are left. The restore can no longer finish. */
+  private static boolean discardStreams(Transaction transaction, long maxBytes) {
+    Catalog catalog = transaction.getCatalog();
+    RestoresRow restores = catalog.getRestores();
+    transaction.put(
+        new RestoresRow(
+            restores.origins(),
+            restores.finishedStreamId(),
+            restores.epoch(),
+            restores.firstTenantId(),
+            restores.lastTenantId(),
+            true));
+    return deleteRows(
+            transaction,
+            listTenants(catalog).stream().flatMap(tenant -> catalog.getStreams(tenant).stream()),
+            maxBytes)
+        && deleteRows(transaction, listUnreferencedBinaries(transaction.getCatalog()), maxBytes)
+        && deleteRows(
+            transaction,
+            catalog.getTokens().stream()
+                .filter(token -> restores.isRestoringTenant(token.tenantId())),
+            maxBytes);
   }
 
   /** A restore adds binaries before their streams. What one part leaves goes with the restore. */

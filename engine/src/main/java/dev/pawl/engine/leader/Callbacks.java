@@ -78,7 +78,7 @@ final class Callbacks {
       case UpgradePlan.Convert(int next, int previous) -> {
         if (quotas.checkConversion(stream.tenant()) != null) {
           return awaitCode(module, version);
-        } else if (module.findCode(next) == null || quotas.areQueuesExhausted(stream.tenant())) {
+        } else if (module.findCode(next) == null || quotas.areQueuesExhausted(stream)) {
           return Task.Progress.BLOCKED;
         }
         run(
@@ -86,7 +86,6 @@ final class Callbacks {
             module,
             next,
             new Invocation().setEvent(Callback.UPGRADE, previous, key),
-            ExecutionRouter.NO_HOPS,
             execution -> logUpgrade(stream, execution));
         if (!leader.loop().scheduler().canRun(stream.tenant())) {
           return Task.Progress.YIELDED;
@@ -204,18 +203,8 @@ final class Callbacks {
       ActiveModule module,
       Invocation invocation,
       Consumer<Execution> onFinished) {
-    run(stream, module, invocation, ExecutionRouter.NO_HOPS, onFinished);
-  }
-
-  /** See {@link ExecutionRouter} for {@code hopCount}. */
-  void run(
-      ActiveStream stream,
-      ActiveModule module,
-      Invocation invocation,
-      int hopCount,
-      Consumer<Execution> onFinished) {
     int version = getVersion(module, invocation.getKey(), getPrepared(module, invocation.getKey()));
-    run(stream, module, version, invocation, hopCount, onFinished);
+    run(stream, module, version, invocation, onFinished);
   }
 
   private void run(
@@ -223,10 +212,10 @@ final class Callbacks {
       ActiveModule module,
       int version,
       Invocation invocation,
-      int hopCount,
       Consumer<Execution> onFinished) {
     leader.log().proposeIfFull();
-    Execution execution = leader.loop().executions().getCurrent().reset(stream.id(), hopCount);
+    Execution execution =
+        leader.loop().executions().getCurrent().reset(stream.id(), ExecutionRouter.NO_HOPS);
     Slice key = execution.getInvocation().copyFrom(invocation).getKey();
     int slot = instances.findSlot(instances.computeKeyHash(key), module.getId(), key);
     execution.addStep(

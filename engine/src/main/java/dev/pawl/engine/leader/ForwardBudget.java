@@ -22,11 +22,13 @@ public final class ForwardBudget {
   private final long limitBytes;
   private final InFlightBytes inFlight = new InFlightBytes();
   private final Int2IntCounterMap queueCountsByTenantId = new Int2IntCounterMap(0);
+  private final QueueReserves reserves;
   private int queueCount;
 
   /** {@code outboxBytes} is the loop's part of the memory for the queues of all its replicas. */
   ForwardBudget(long instanceBudgetBytes, long outboxBytes) {
     maxQueueCount = outboxBytes / REPLICA_COUNT / Outboxes.QUEUE_BYTES;
+    reserves = new QueueReserves(maxQueueCount / 16);
     limitBytes = getLimitBytes(instanceBudgetBytes);
   }
 
@@ -38,7 +40,15 @@ public final class ForwardBudget {
     return inFlight.get(tenantId) < limitBytes - inFlight.getTotal();
   }
 
-  void addQueues(int tenantId, int count) {
+  QueueReserves getReserves() {
+    return reserves;
+  }
+
+  void addQueues(int tenantId, int streamId, int count) {
+    if (count > 0 && !hasRoomForQueues(tenantId, MAX_PRIORITY)) {
+      reserves.acquireReserve(tenantId, streamId);
+    }
+    reserves.addQueues(tenantId, streamId, count, hasRoomForQueues(tenantId, /* priority= */ 0));
     queueCountsByTenantId.addAndGet(tenantId, count);
     queueCount += count;
   }

@@ -40,6 +40,8 @@ final class Forwarder {
     ungatedQueues = new ArrayList<>(leader.state().getOutboxes().getQueues());
     leader.state().getOutboxes().setAppendListener(queue -> ungatedQueues.add(queue));
     leader.state().getOutboxes().setCountListener(leader.loop().forwardBudget()::addQueues);
+    // The queues that a new leader inherits must not use up a reserve.
+    leader.loop().forwardBudget().getReserves().releaseAll();
   }
 
   /**

@@ -395,7 +395,7 @@ final class Intake {
       byte @Nullable [] sequenceRow,
       Execution execution) {
     if (execution.hasSent()
-        && !quotas.hasRoomForQueues(
+        && !quotas.reserveQueues(
             stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {
       outages.updateOutage(stream);
       reject(stream.tenant(), batch, ordinal, TOO_MANY_QUEUES);

@@ -16,7 +16,7 @@ import dev.pawl.engine.state.RecordApplier;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedInstance;
-import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.MessageCursor;
 import dev.pawl.protocol.PartitionRequest.ModuleId;
 import dev.pawl.protocol.RecordCodec;
@@ -336,30 +336,13 @@ final class LeaderLog {
     if (checkpoint.startsLifetime()) {
       entry.advancePosition();
     }
+    // Deleting an instance that was already empty would hide its inputs from every later rebuild.
+    if (step.hasEmptyInstance
+        && loop.directory().getDefinitions().isEnabled(ClusterFeature.EMPTY_INSTANCES)) {
+      checkpoint.keepEmptyInstance();
+    }
     LogRecord record = entry.writeCheckpoint(checkpoint);
     applier.applyCheckpoint(record, entry.getArray(), step.slot);
-    if (step.hasEmptyInstance) {
-      keepEmptyInstance(execution.getInvocation().getKey(), checkpoint.getModuleId(), step.version);
-    }
-  }
-
-  /**
-   * A checkpoint deletes an empty instance even if its callback changed nothing, which would hide
-   * the earlier inputs from every later rebuild. A rebuild's record restores it, and hides none.
-   */
-  private void keepEmptyInstance(Slice key, int moduleId, int version) {
-    if (!Instances.exists(requireNonNull(state.getInstances().find(moduleId, key)))) {
-      apply(
-          entry
-              .advancePosition()
-              .writePut(
-                  moduleId,
-                  Instances.NO_GENERATION,
-                  version,
-                  Bytes.EMPTY,
-                  new Slice(),
-                  /* isRebuild= */ true));
-    }
   }
 
   private void addUsage(ActiveStream stream, Execution execution) {

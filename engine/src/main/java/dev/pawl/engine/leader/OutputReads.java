@@ -6,6 +6,7 @@ import dev.pawl.engine.state.Retained;
 import dev.pawl.engine.state.RetainedBodies.OutputBody;
 import dev.pawl.engine.state.RetainedLog;
 import dev.pawl.engine.state.StreamState;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Output;
@@ -218,6 +219,9 @@ final class OutputReads {
   /** A restore may yet be discarded, and a cursor that passed its outputs would lose them. */
   private RetainedLog.Page endBeforeUnfinishedRestore(RetainedLog.Page page) {
     Definitions definitions = leader.loop().directory().getDefinitions();
+    if (!definitions.isEnabled(ClusterFeature.ATOMIC_RESTORE)) {
+      return page; // Nothing discards an abandoned restore yet, so readers would wait without end.
+    }
     for (int index = 0; index < page.entries().size(); index++) {
       Retained entry = page.entries().get(index);
       if (definitions.isRestoring(entry.getStreamId())) {

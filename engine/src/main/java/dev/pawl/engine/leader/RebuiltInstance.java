@@ -170,7 +170,9 @@ final class RebuiltInstance {
   }
 
   private @Nullable Timer findDueTimer() {
-    Timer timer = recordedTimers.findUnrecordedTimer(getInstance());
+    boolean isFiringNext =
+        pendingEvent instanceof RecordedCallback callback && isFiring(callback.invocation());
+    Timer timer = recordedTimers.findUnrecordedTimer(getInstance(), isFiringNext);
     return timer != null && getFiringMillis(timer) < horizonMillis ? timer : null;
   }
 

@@ -49,16 +49,27 @@ final class RecordedTimers {
     }
   }
 
-  /** Returns the earliest timer of {@code copy} that the instance did not have, or null. */
-  @Nullable Timer findUnrecordedTimer(DetachedInstance copy) {
+  /**
+   * Returns the earliest timer of {@code copy} that the instance did not have, or null.
+   *
+   * @param isFiringNext whether the next recorded event is a firing. The copy may have run it
+   *     earlier, and so may already have a timer that it sets.
+   */
+  @Nullable Timer findUnrecordedTimer(DetachedInstance copy, boolean isFiringNext) {
     if (Arrays.equals(timers, copy.getEncodedTimers())) {
       return null;
     }
     List<Timer> recorded = Timers.toList(Slice.of(timers));
     return copy.getTimers().stream()
         .filter(timer -> !recorded.contains(timer) && !willTrap(timer.id()))
+        .filter(timer -> !(isFiringNext && mayTrapOnceSet(timer.id(), recorded)))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean mayTrapOnceSet(int id, List<Timer> recorded) {
+    return recorded.stream().noneMatch(timer -> timer.id() == id)
+        && trappedTimers.stream().anyMatch(timer -> timer.id() == id);
   }
 
   int getSizeBytes() {

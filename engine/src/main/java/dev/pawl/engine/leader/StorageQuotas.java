@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class StorageQuotas {
   private static final int SHARES_PER_OUTBOX = 2;
   private static final int OUTBOX_SHARES_PER_TENANT = 8;
+  private static final int REPEATING_SENDER_BYTES = 1 << 20;
 
   // Dead letters stop clients first, then forwarded messages, and last the timers that those need.
   private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
@@ -207,7 +208,7 @@ final class StorageQuotas {
    * Returns whether a message may add to its stream's outbox, which may create queues. A later
    * stage has more room than an earlier one, so that it can empty the earlier one's queues.
    */
-  boolean hasRoomForQueues(ActiveStream stream, int hopCount) {
+  private boolean hasRoomForQueues(ActiveStream stream, int hopCount) {
     int reserve =
         hopCount > 0 && getAmount(stream, Resource.OUTBOX_BYTES) == 0
             ? ForwardBudget.MAX_PRIORITY - Limits.MAX_HOP_COUNT
@@ -219,11 +220,31 @@ final class StorageQuotas {
   }
 
   /** Returns whether even callbacks that messages wait for may not run, since they might send. */
-  boolean areQueuesExhausted(Tenant tenant) {
-    return !leader
-        .loop()
-        .forwardBudget()
-        .hasRoomForQueues(tenant.getId(), ForwardBudget.MAX_PRIORITY);
+  boolean areQueuesExhausted(ActiveStream stream) {
+    ForwardBudget budget = leader.loop().forwardBudget();
+    int tenantId = stream.tenant().getId();
+    return !budget.hasRoomForQueues(tenantId, ForwardBudget.MAX_PRIORITY)
+        && !budget.getReserves().hasRoom(tenantId, stream.id(), ExecutionRouter.NO_HOPS);
+  }
+
+  /** Like {@link #hasRoomForQueues}, but a forwarded message may use the {@link QueueReserves}. */
+  boolean reserveQueues(ActiveStream stream, int hopCount) {
+    QueueReserves reserves = leader.loop().forwardBudget().getReserves();
+    if (hasRoomForQueues(stream, hopCount)) {
+      return true;
+    } else if (hopCount > 0 && reserves.hasRoom(stream.tenant().getId(), stream.id(), hopCount)) {
+      reserves.acquireReserve(stream.tenant().getId(), stream.id());
+      return true;
+    }
+    return false;
+  }
+
+  /** Timers that send and repeat free no quota, but expiring timers may be due after them. */
+  boolean hasRoomForRepeatingSender(Tenant tenant) {
+    long excessBytes =
+        streams.getTenantUsage(tenant.getId()).get(Resource.OUTBOX_BYTES) - REPEATING_SENDER_BYTES;
+    return excessBytes / OUTBOX_SHARES_PER_TENANT * getPartitionCount()
+        < tenant.getQuotas().backlogBytes();
   }
 
   /** Returns why a stream may not take the first message from another outbox, or null. */
@@ -256,7 +277,7 @@ final class StorageQuotas {
   @Nullable Failure checkResubmission(
       ActiveStream stream, ActiveModule module, Slice key, boolean isTimer) {
     Tenant tenant = stream.tenant();
-    if (areQueuesExhausted(tenant)
+    if (areQueuesExhausted(stream)
         || ((isTimer ? doesOutboxBlockTimers(stream) : isOutboxFull(stream))
             && !doDeadLettersBlockForwarding(stream))) {
       return describeFullOutboxes(tenant);
@@ -341,7 +362,7 @@ final class StorageQuotas {
 
   boolean areTimersPaused(ActiveStream stream) {
     Tenant tenant = stream.tenant();
-    if (checkConversion(tenant) != null || areQueuesExhausted(tenant)) {
+    if (checkConversion(tenant) != null || areQueuesExhausted(stream)) {
       return true;
     }
     return isInputWaiting(tenant)

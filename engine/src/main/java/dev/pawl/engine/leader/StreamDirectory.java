@@ -33,6 +33,8 @@ public final class StreamDirectory {
   private final Map<StreamName, StreamDefinition> streamsByName = new HashMap<>();
   private @Nullable Definitions definitions;
   private long revision = -1;
+  private int finishedStreamId;
+  private int previousFinishedStreamId;
   private boolean isWarm;
 
   StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
@@ -45,12 +47,21 @@ public final class StreamDirectory {
     this.definitions = definitions;
     if (definitions.getRevision() != revision) {
       revision = definitions.getRevision();
+      if (definitions.getFinishedStreamId() != finishedStreamId) {
+        previousFinishedStreamId = finishedStreamId;
+        finishedStreamId = definitions.getFinishedStreamId();
+      }
       streamsById.clear();
       streamsByName.clear();
       metrics.getRollouts().dropOutdated(definitions);
       // A throttled tenant runs nothing that would look its quotas up.
       tenantsById.values().forEach(this::updateQuotas);
     }
+  }
+
+  /** A node that has not seen the last restore finish counts all restored streams as its. */
+  boolean isFromLastRestore(ActiveStream stream) {
+    return stream.definition().isRestored() && stream.id() > previousFinishedStreamId;
   }
 
   /** Returns the revision of the definitions, or -1 before the first. */

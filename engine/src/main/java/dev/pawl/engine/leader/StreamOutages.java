@@ -49,7 +49,7 @@ final class StreamOutages {
 
   /** A restore ends an outage that began with its backup. Its epoch is the second of its end. */
   private long getRestoreHoldEndNanos(ActiveStream stream) {
-    if (!stream.definition().isRestored()) {
+    if (!leader.loop().directory().isFromLastRestore(stream)) {
       return Long.MIN_VALUE;
     }
     long restoreEpoch = leader.loop().directory().getDefinitions().getRestoreEpoch();

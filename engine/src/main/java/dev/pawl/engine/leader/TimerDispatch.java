@@ -212,24 +212,24 @@ final class TimerDispatch {
       int earliest = Timers.findEarliest(timers);
       if (Timers.getDeadlineMillis(timers, earliest) > leader.state().getTimeMillis()) {
         callbacks.change(RecordType.REARM, stream, module, key, instance);
+      } else if (wakeup.equals(repeatingSender)
+          && !quotas.hasRoomForRepeatingSender(stream.tenant())) {
+        return Progress.BLOCKED;
       } else {
         callbacks.run(
             stream,
             module,
             new Invocation().setEvent(Callback.TIMER, Timers.getId(timers, earliest), key),
-            wakeup.equals(repeatingSender) && quotas.isOutboxFull(stream)
-                ? ExecutionRouter.IN_FULL_CYCLE
-                : ExecutionRouter.NO_HOPS,
             execution -> logFiring(stream, wakeup, execution));
       }
       return due.getEarliestMillis() > throughMillis ? finish() : Progress.YIELDED;
     }
 
-    /** A timer adds to a full outbox only to free a quota, so it must leave fewer timers. */
+    /** Only timers that leave fewer timers may add to the outboxes without a bound. */
     private void logFiring(ActiveStream stream, Wakeup wakeup, Execution execution) {
       if (execution.hasSent()
           && !execution.getContext().hasFewerTimers()
-          && quotas.isOutboxFull(stream)) {
+          && !quotas.hasRoomForRepeatingSender(stream.tenant())) {
         repeatingSender = wakeup;
       } else {
         leader.log().appendCheckpoints(stream, execution);

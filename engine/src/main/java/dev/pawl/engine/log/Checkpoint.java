@@ -12,6 +12,7 @@ public final class Checkpoint {
   static final int TRAPPED_FLAG = 4;
   static final int RESUBMITTED_FLAG = 8;
   static final int SEEDED_FLAG = 16;
+  static final int KEEP_EMPTY_FLAG = 32;
   static final int IN_PLACE_FLAG = 64;
 
   private static final int RETAINED_BUFFER_BYTES = 256 << 10;
@@ -107,6 +108,11 @@ public final class Checkpoint {
 
   public long getGeneration() {
     return generation;
+  }
+
+  /** Keeps the instance even if it has neither state nor timers. It needs cluster version 3. */
+  public void keepEmptyInstance() {
+    flags |= KEEP_EMPTY_FLAG;
   }
 
   public boolean isTrapped() {

@@ -94,6 +94,10 @@ public class LogRecord {
     return CALLBACKS[flags & Checkpoint.CALLBACK_MASK];
   }
 
+  public boolean keepsEmptyInstance() {
+    return (flags & Checkpoint.KEEP_EMPTY_FLAG) != 0;
+  }
+
   public boolean isTrapped() {
     return (flags & Checkpoint.TRAPPED_FLAG) != 0;
   }

@@ -193,7 +193,7 @@ final class InstanceRecordApplier {
       Instances.setAttemptedVersion(markDirty(instance, HEAD_PAGE), record.getModuleVersion());
     }
     applyEffects(record, Instances.getGeneration(instance));
-    if (Instances.isEmpty(instance)) {
+    if (Instances.isEmpty(instance) && !record.keepsEmptyInstance()) {
       endLifetime(slot);
     }
   }

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class Outboxes implements RowKind {
   /** Learns of each change in the number of a tenant's queues. */
   public interface CountListener {
-    void onCountChanged(int tenantId, int change);
+    void onCountChanged(int tenantId, int streamId, int change);
   }
 
-  public static final CountListener NO_COUNT_LISTENER = (_, _) -> {};
+  public static final CountListener NO_COUNT_LISTENER = (_, _, _) -> {};
 
   /** The memory of a queue on one replica, with a third of what its leader needs to send it. */
   public static final int QUEUE_BYTES = 384;
@@ -68,8 +68,8 @@ public final class Outboxes implements RowKind {
   /** Moves the existing queues from the previous listener's count to that of {@code listener}. */
   public void setCountListener(CountListener listener) {
     for (OutboxQueue queue : getQueues()) {
-      countListener.onCountChanged(queue.getTenantId(), -1);
-      listener.onCountChanged(queue.getTenantId(), 1);
+      countListener.onCountChanged(queue.getTenantId(), queue.getId().streamId(), -1);
+      listener.onCountChanged(queue.getTenantId(), queue.getId().streamId(), 1);
     }
     countListener = listener;
   }
@@ -86,7 +86,7 @@ public final class Outboxes implements RowKind {
             id -> new OutboxQueue(id, stream.getTenantId(), sequence));
     byte[] message = OutboxMessage.encode(sequence, route.hopCount(), senderKey, key, payload);
     if (queue.getCount() == 0) {
-      countListener.onCountChanged(queue.getTenantId(), 1);
+      countListener.onCountChanged(queue.getTenantId(), queue.getId().streamId(), 1);
     }
     queue.add(message);
     stream.getUsage().add(Resource.OUTBOX_BYTES, OutboxMessage.getChargedBytes(message));
@@ -127,7 +127,7 @@ public final class Outboxes implements RowKind {
     stream.getUsage().add(Resource.OUTBOX_BYTES, -chargedBytes);
     if (queue.getCount() == 0) {
       queuesById.remove(queue.getId());
-      countListener.onCountChanged(queue.getTenantId(), -1);
+      countListener.onCountChanged(queue.getTenantId(), queue.getId().streamId(), -1);
       if (queue.hasRows()) {
         emptiedQueues.add(queue);
       }

@@ -180,7 +180,7 @@ class CatalogServiceTest {
     cluster.events.runFor(62_000);
 
     assertThat(cluster.callCatalog(new CatalogRequest.ExportCatalog()).restoringTenants())
-        .isEmpty();
+        .containsExactly("restored");
     assertFails(
         ErrorCode.NOT_FOUND,
         "discarded",

@@ -1,0 +1,7 @@
+# versions3/01: the delete of an emptied instance fails
+
+- **Found by:** An independent, model-run test of the fixes.
+- **How it showed:** An unconditional delete or reset gave `GENERATION_MISMATCH` while the key received messages.
+- **Cause:** The fix of leads/04 gave an empty instance a new generation with each message.
+- **Fix:** A checkpoint flag keeps the instance, from cluster version 3.
+- **Test:** `ExpiredVersionsTest.messageKeepsTheGenerationOfAnEmptyInstance`.
