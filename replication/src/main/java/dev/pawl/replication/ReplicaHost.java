@@ -322,12 +322,18 @@ public final class ReplicaHost {
   }
 
   private void checkClock() {
-    if (!groupsById.isEmpty()
-        && groupsById.values().stream()
-            .noneMatch(
-                group -> context.peers.isClockTrusted(context.nodeId, group.log.getMembership()))) {
+    if (!groupsById.isEmpty() && groupsById.values().stream().noneMatch(this::isClockConfirmed)) {
       context.storage.reportClockDisagreement();
     }
+  }
+
+  /** A follower may hear only from its leader, which leads only with the clock of a quorum. */
+  private boolean isClockConfirmed(Group group) {
+    int leaderId = group.getLeaderId();
+    return context.peers.isClockTrusted(context.nodeId, group.log.getMembership())
+        || (leaderId != Replica.NO_NODE
+            && leaderId != context.nodeId
+            && context.peers.isClockClose(leaderId));
   }
 
   private void processActiveGroups(int applyBudgetBytes) {
