@@ -13,8 +13,8 @@ offset keeps its format, and older sources ignore the new keys.
 Two designs were rejected without a trial. An offset's metadata holds 4 KiB, too little for 3,000 tenants. Keeping a removed stream's marks in Pawl needs a new
 cluster version, and does not cover dead letters.
 
-**Cost and limits.** Each assignment reads the compacted topic, and a stream's first send in a partition waits for one Kafka write. After a crash, an assignment
-needs the leader of each of its partitions, or the source exits. Deleting the group no longer fills a new stream. Stream names stay in that topic after a
+**Cost and limits.** Each assignment reads the compacted topic, and a stream's first send in a partition waits for one Kafka write.
+Deleting the group no longer fills a new stream. Stream names stay in that topic after a
 removal. A stream that is created again after the catalog lost it counts as new. Not covered: an old stream that only an earlier release sent to.
 
 **Test.** `RecreatedStreamTest.newStreamGetsNoRecordOfTheRemovedOne`.

@@ -12,13 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * GROUP/TOPIC/PARTITION: POSITION METADATA       the copy of a checkpoint
  * GROUP/TOPIC/start:     TOPIC_ID OFFSET...      each partition's first offset at the first start
+ * GROUP/TOPIC/loss-PARTITION: OLD_ID NEW_ID      the change of history that an error has reported
  * </pre>
  *
  * <p>The keys of {@link StreamBindings} have the prefix {@code TOPIC_ID PARTITION GROUP} and a
@@ -125,11 +130,37 @@ final class CheckpointStore implements AutoCloseable {
     return bindings;
   }
 
-  private long fetchEndPosition(TopicPartition partition) {
-    var end =
-        KafkaCluster.await(
-            admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition));
-    return LogPosition.of(end.leaderEpoch().orElse(LogPosition.NO_EPOCH), end.offset());
+  /** Fails if there is no leader, for which {@code listOffsets} would retry without a backoff. */
+  private Future<Long> fetchEndPosition(TopicPartition partition) {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .toCompletionStage()
+        .thenCompose(
+            topics -> {
+              Node leader =
+                  requireNonNull(topics.get(topic))
+                      .partitions()
+                      .get(partition.partition())
+                      .leader();
+              return leader == null || leader.isEmpty()
+                  ? CompletableFuture.failedFuture(
+                      new LeaderNotAvailableException(partition + " has no leader"))
+                  : admin
+                      .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                      .partitionResult(partition)
+                      .toCompletionStage();
+            })
+        .thenApply(
+            end -> LogPosition.of(end.leaderEpoch().orElse(LogPosition.NO_EPOCH), end.offset()))
+        .toCompletableFuture();
+  }
+
+  /** Stores that an error names what {@code newHistoryId} may lack, so a reset can accept it. */
+  void saveLossReport(TopicPartition partition, Checkpoint checkpoint, long newHistoryId) {
+    sendCopy(partition, checkpoint);
+    String text = checkpoint.historyId() + " " + newHistoryId;
+    KafkaCluster.await(producer.send(copyTopic.createRecord(createLossKey(partition), text)));
   }
 
   /** Waits for the group's commit, but not for the copies. */
@@ -178,15 +209,38 @@ final class CheckpointStore implements AutoCloseable {
     long startOffset = log.fetchStartOffset();
     if (resetOffset != null) {
       Checkpoint reset = last.resetTo(log.fetchPosition(resetOffset.offset()));
-      return resetOffset.offset() <= Math.max(startOffset, last.firstOffset())
-          ? reset.withHistoryId(Checkpoint.ANY_HISTORY_ID)
-          : reset;
+      if (copy == null) {
+        return reset.withHistoryId(Checkpoint.ANY_HISTORY_ID);
+      }
+      if (resetOffset.offset() > Math.max(startOffset, reset.firstOffset())) {
+        return reset;
+      }
+      // A reset past expired records may answer only their error, so it needs its own report.
+      List<TopicPartition> reporters =
+          last.getOffset() < startOffset ? List.of(partition) : fetchPartitions();
+      return reset.withHistoryId(findReportedHistoryId(reporters, last.historyId(), copies));
     }
     if (last.getOffset() < startOffset) {
       throw PartitionProgress.createExpiryError(group, partition, last.getOffset(), startOffset);
     }
     // The marks and the bindings decide what is a duplicate.
     return last.rewindTo(Math.clamp(last.firstOffset(), startOffset, last.getOffset()), log);
+  }
+
+  /** Returns the latest history that was reported to follow {@code historyId}, or else that id. */
+  private long findReportedHistoryId(
+      List<TopicPartition> partitions, long historyId, Map<String, String> copies) {
+    String prefix = historyId + " ";
+    return partitions.stream()
+        .map(partition -> copies.getOrDefault(createLossKey(partition), ""))
+        .filter(report -> report.startsWith(prefix))
+        .mapToLong(report -> Long.parseLong(report.substring(prefix.length())))
+        .max()
+        .orElse(historyId);
+  }
+
+  private String createLossKey(TopicPartition partition) {
+    return createKey("loss-" + partition.partition());
   }
 
   /** Returns the copies, after it has recorded the first start if this is it. */

@@ -4,11 +4,8 @@ import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.GetHistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.HistoryEpoch;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
-import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Watches Pawl's <em>history id</em>: the sum of its partitions' history epochs, which rises
@@ -17,14 +14,10 @@ import org.jspecify.annotations.Nullable;
  * never waits for Pawl.
  */
 final class HistoryMonitor {
-  private static final Duration INTERVAL = Duration.ofSeconds(5);
-
-  private final PawlClient client;
-  private @Nullable CompletableFuture<List<HistoryEpoch>> request;
-  private long nextRequestNanos = System.nanoTime();
+  private final PeriodicRequest<List<HistoryEpoch>> request;
 
   HistoryMonitor(PawlClient client) {
-    this.client = client;
+    request = new PeriodicRequest<>(() -> client.callPartitions(new GetHistoryEpoch()));
   }
 
   static long computeHistoryId(List<SourceMark> marks) {
@@ -32,18 +25,7 @@ final class HistoryMonitor {
   }
 
   /** Returns the history id once in each interval, unless Pawl has not answered. */
-  OptionalLong pollHistoryId() {
-    if (request == null && System.nanoTime() - nextRequestNanos >= 0) {
-      request = client.callPartitions(new GetHistoryEpoch());
-    }
-    CompletableFuture<List<HistoryEpoch>> answered = request;
-    if (answered == null || !answered.isDone()) {
-      return OptionalLong.empty();
-    }
-    request = null;
-    nextRequestNanos = System.nanoTime() + INTERVAL.toNanos();
-    return answered.isCompletedExceptionally()
-        ? OptionalLong.empty()
-        : OptionalLong.of(answered.join().stream().mapToLong(HistoryEpoch::epoch).sum());
+  Optional<Long> pollHistoryId() {
+    return request.pollReply().map(epochs -> epochs.stream().mapToLong(HistoryEpoch::epoch).sum());
   }
 }

@@ -5,18 +5,24 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.ProducerOptions;
+import dev.pawl.protocol.CatalogRequest.ListStreams;
+import dev.pawl.protocol.CatalogRequest.Streams;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Sources;
+import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -43,6 +49,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
   private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration COMMIT_RETRY_INTERVAL = Duration.ofMillis(100);
   private static final long MAX_EXCESS_BYTES = 16 << 20;
   private static final int MAX_CONCURRENT_REQUESTS = 24;
 
@@ -56,6 +64,9 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private final RereadConsumer rereadConsumer;
   private final CheckpointStore checkpoints;
   private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
+
+  /** Whether a partition has passed to another member without a commit. */
+  private boolean hasLostPartition;
 
   private KafkaSource(
       Options options,
@@ -119,13 +130,18 @@ final class KafkaSource implements ConsumerRebalanceListener {
   /** Commits first, or the next owner would take the retention of applied records for a loss. */
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    saveCheckpoints(partitions);
-    onPartitionsLost(partitions);
+    hasLostPartition |= !trySaveCheckpoints(partitions);
+    removePartitions(partitions);
   }
 
   /** The next owner reads from the committed offset, and its open fences the sends in flight. */
   @Override
   public void onPartitionsLost(Collection<TopicPartition> partitions) {
+    hasLostPartition = true;
+    removePartitions(partitions);
+  }
+
+  private void removePartitions(Collection<TopicPartition> partitions) {
     partitions.forEach(buffers::remove);
     partitions.forEach(rereadConsumer::remove);
   }
@@ -133,6 +149,7 @@ final class KafkaSource implements ConsumerRebalanceListener {
   private void consumeUntil(BooleanSupplier isStopping) {
     consumer.subscribe(List.of(options.topic()), this);
     HistoryMonitor history = new HistoryMonitor(context.client());
+    PeriodicRequest<Streams> streams = new PeriodicRequest<>(this::listStreams);
     long committedAtNanos = System.nanoTime();
     try {
       while (!isStopping.getAsBoolean()) {
@@ -145,15 +162,48 @@ final class KafkaSource implements ConsumerRebalanceListener {
           consumer.pause(buffers.keySet());
         }
         context.deadLetters().flush();
+        streams.pollReply().ifPresent(this::bindNewStreams);
         if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
-          saveCheckpoints(List.of());
+          trySaveCheckpoints(List.of());
           committedAtNanos = System.nanoTime();
         }
       }
-      saveCheckpoints(buffers.keySet());
+      saveFinalCheckpoints();
     } finally {
       buffers.clear(); // Closing the consumer revokes them, and must not commit after a failure.
     }
+  }
+
+  /** Kafka refuses a commit during a rebalance, which only further polls complete. */
+  private void saveFinalCheckpoints() {
+    long startNanos = System.nanoTime();
+    hasLostPartition = false;
+    while (!trySaveCheckpoints(buffers.keySet())) {
+      consumer.pause(buffers.keySet());
+      pollRecords();
+      if (hasLostPartition || PartitionLog.hasElapsed(startNanos, FINAL_COMMIT_TIMEOUT)) {
+        throw new PawlException(
+            ErrorCode.UNAVAILABLE,
+            "Kafka did not accept the final offsets of group '%s'".formatted(options.name()));
+      }
+      LockSupport.parkNanos(COMMIT_RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  private CompletableFuture<Streams> listStreams() {
+    String tenant =
+        options.router() instanceof RecordRouter.Fixed(String streamName)
+            ? Route.parse(streamName).tenant()
+            : null;
+    return context.client().call(Frames.CATALOG_GROUP, new ListStreams(tenant));
+  }
+
+  private void bindNewStreams(Streams reply) {
+    Map<Route, StreamDefinition> streams = new HashMap<>();
+    reply
+        .streams()
+        .forEach(stream -> streams.put(new Route(stream.tenant(), stream.name()), stream));
+    buffers.values().forEach(buffer -> buffer.bindNewStreams(streams));
   }
 
   private void pollRecords() {
@@ -199,7 +249,14 @@ final class KafkaSource implements ConsumerRebalanceListener {
     PartitionProgress progress = buffer.getProgress();
     Checkpoint checkpoint =
         progress.findResumeCheckpoint(
-            buffer.createCheckpoint(), () -> fetchLowestMark(progress.getSourceName()));
+            buffer.createCheckpoint(),
+            () -> fetchLowestMark(progress.getSourceName()),
+            (latest, historyId) -> {
+              // With their copies stored, one more reset accepts the loss in the other partitions
+              // too.
+              trySaveCheckpoints(List.of());
+              checkpoints.saveLossReport(partition, latest, historyId);
+            });
     LOG.warn(
         "Source {} resumes {} at offset {}: {}",
         options.name(),
@@ -248,9 +305,9 @@ final class KafkaSource implements ConsumerRebalanceListener {
   }
 
   /** Nothing more may be delivered for {@code closingPartitions}. */
-  private void saveCheckpoints(Collection<TopicPartition> closingPartitions) {
+  private boolean trySaveCheckpoints(Collection<TopicPartition> closingPartitions) {
     if (buffers.isEmpty()) {
-      return;
+      return true;
     }
     context.deadLetters().flush();
     Map<TopicPartition, Checkpoint> latest = new HashMap<>();
@@ -266,8 +323,10 @@ final class KafkaSource implements ConsumerRebalanceListener {
               KafkaCluster.await(write);
             }
           });
+      return true;
     } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
       LOG.warn("Source {} will commit its offsets later: {}", options.name(), e.toString());
+      return false;
     }
   }
 }

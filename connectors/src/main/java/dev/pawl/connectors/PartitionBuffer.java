@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.pawl.connectors.RecordRouter.Destination;
+import dev.pawl.protocol.StreamDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -184,6 +185,30 @@ final class PartitionBuffer {
             activeSenders.stream()
                 .collect(toMap(StreamSender::getRoute, StreamSender::getBounds))));
     return bindings;
+  }
+
+  /**
+   * Binds each of {@code streams} that is new under a known name, without waiting for its first
+   * record, which a crash would leave with an unknown outcome. Flush the dead letters first.
+   */
+  void bindNewStreams(Map<Route, StreamDefinition> streams) {
+    updateBindings();
+    streams.forEach(
+        (route, stream) -> {
+          if (stream.isRestored() || !bindings.hasBinding(route)) {
+            return;
+          }
+          // An active sender may still deliver under the earlier binding, and then binds by itself.
+          StreamSender sender = sendersByStreamName.get(route.toString());
+          if (sender == null || !activeSenders.contains(sender)) {
+            bindings.tryBindStream(
+                route,
+                context.client().getRouting().partitioner(),
+                stream.id(),
+                /* hasMarks= */ false,
+                DeliveryProgress.Bounds.NONE);
+          }
+        });
   }
 
   /** Flush the dead letters before the result is stored. */

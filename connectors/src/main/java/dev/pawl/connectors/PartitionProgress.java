@@ -7,6 +7,7 @@ import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -126,8 +127,13 @@ final class PartitionProgress {
    * @param latest from {@link #createCheckpoint}
    * @param lowestMark fetches a position up to which Pawl has every record, in a new history. It is
    *     empty if Pawl cannot say yet, and the result then keeps its history id
+   * @param lossListener gets the checkpoint and the new history id before the error that names the
+   *     offsets which that history may lack
    */
-  Checkpoint findResumeCheckpoint(Checkpoint latest, Supplier<OptionalLong> lowestMark) {
+  Checkpoint findResumeCheckpoint(
+      Checkpoint latest,
+      Supplier<OptionalLong> lowestMark,
+      ObjLongConsumer<Checkpoint> lossListener) {
     long startOffset = log.fetchStartOffset();
     Checkpoint checkpoint = validateCheckpoint(latest, startOffset);
     if (latestHistoryId == checkpoint.historyId()) {
@@ -152,6 +158,7 @@ final class PartitionProgress {
     // A reset raises the first offset past records that were applied.
     long firstAppliedOffset = start.isFirstOffsetAssumed() ? start.firstOffset() : 0;
     if (minOffset > firstAppliedOffset) {
+      lossListener.accept(checkpoint, latestHistoryId);
       long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
       throw new PawlException(
           ErrorCode.CURSOR_EXPIRED,

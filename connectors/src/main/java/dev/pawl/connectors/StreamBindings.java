@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,21 +71,25 @@ final class StreamBindings {
   private DeliveryProgress progress = DeliveryProgress.NONE;
   private String savedProgress = "";
   private int missingNameCount;
+  private final Supplier<Future<Long>> endPosition;
+
+  /** Is set after a crash, until {@link #progress} covers what that owner may have delivered. */
+  private @Nullable Future<Long> endPositionRequest;
 
   /**
    * Loads {@code valuesByKey}, and stores that the partition is open.
    *
    * @param endPosition fetches the log's end, up to which an owner that crashed may have delivered
    */
-  StreamBindings(Map<String, String> valuesByKey, ValueWriter writer, LongSupplier endPosition) {
+  StreamBindings(
+      Map<String, String> valuesByKey, ValueWriter writer, Supplier<Future<Long>> endPosition) {
+    this.endPosition = endPosition;
     this.writer = writer;
     for (Map.Entry<String, String> entry : valuesByKey.entrySet()) {
       if (entry.getKey().equals(PROGRESS_KEY)) {
         String[] fields = entry.getValue().split(" ", 2);
-        long unknownEnd = fields[0].equals(CLOSED) ? 0 : endPosition.getAsLong();
-        progress =
-            DeliveryProgress.parse(fields[1])
-                .mergeWith(new DeliveryProgress(new Bounds(0, unknownEnd), Map.of()));
+        endPositionRequest = fields[0].equals(CLOSED) ? null : endPosition.get();
+        progress = DeliveryProgress.parse(fields[1]);
       } else {
         List<Binding> bindings =
             Arrays.stream(entry.getValue().split(" ", -1)).map(Binding::parse).toList();
@@ -95,6 +100,20 @@ final class StreamBindings {
     KafkaCluster.await(saveProgress(/* isClosing= */ false));
   }
 
+  /** Never waits, since a partition without a leader must not delay the others. */
+  private boolean tryCompleteRecovery() {
+    if (endPositionRequest != null && endPositionRequest.isDone()) {
+      try {
+        long unknownEnd = KafkaCluster.await(endPositionRequest);
+        addProgress(new DeliveryProgress(new Bounds(0, unknownEnd), Map.of()));
+        endPositionRequest = null;
+      } catch (RetriableException _) {
+        endPositionRequest = endPosition.get();
+      }
+    }
+    return endPositionRequest == null;
+  }
+
   /** Flush the dead letters before the progress is saved. */
   void addProgress(DeliveryProgress latest) {
     progress = progress.mergeWith(latest);
@@ -103,7 +122,7 @@ final class StreamBindings {
   /** A write that fails only widens the unknown range. Deliver nothing after {@code isClosing}. */
   Future<?> saveProgress(boolean isClosing) {
     String text =
-        isClosing
+        tryCompleteRecovery() && isClosing
             ? CLOSED + " " + progress.limitRoutes(MAX_CLOSED_ROUTE_COUNT).encode()
             : OPEN + " " + progress.limitRoutes(MAX_OPEN_ROUTE_COUNT).encode();
     if (text.equals(savedProgress)) {
@@ -111,6 +130,10 @@ final class StreamBindings {
     }
     savedProgress = text;
     return writer.writeValue(PROGRESS_KEY, text);
+  }
+
+  boolean hasBinding(Route route) {
+    return bindingsByRoute.containsKey(route);
   }
 
   /** Returns whether it is durable that {@code route} has no stream. Otherwise, ask again later. */
@@ -154,8 +177,10 @@ final class StreamBindings {
         && bindings.getFirst().clusterFingerprint() != clusterFingerprint) {
       // This stream replaces one that was lost with its cluster, and that the backup lacks.
       bounds = bindings.getFirst().earlierBounds();
-    } else {
+    } else if (tryCompleteRecovery()) {
       bounds = progress.getBounds(route).mergeWith(senderBounds);
+    } else {
+      return null;
     }
     return tryStoreBinding(route, new Binding(streamFingerprint, clusterFingerprint, bounds))
         ? bounds

@@ -63,6 +63,30 @@ class RecreatedStreamTest extends ConnectorTestBase {
   }
 
   @Test
+  void streamThatWasCreatedBeforeACrashGetsItsFirstRecords() throws Exception {
+    TopicPartition partition = createPartition("idle");
+    writeRounds(partition, "idle/events/", 1, 1);
+    ChildJvm source = startNamedSource("idle", "idle", BY_PREFIX, 1);
+    waitForCommitAtEnd("idle", partition);
+    Route route = createStream("idle");
+    CompactedTopic bindings = new CompactedTopic(kafka.getClients(), "pawl-offsets-idle");
+    waitUntil(
+        "the name has a second binding",
+        () ->
+            bindings.readValues().entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getKey().endsWith(" " + route) && entry.getValue().contains(" ")));
+    source.sendSignal("KILL");
+    waitForExit(source);
+    writeRounds(partition, route + "/", 2, 2);
+
+    startSource("idle", BY_PREFIX);
+
+    waitForRounds(route, 2);
+  }
+
+  @Test
   void deadLetterOfOldRecordHasTheCurrentTimestamp() throws Exception {
     TopicPartition partition = createPartition("old");
     long nowMillis = System.currentTimeMillis();

@@ -13,6 +13,8 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a backup that is older than the sources' offsets, into other partitions. */
 class RestoredSourceTest extends ConnectorTestBase {
@@ -57,8 +59,7 @@ class RestoredSourceTest extends ConnectorTestBase {
     writeRounds(partition, "", 1, 2);
     runSourceToEnd(partition, routing);
     kafka.deleteRecordsBefore(partition, KEY_COUNT);
-    client.getAdmin().removeTenant("dropped");
-    backups.restoreBackup(ClusterAccess.of(client), id, "dropped");
+    replaceTenant(backups, id, "dropped");
 
     for (int attempt = 0; attempt < 2; attempt++) {
       checkFailure(
@@ -68,6 +69,52 @@ class RestoredSourceTest extends ConnectorTestBase {
     kafka.commitOffset("dropped", partition, new OffsetAndMetadata(KEY_COUNT));
     startSource("dropped", routing);
     waitForRounds(route, 2);
+  }
+
+  @Test
+  void offsetThatIsSetBeforeTheFirstStartIsNoLoss() throws Exception {
+    Route route = createStream("preset");
+    TopicPartition partition = createPartition("preset");
+    Backups backups = new Backups(ObjectStore.open(testDirectory.resolve("preset").toString()));
+    String id = backups.createBackup(ClusterAccess.of(client), false).id();
+    replaceTenant(backups, id, "preset");
+    writeRounds(partition, "", 1, 2);
+    kafka.commitOffset("preset", partition, new OffsetAndMetadata(KEY_COUNT));
+
+    runSourceToEnd(partition, "--stream=" + route);
+
+    waitForRounds(route, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expired", "skipped"})
+  void resetAcceptsTheLossOfARestoreOnlyAfterItsError(String name) throws Exception {
+    Route route = createStream(name);
+    String routing = "--stream=" + route;
+    TopicPartition partition = createPartition(name);
+    Backups backups = new Backups(ObjectStore.open(testDirectory.resolve(name).toString()));
+    String id = backups.createBackup(ClusterAccess.of(client), false).id();
+    writeRounds(partition, "", 1, 1);
+    runSourceToEnd(partition, routing);
+    writeRounds(partition, "", 2, 3);
+    replaceTenant(backups, id, name);
+    if (name.equals("expired")) {
+      kafka.deleteRecordsBefore(partition, 2 * KEY_COUNT);
+      checkFailure(startSource(name, routing), "{expired-0=50} to 99");
+    }
+
+    kafka.commitOffset(name, partition, new OffsetAndMetadata(2 * KEY_COUNT));
+    checkFailure(startSource(name, routing), "Pawl may lack the offsets {" + name + "-0=0} to 99");
+
+    kafka.commitOffset(name, partition, new OffsetAndMetadata(2 * KEY_COUNT));
+    startSource(name, routing);
+    waitForRounds(route, 3);
+  }
+
+  private static void replaceTenant(Backups backups, String backupId, String tenant)
+      throws Exception {
+    client.getAdmin().removeTenant(tenant);
+    backups.restoreBackup(ClusterAccess.of(client), backupId, tenant);
   }
 
   @Test
