@@ -12,3 +12,4 @@ two writes for each pause of each stream and partition.
 or while the source is down, still gets these dead letters, as docs/kafka.md says.
 
 **Test.** `RecreatedStreamTest.streamThatWasCreatedBeforeACrashGetsItsFirstRecords`.
+`streamThatWasCreatedAfterACrashGetsItsFirstRecords` is an expected failure for the remainder.

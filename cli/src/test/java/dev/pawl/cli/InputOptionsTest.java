@@ -3,10 +3,12 @@ package dev.pawl.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -186,6 +188,23 @@ class InputOptionsTest {
     assertThatThrownBy(() -> readAll(input, KEY_FIELD))
         .hasMessageContainingAll("line 3", "second header");
     assertThatThrownBy(() -> readAll(input, "--key", "k")).hasMessageContaining("second header");
+  }
+
+  @Test
+  @ExpectedFailure(value = "connectors3/04", message = "error for the second header")
+  void refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn() {
+    String input = "id,speed,fuel,lat\na,50,9,3\nVehicle,Fuel,Speed,Latitude\na,9,50,3\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
+        .as("error for the second header")
+        .isNotNull()
+        .hasMessageContaining("second header");
+  }
+
+  @Test
+  @ExpectedFailure(value = "connectors3/04", message = "second header")
+  void rowMayContainTheNamesOfTheKeyAndAnotherColumn() {
+    String input = "id,source,metric,temperature\na,id,temperature,21.5\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD))).isNull();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,6 +85,22 @@ class RecreatedStreamTest extends ConnectorTestBase {
     startSource("idle", BY_PREFIX);
 
     waitForRounds(route, 2);
+  }
+
+  @Test
+  @ExpectedFailure(value = "connectors3/01", message = "outputs of the new stream")
+  void streamThatWasCreatedAfterACrashGetsItsFirstRecords() throws Exception {
+    TopicPartition partition = createPartition("down");
+    writeRounds(partition, "down/events/", 1, 1);
+    try (ChildJvm _ = startNamedSource("down", "down", BY_PREFIX, 1)) {
+      waitForCommitAtEnd("down", partition);
+    }
+    Route route = createStream("down");
+    writeRounds(partition, route + "/", 2, 2);
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    assertThat(readUncommittedOutputs(route)).as("outputs of the new stream").hasSize(KEY_COUNT);
   }
 
   @Test

@@ -1,0 +1,10 @@
+# The check for a second CSV header errs both ways
+
+Found by an independent, model-run test of this round's fixes. Below `vehicle_id,speed,fuel,lat`, `pawl send` sends the header `VehicleId,Fuel,Speed,Latitude` as data.
+Below `sensor,source,metric,temperature`, it refuses the row `s1,sensor,temperature,21.5`. Build b222fc28 does both too.
+
+**Cause.** CSV does not mark a header, so [the check](bug-user-08.md) compares a row's values with the column names.
+
+**State.** Open. No fix was tried.
+
+**Tests.** `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` and `rowMayContainTheNamesOfTheKeyAndAnotherColumn` are expected failures.
