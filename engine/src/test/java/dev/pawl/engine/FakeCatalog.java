@@ -99,6 +99,17 @@ final class FakeCatalog implements Definitions {
     revision++;
   }
 
+  void addStreamsWithModules(int count) {
+    for (int index = 0; index < count; index++) {
+      int id = LAST_STREAM_ID + 1 + index;
+      var module = new ModuleDefinition(++lastModuleId, "m", List.of(createVersion(1, "log x")));
+      streamsById.put(
+          id,
+          new StreamDefinition(id, 1, "t1", "stage-" + index, false, List.of(module), List.of()));
+    }
+    revision++;
+  }
+
   void removeModules(int streamId) {
     define(streamId, false, List.of());
   }

@@ -186,6 +186,22 @@ class MemoryBoundsTest {
   }
 
   @Test
+  void forwardMarksTakeSpareMemoryAndNoRoomOfSources() {
+    PartitionFixture fixture = createFixture(MIB, 64 * MIB);
+    memory.addReplicas(MARK_BYTES / 256 - 1);
+    int streamCount = 40;
+    fixture.changeCatalog(catalog -> catalog.addStreamsWithModules(streamCount));
+    for (int index = 0; index < streamCount; index++) {
+      assertThat(fixture.send(1, "k", "send stage-" + index + " d append x")).isEqualTo("APPLIED");
+    }
+
+    fixture.runFor(3_000);
+
+    assertThat(fixture.getUsage().backlogBytes()).isZero();
+    assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+  }
+
+  @Test
   void otherResidentDataDisplacesCachedInstances() {
     PartitionFixture fixture = createFixture(256 * MIB, 64 * MIB);
     createLargeInstances(fixture, 400);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.schedule.Tenant;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.engine.state.Resource;
 import dev.pawl.engine.state.ResourceUsage;
 import dev.pawl.engine.state.SourceMarks;
@@ -331,10 +332,23 @@ final class StorageQuotas {
     return addsInstance || addsState ? checkVolume(tenant) : null;
   }
 
-  /** A tenant may hold no more marks of one {@code kind} than it leaves free in the partition. */
+  /**
+   * A tenant may hold no more marks of one {@code kind} than it leaves free in the partition. Those
+   * of forwarded messages never expire, and their messages are acknowledged, so they may take the
+   * node's spare memory, and take no room from sources.
+   */
   private @Nullable Failure checkMarkMemory(Tenant tenant, Resource kind) {
-    int capacity = SourceMarks.getCapacity(leader.loop().memory().getMarkBytesPerReplica());
-    int freeCount = capacity - leader.state().getMarks().getCount();
+    NodeMemory memory = leader.loop().memory();
+    SourceMarks marks = leader.state().getMarks();
+    long maxBytes = memory.getMarkBytesPerReplica();
+    long usedCount = marks.getCount();
+    if (kind == Resource.FORWARD_MARKS) {
+      maxBytes = Math.max(2 * maxBytes, marks.getSizeBytes() + memory.getSpareBytesPerReplica());
+    } else {
+      usedCount -= streams.getTotal().get(Resource.FORWARD_MARKS);
+    }
+    int capacity = SourceMarks.getCapacity(maxBytes);
+    long freeCount = capacity - usedCount;
     long heldCount = streams.getTenantUsage(tenant.getId()).get(kind);
     return heldCount < freeCount
         ? null

@@ -71,6 +71,11 @@ public final class NodeMemory {
     return capacities.markBytes() / replicaCount.get();
   }
 
+  /** Returns each replica's part of what is free of three quarters of {@code maxPinnedBytes}. */
+  public long getSpareBytesPerReplica() {
+    return Math.max(0, capacities.maxPinnedBytes() / 4 * 3 - getPinnedBytes()) / replicaCount.get();
+  }
+
   public long getOutboxBytes() {
     return capacities.outboxBytes();
   }

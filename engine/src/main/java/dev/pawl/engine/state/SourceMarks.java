@@ -74,7 +74,7 @@ public final class SourceMarks implements RowKind {
     return size;
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
   }
 

@@ -1,5 +1,6 @@
 package dev.pawl.server.http;
 
+import static dev.pawl.server.http.ResponseMemory.CATALOG_BYTES;
 import static dev.pawl.server.http.ResponseMemory.OBJECT_BYTES;
 import static dev.pawl.server.http.ResponseMemory.PAGE_BYTES;
 import static dev.pawl.server.http.ResponseMemory.REPORT_BYTES;
@@ -69,7 +70,7 @@ final class Api {
     this.gateway = gateway;
     this.sampler = sampler;
     this.metrics = metrics;
-    responses = new ResponseMemory(pools);
+    responses = new ResponseMemory(pools.httpResponses());
     OutputEndpoints outputs = new OutputEndpoints(pools);
     routes =
         List.of(
@@ -191,7 +192,7 @@ final class Api {
             Route.of("GET", "/v1/caller", this::getCaller),
             Route.of("POST", "/v1/change-ids", bindAdmin(CatalogEndpoints::createChangeId))
                 .allowRepeat(),
-            Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, PAGE_BYTES)),
+            Route.of("GET", "/v1/tenants", bindAdmin(CatalogEndpoints::listTenants, CATALOG_BYTES)),
             Route.of("GET", TENANT, bindAdmin(CatalogEndpoints::getTenant, OBJECT_BYTES)),
             Route.of("PUT", TENANT, bindAdmin(CatalogEndpoints::createTenant)).allowRepeat(),
             Route.of("DELETE", TENANT, bindAdmin(CatalogEndpoints::removeTenant), "change_id"),
@@ -208,7 +209,9 @@ final class Api {
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
                 .allowRepeat(),
             Route.of(
-                "GET", TENANT + "/streams", bindAdmin(CatalogEndpoints::listStreams, PAGE_BYTES)),
+                "GET",
+                TENANT + "/streams",
+                bindAdmin(CatalogEndpoints::listStreams, CATALOG_BYTES)),
             Route.of("GET", MODULE, bindAdmin(CatalogEndpoints::getModule, OBJECT_BYTES)),
             Route.of(
                     "PUT",
@@ -244,7 +247,7 @@ final class Api {
             Route.of(
                 "GET",
                 MODULE + "/config",
-                bindAdmin(CatalogEndpoints::getModuleConfig, PAGE_BYTES)),
+                bindAdmin(CatalogEndpoints::getModuleConfig, CATALOG_BYTES)),
             Route.of("PUT", MODULE + "/config", bindAdmin(CatalogEndpoints::setModuleConfig))
                 .withInputs(BODY)
                 .allowRepeat(),
@@ -256,15 +259,17 @@ final class Api {
                 "discard_forwarded",
                 "change_id"),
             Route.of(
-                "GET", MODULE + "/versions", bindAdmin(CatalogEndpoints::listVersions, PAGE_BYTES)),
+                "GET",
+                MODULE + "/versions",
+                bindAdmin(CatalogEndpoints::listVersions, CATALOG_BYTES)),
             Route.of("GET", TENANT + "/usage", bindAdmin(CatalogEndpoints::getUsage, PAGE_BYTES)),
             Route.of(
                 "GET",
                 "/v1/usage",
                 bindAdmin((_, admin) -> CatalogEndpoints.getAllUsage(admin), PAGE_BYTES)),
             Route.of(
-                "GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens, PAGE_BYTES)),
-            Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens, PAGE_BYTES)),
+                "GET", TENANT + "/tokens", bindAdmin(CatalogEndpoints::listTokens, CATALOG_BYTES)),
+            Route.of("GET", "/v1/tokens", bindAdmin(CatalogEndpoints::listTokens, CATALOG_BYTES)),
             Route.of(
                 "POST",
                 "/v1/tokens",

@@ -2,7 +2,6 @@ package dev.pawl.server.http;
 
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
-import dev.pawl.server.config.Pools;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -15,8 +14,11 @@ final class ResponseMemory {
   /** One instance or definition, as a reply and twice as JSON. */
   static final long OBJECT_BYTES = 512 << 10;
 
-  /** The same for a page of 1 MiB and one more item, or for a list from the catalog. */
+  /** The same for a page of 1 MiB and one more item. */
   static final long PAGE_BYTES = 8 << 20;
+
+  /** The same for a list or a configuration, which waits for no partition. */
+  static final long CATALOG_BYTES = 7 << 20;
 
   /** The same for a replay, or for a report to which every partition contributes. */
   static final long REPORT_BYTES = 16 << 20;
@@ -27,37 +29,61 @@ final class ResponseMemory {
     FullHttpResponse createResponse() throws IOException;
   }
 
-  private final Pools pools;
+  private final Pool responses;
+
+  /** The part of {@link #responses} that reads may hold while a partition is unavailable. */
+  private final Pool partitionReads;
 
   /**
    * Tenants whose wait has timed out. They are refused at once until one of their responses ends.
    */
   private final Set<Integer> refusedTenantIds = ConcurrentHashMap.newKeySet();
 
-  ResponseMemory(Pools pools) {
-    this.pools = pools;
+  ResponseMemory(Pool responses) {
+    this.responses = responses;
+    partitionReads = new Pool(responses.getName(), responses.getCapacity() - PAGE_BYTES);
   }
 
   /** Acquires {@code reservedBytes} or throws, and then answers an admitted request. */
   void respond(Exchange exchange, long reservedBytes, ResponseFactory factory) throws IOException {
-    Pool pool = pools.httpResponses();
     int tenantId = exchange.getPrincipal().tenantId();
-    if (reservedBytes > 0) {
-      acquireBytes(pool, tenantId, reservedBytes);
-    }
-    long heldBytes = reservedBytes;
+    FullHttpResponse response = buildResponse(tenantId, reservedBytes, factory);
+    long sizeBytes = response.content().readableBytes();
     try {
-      FullHttpResponse response = factory.createResponse();
-      heldBytes = response.content().readableBytes();
-      pool.charge(tenantId, heldBytes - reservedBytes);
       exchange.respond(response);
     } finally {
-      pool.release(tenantId, heldBytes);
-      refusedTenantIds.remove(tenantId);
+      releaseBytes(tenantId, sizeBytes);
     }
   }
 
+  /** The response's size stays charged. */
+  FullHttpResponse buildResponse(int tenantId, long reservedBytes, ResponseFactory factory)
+      throws IOException {
+    long partitionBytes = reservedBytes == CATALOG_BYTES ? 0 : reservedBytes;
+    acquireBytes(partitionReads, tenantId, partitionBytes);
+    try {
+      acquireBytes(responses, tenantId, reservedBytes);
+      try {
+        FullHttpResponse response = factory.createResponse();
+        responses.charge(tenantId, response.content().readableBytes());
+        return response;
+      } finally {
+        releaseBytes(tenantId, reservedBytes);
+      }
+    } finally {
+      partitionReads.release(tenantId, partitionBytes);
+    }
+  }
+
+  private void releaseBytes(int tenantId, long sizeBytes) {
+    responses.release(tenantId, sizeBytes);
+    refusedTenantIds.remove(tenantId);
+  }
+
   private void acquireBytes(Pool pool, int tenantId, long sizeBytes) throws InterruptedIOException {
+    if (sizeBytes == 0) {
+      return;
+    }
     try {
       pool.acquire(
           tenantId,

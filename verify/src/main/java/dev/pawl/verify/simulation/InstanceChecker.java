@@ -166,12 +166,28 @@ final class InstanceChecker {
     return steps.get(position.stepCount() - 1);
   }
 
+  /** A reset starts a lifetime, which the callbacks that leave the instance empty continue. */
+  private boolean mayHaveKeptResetInstance(int stepIndex) {
+    for (int index = stepIndex;
+        index >= 0 && steps.get(index).isCreation() && steps.get(index).stateHash() == 0;
+        index--) {
+      for (Clear clear : clears) {
+        if (!steps.get(index).interval().precedes(clear.interval())
+            && (index == 0 || !clear.interval().precedes(steps.get(index - 1).interval()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private void checkGenerations() {
     for (int index = 1; index < steps.size(); index++) {
       Step previous = steps.get(index - 1);
       Step step = steps.get(index);
       boolean isNewLifetime =
-          step.isCreation() || step.getContent().version() != previous.getContent().version();
+          (step.isCreation() && !mayHaveKeptResetInstance(index - 1))
+              || step.getContent().version() != previous.getContent().version();
       Invariant.P3_GENERATIONS_FENCE.require(
           step.getGeneration() >= previous.getGeneration() + (isNewLifetime ? 1 : 0),
           "the generation of%n%s%nis too low after%n%s",

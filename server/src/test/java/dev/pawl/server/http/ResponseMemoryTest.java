@@ -1,0 +1,34 @@
+package dev.pawl.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Pool;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ResponseMemoryTest {
+  private final Pool pool = new Pool("http_response_bytes", 40 << 20);
+  private final ResponseMemory memory = new ResponseMemory(pool);
+  private long freeBytes;
+
+  @Test
+  void readsThatWaitForPartitionsLeaveRoomForAReadOfTheCatalog() throws IOException {
+    waitForPartitions(1);
+
+    assertThat(freeBytes).isGreaterThan(ResponseMemory.PAGE_BYTES);
+    assertThat(pool.getUsedAmount()).isZero();
+  }
+
+  /** Starts a list for one tenant after another, and reads the catalog at the first refusal. */
+  private FullHttpResponse waitForPartitions(int tenantId) throws IOException {
+    try {
+      return memory.buildResponse(
+          tenantId, ResponseMemory.PAGE_BYTES, () -> waitForPartitions(tenantId + 1));
+    } catch (PawlException _) {
+      freeBytes = pool.getCapacity() - pool.getUsedAmount();
+      return memory.buildResponse(tenantId, ResponseMemory.CATALOG_BYTES, Responses::createEmpty);
+    }
+  }
+}
