@@ -2,8 +2,8 @@
  * Alerts on 4.5 hours of driving without a 45-minute break, on drowsy steering, and on a tracker
  * that stops reporting.
  *
- * The state is a sorted list of the spans of device time in which the vehicle drove or stood. So the
- * order of the reports does not matter, and one with a wrong time only adds a span elsewhere.
+ * The state is a sorted list of the spans of device time in which the vehicle drove or stood. So
+ * reports may arrive in any order, and one with a wrong time only adds a span elsewhere.
  */
 #include "attention.h"
 
@@ -26,7 +26,8 @@
 typedef struct {
   uint32_t start_seconds;
   uint32_t end_seconds;
-  uint16_t is_driving;
+  uint8_t is_driving;
+  uint8_t is_in_sequence; /* The report that arrived before or after it has a time near its own. */
   uint16_t has_alerted;
 } Span;
 
@@ -34,6 +35,7 @@ struct State {
   uint32_t newest_time_seconds;
   uint16_t silence_timeout_seconds;
   uint16_t drowsy_time_seconds;
+  int64_t previous_time_seconds; /* Of the report that arrived last. */
   Span spans[MAX_SPAN_COUNT + 1]; /* Only the first span_count are saved. */
   int span_count;
 };
@@ -46,7 +48,7 @@ static void load_state(State *state) {
   state->span_count = 0;
   if (size == DETECTOR_STATE_SIZE) {
     /* The state of an earlier version, which has no spans. */
-    pawl_state_read(state, sizeof(uint64_t), HEADER_SIZE);
+    pawl_state_read(state, sizeof(uint64_t), __builtin_offsetof(State, previous_time_seconds));
   } else if (size > 0) {
     pawl_state_read(state, 0, size);
     state->span_count = (size - HEADER_SIZE) / sizeof(Span);
@@ -76,7 +78,10 @@ static bool has_neighbors_within(const State *state, int index, uint32_t seconds
 
 /* A single report may have a wrong time. */
 static bool is_time_confirmed(const State *state, int index) {
-  return !is_single_report(&state->spans[index]) || has_neighbors_within(state, index, MAX_INTERVAL_SECONDS);
+  const Span *span = &state->spans[index];
+  if (!is_single_report(span) || (span->is_in_sequence && index + 1 < state->span_count)) return true;
+  return has_neighbors_within(state, index, MAX_INTERVAL_SECONDS) &&
+         (!span->is_driving || span[-1].is_driving || span[1].is_driving);
 }
 
 /* A single report between frequent ones of a standing vehicle may have a wrong speed. */
@@ -119,6 +124,23 @@ static uint32_t check_driving_limit(State *state, uint32_t time) {
   return 0;
 }
 
+static void remove_span(State *state, int index) {
+  __builtin_memmove(&state->spans[index], &state->spans[index + 1], (--state->span_count - index) * sizeof(Span));
+}
+
+/* A single driving report had a wrong time if the vehicle stood from the previous report until `time`. */
+static void remove_contradicted_report(State *state, uint32_t time) {
+  int index = find_span(state, state->previous_time_seconds) + 1;
+  if (index >= state->span_count) return;
+  const Span *span = &state->spans[index];
+  if (!span[-1].is_driving && span->is_driving && is_single_report(span) && span->end_seconds <= time) remove_span(state, index);
+}
+
+static void mark_in_sequence(State *state, uint32_t time) {
+  int index = find_span(state, time);
+  if (index < state->span_count) state->spans[index].is_in_sequence = true;
+}
+
 /* Adds a report to the spans. Returns whether it continues one of them forward. */
 static bool record_activity(State *state, uint32_t time, bool is_moving) {
   int index = find_span(state, time);
@@ -129,7 +151,7 @@ static bool record_activity(State *state, uint32_t time, bool is_moving) {
     next[-1].end_seconds = time;
     /* A span that this report contradicts had wrong times. */
     if (until_next <= 0 && next->end_seconds == time) {
-      __builtin_memmove(next, next + 1, (--state->span_count - index) * sizeof(Span));
+      remove_span(state, index);
     } else if (until_next <= 0) {
       next->start_seconds = time + 1;
     }
@@ -137,7 +159,7 @@ static bool record_activity(State *state, uint32_t time, bool is_moving) {
     next->start_seconds = time;
   } else if (until_next > 0) {
     __builtin_memmove(next + 1, next, (state->span_count++ - index) * sizeof(Span));
-    *next = (Span){time, time, is_moving, false};
+    *next = (Span){time, time, is_moving, false, false};
   }
   return since_previous <= MAX_INTERVAL_SECONDS && since_previous < until_next;
 }
@@ -147,13 +169,20 @@ static void drop_farthest_span(State *state, int64_t time) {
   int64_t last_distance = state->spans[state->span_count - 1].start_seconds - time;
   bool is_expired = first_distance > RETENTION_SECONDS || last_distance > RETENTION_SECONDS;
   if (state->span_count <= (is_expired ? MIN_SPAN_COUNT : MAX_SPAN_COUNT)) return;
-  state->span_count--;
-  if (first_distance >= last_distance) __builtin_memmove(state->spans, state->spans + 1, state->span_count * sizeof(Span));
+  remove_span(state, first_distance >= last_distance ? 0 : state->span_count - 1);
 }
 
 void detect(State *state, const Report *report, Text *alert) {
   uint32_t time = report->device_time_seconds;
+  int64_t interval = time - state->previous_time_seconds;
+  bool is_in_sequence = state->span_count > 0 && interval != 0 && __builtin_llabs(interval) <= MAX_INTERVAL_SECONDS;
+  if (is_in_sequence && !is_driving(report)) remove_contradicted_report(state, time);
   bool continues_span = record_activity(state, time, is_driving(report));
+  if (is_in_sequence) {
+    mark_in_sequence(state, state->previous_time_seconds);
+    mark_in_sequence(state, time);
+  }
+  state->previous_time_seconds = time;
   drop_farthest_span(state, time);
   if (continues_span || time >= state->newest_time_seconds || state->newest_time_seconds - time >= MAX_BACKLOG_SECONDS) {
     state->newest_time_seconds = time;

@@ -19,9 +19,6 @@
 /* A vehicle with this speed on both sides of a gap was not parked throughout it. */
 #define MIN_CRUISING_SPEED_KPH 20
 
-/* A longer step in time is a change of the clock, not a gap. */
-#define MAX_GAP_SECONDS (90 * 86400)
-
 typedef struct {
   int16_t expected_deciliters;
   uint16_t odometer;
@@ -69,13 +66,6 @@ static bool is_spare_track_stale(const State *state, uint32_t time) {
   return timeline->spare_seconds > timeline->live_seconds && time > timeline->spare_seconds &&
          time - timeline->live_seconds <= MAX_RESEND_AGE_SECONDS && state->live.expected_deciliters > 0 &&
          (int16_t)(state->spare.odometer - state->live.odometer) <= 0;
-}
-
-/* Returns whether `report` follows its track's last one, of `previous_time`, from a clock that has changed. */
-static bool is_clock_change(Step step, uint32_t previous_time, const Report *report) {
-  uint32_t seconds = step.elapsed_seconds > 0 ? step.elapsed_seconds : previous_time - report->device_time_seconds;
-  return seconds > MAX_GAP_SECONDS && !step.is_backward &&
-         (uint16_t)(get_odometer(report) - step.track->odometer) <= get_max_distance(MAX_REPETITION_AGE_SECONDS);
 }
 
 /* Lowers the expected level by the most that the vehicle can have used since the last report. */
@@ -141,12 +131,8 @@ void detect(State *state, const Report *report, Text *alert) {
   /* An old report with more fuel than the tank has now is from before a theft. */
   int32_t expected = state->live.expected_deciliters;
   bool has_more_fuel = expected > 0 && level - expected >= THRESHOLD_LITERS * 10;
-  uint32_t previous_time = state->timeline.live_seconds;
   Step step = place_report(&state->timeline, &state->live, &state->spare, report, has_more_fuel);
   if (!step.track) return;
-  if (is_clock_change(step, previous_time, report)) {
-    step.elapsed_seconds = time < MAX_REPETITION_AGE_SECONDS ? time : MAX_REPETITION_AGE_SECONDS;
-  }
   if (step.elapsed_seconds == 0) *step.track = (Track){0};
 
   /* Backward in time, the empty part of the tank shrinks as the level does forward. */

@@ -116,11 +116,16 @@ static bool is_just_before(Fix fix, Fix later) {
   return fix.time_seconds < later.time_seconds && fix.time_seconds + MIN_GAP_SECONDS >= later.time_seconds;
 }
 
-/* After a clock that was ahead, a live row is inside the gap too, but nearer to the newest fix. */
+/*
+ * After a clock that was ahead, a live row is inside the gap too. But it follows the gap's start by
+ * more than the duration of the rows with wrong times, which are those from the gap's end on.
+ */
 static bool is_backlog(const State *state, Fix fix) {
   const Segment *gap = &state->last_gap;
   if (!is_inside(gap, fix)) return false;
-  return state->has_backlog || get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
+  if (state->has_backlog) return true;
+  return fix.time_seconds - gap->start.time_seconds <= state->newest.time_seconds - gap->end.time_seconds &&
+         get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
 }
 
 /* Returns whether `fix` continues the path from its newest end. */

@@ -9,3 +9,5 @@
 **Fix.** It is inserted if the gap's backlog has begun, or if it is nearer to the gap's start than to the newest position.
 
 **Test.** `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, on a generated trip. The bus trip was not run again.
+
+**What remains.** Since [scripts3/04](bug-scripts3-04.md), a backlog that starts within 1 km of the newest position after only one live row is taken for a wrong clock (`backlogOfALapAfterOneLiveRowIsInserted`, an expected failure).

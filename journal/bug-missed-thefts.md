@@ -6,8 +6,8 @@
 
 **Cause.** Reports over 15 s apart each count as a gap, so the second wrong time overwrote the copy of the track from before the jump. A jump back restarts the track, and one ahead allows for any amount of idling.
 
-**Fix.** Across a jump of over 90 days, with an odometer that continues, the track keeps its expected level.
+**Status.** Open. Keeping the expected level across a jump of over 90 days raised [false alerts](bug-scripts3-03.md), and was undone.
 
-**Test.** `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft`.
+**Test.** `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft`, an expected failure.
 
-**What remains.** Shorter jumps (`clockChangeOfADayDoesNotHideTheft`, an expected failure). Keeping the level at every jump back of a moving vehicle found those thefts but lost others: the track from before the jump was then discarded as stale. A lasting jump ahead gives the same reports as a gap with idling.
+**Also tried.** Keeping the level at every jump back of a moving vehicle found those thefts but lost others: the track from before the jump was then discarded as stale. A lasting jump ahead gives the same reports as a gap with idling.

@@ -12,4 +12,4 @@
 
 **Test.** `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute` and `unchangedOdometerAcrossAGapIsBelievedOnlyWhileParked`.
 
-**What remains.** An odometer that sticks across a trip with no reports, which starts or ends at under 20 km/h, still looks like a theft from a parked vehicle.
+**What remains.** An odometer that sticks across a trip with no reports, which starts or ends at under 20 km/h, still looks like a theft from a parked vehicle (`odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert`, an expected failure).

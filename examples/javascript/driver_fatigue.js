@@ -2,9 +2,9 @@
 // stops reporting, as ../driver_fatigue.c does.
 //
 // The state is a sorted list of the spans of device time in which the vehicle drove or stood, each as
-// [startSeconds, endSeconds, isDriving, hasAlerted]. The C source explains the rules.
+// [startSeconds, endSeconds, isDriving, hasAlerted, isInSequence]. The C source explains the rules.
 
-const [START, END, IS_DRIVING, HAS_ALERTED] = [0, 1, 2, 3];
+const [START, END, IS_DRIVING, HAS_ALERTED, IS_IN_SEQUENCE] = [0, 1, 2, 3, 4];
 const DRIVING_LIMIT_SECONDS = 270 * 60;
 const BREAK_SECONDS = 45 * 60;
 const MAX_MERGE_SECONDS = 60;
@@ -18,8 +18,8 @@ const MIN_CORRECTION_DEGREES = 20;
 const SILENCE_TIMER_ID = 1;
 
 function loadState(context) {
-  const { newestTimeSeconds = 0, silenceTimeoutSeconds = 0, drowsyTimeSeconds = 0, spans = [] } = context.state;
-  return (context.state = { newestTimeSeconds, silenceTimeoutSeconds, drowsyTimeSeconds, spans });
+  const { newestTimeSeconds = 0, silenceTimeoutSeconds = 0, drowsyTimeSeconds = 0, previousTimeSeconds = 0, spans = [] } = context.state;
+  return (context.state = { newestTimeSeconds, silenceTimeoutSeconds, drowsyTimeSeconds, previousTimeSeconds, spans });
 }
 
 const findSpan = (spans, time) => spans.findLastIndex((span) => span[END] < time) + 1;
@@ -32,8 +32,14 @@ const isSingleReport = (span) => span[START] === span[END];
 const hasNeighborsWithin = (spans, index, seconds) =>
   getGapBefore(spans, index) <= seconds && getGapBefore(spans, index + 1) <= seconds;
 
-const isTimeConfirmed = (spans, index) =>
-  !isSingleReport(spans[index]) || hasNeighborsWithin(spans, index, MAX_INTERVAL_SECONDS);
+function isTimeConfirmed(spans, index) {
+  const span = spans[index];
+  if (!isSingleReport(span) || (span[IS_IN_SEQUENCE] && index + 1 < spans.length)) return true;
+  return (
+    hasNeighborsWithin(spans, index, MAX_INTERVAL_SECONDS) &&
+    (!span[IS_DRIVING] || spans[index - 1][IS_DRIVING] || spans[index + 1][IS_DRIVING])
+  );
+}
 
 // Returns the driving seconds between two breaks if they have newly reached the limit, or 0.
 function checkDrivingLimit(spans, time) {
@@ -59,6 +65,18 @@ function checkDrivingLimit(spans, time) {
   return 0;
 }
 
+// A single driving report had a wrong time if the vehicle stood from the previous report until `time`.
+function removeContradictedReport({ spans, previousTimeSeconds }, time) {
+  const index = findSpan(spans, previousTimeSeconds) + 1;
+  const span = spans[index];
+  if (span?.[IS_DRIVING] && !spans[index - 1][IS_DRIVING] && isSingleReport(span) && span[END] <= time) spans.splice(index, 1);
+}
+
+function markInSequence(spans, time) {
+  const span = spans[findSpan(spans, time)];
+  if (span) span[IS_IN_SEQUENCE] = true;
+}
+
 // Adds a report to the spans. Returns whether it continues one of them forward.
 function recordActivity(spans, time, isDriving) {
   const index = findSpan(spans, time);
@@ -73,7 +91,7 @@ function recordActivity(spans, time, isDriving) {
   } else if (untilNext > 0 && untilNext <= MAX_MERGE_SECONDS && next[IS_DRIVING] === isDriving) {
     next[START] = time;
   } else if (untilNext > 0) {
-    spans.splice(index, 0, [time, time, isDriving, false]);
+    spans.splice(index, 0, [time, time, isDriving, false, false]);
   }
   return sincePrevious <= MAX_INTERVAL_SECONDS && sincePrevious < untilNext;
 }
@@ -102,7 +120,15 @@ export function onMessage(message, context) {
   const state = loadState(context);
   const time = report.timeSeconds;
   const isDriving = report.speedKph >= MIN_DRIVING_SPEED_KPH && report.speedKph <= MAX_SPEED_KPH;
+  const interval = time - state.previousTimeSeconds;
+  const isInSequence = state.spans.length > 0 && interval !== 0 && Math.abs(interval) <= MAX_INTERVAL_SECONDS;
+  if (isInSequence && !isDriving) removeContradictedReport(state, time);
   const continuesSpan = recordActivity(state.spans, time, isDriving);
+  if (isInSequence) {
+    markInSequence(state.spans, state.previousTimeSeconds);
+    markInSequence(state.spans, time);
+  }
+  state.previousTimeSeconds = time;
   dropFarthestSpan(state.spans, time);
   if (continuesSpan || time >= state.newestTimeSeconds || state.newestTimeSeconds - time >= MAX_BACKLOG_SECONDS) {
     state.newestTimeSeconds = time;

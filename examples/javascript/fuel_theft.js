@@ -5,7 +5,6 @@ const MAX_LEVEL_DECILITERS = 20000;
 const IDLE_SECONDS_PER_DECILITER = 90;
 const ZERO_LEVEL_INTERVAL_SECONDS = 30;
 const MIN_CRUISING_SPEED_KPH = 20;
-const MAX_GAP_SECONDS = 90 * 86400;
 
 function createTrack(odometer = 0) {
   return { odometer, expectedDeciliters: 0, changeLiters: 0, changeCount: 0, hasOdometerJump: false, wasCruising: false };
@@ -26,15 +25,6 @@ function isSpareTrackStale({ live, liveSeconds, spare, spareSeconds }, time) {
     time - liveSeconds <= MAX_RESEND_AGE_SECONDS &&
     live.expectedDeciliters > 0 &&
     toInt16(spare.odometer - live.odometer) <= 0
-  );
-}
-
-// Returns whether `report` follows its track's last one, of `previousTime`, from a clock that has changed.
-function isClockChange({ track, isBackward, elapsedSeconds }, previousTime, report) {
-  return (
-    (elapsedSeconds || previousTime - report.timeSeconds) > MAX_GAP_SECONDS &&
-    !isBackward &&
-    toUint16(getOdometer(report) - track.odometer) <= getMaxDistance(MAX_REPETITION_AGE_SECONDS)
   );
 }
 
@@ -95,10 +85,8 @@ export function onMessage(message, context) {
   if (isSpareTrackStale(timeline, time)) saveLiveTrack(timeline);
   // An old report with more fuel than the tank has now is from before a theft.
   const expected = timeline.live.expectedDeciliters;
-  const previousTime = timeline.liveSeconds;
   const step = placeReport(timeline, report, expected > 0 && level - expected >= THRESHOLD_LITERS * 10);
   if (step === null) return;
-  if (isClockChange(step, previousTime, report)) step.elapsedSeconds = Math.min(time, MAX_REPETITION_AGE_SECONDS);
   if (step.elapsedSeconds === 0) Object.assign(step.track, createTrack());
 
   // Backward in time, the empty part of the tank shrinks as the level does forward.

@@ -15,7 +15,6 @@ final class FuelTheftModel implements DetectorModel {
   private static final int CHANGE_BITS = 12;
   private static final int ZERO_LEVEL_INTERVAL_SECONDS = 30;
   private static final int MIN_CRUISING_SPEED_KPH = 20;
-  private static final int MAX_GAP_SECONDS = 90 * 86_400;
 
   private record Track(
       int expectedDeciliters,
@@ -51,12 +50,8 @@ final class FuelTheftModel implements DetectorModel {
     }
     int expected = timeline.live.expectedDeciliters;
     boolean hasMoreFuel = expected > 0 && level - expected >= THRESHOLD_LITERS * 10;
-    long previousTime = timeline.liveSeconds;
     if (!timeline.placeReport(time, TimelineModel.getOdometer(report), hasMoreFuel)) {
       return null;
-    }
-    if (isClockChange(previousTime - time, TimelineModel.getOdometer(report))) {
-      timeline.elapsedSeconds = Math.min(time, TimelineModel.MAX_REPETITION_AGE_SECONDS);
     }
     int changeLiters =
         applyLevel(report, timeline.isBackward ? MAX_LEVEL_DECILITERS - level : level);
@@ -70,13 +65,6 @@ final class FuelTheftModel implements DetectorModel {
       timeline.closeGap();
     }
     return DetectorModel.formatAlert("fuel_theft", time, "missing_liters", -changeLiters);
-  }
-
-  private boolean isClockChange(long ageSeconds, int odometer) {
-    int distance = (odometer - timeline.live.odometer) & 0xffff;
-    return !timeline.isBackward
-        && distance <= TimelineModel.getMaxDistance(TimelineModel.MAX_REPETITION_AGE_SECONDS)
-        && (timeline.elapsedSeconds == 0 ? ageSeconds : timeline.elapsedSeconds) > MAX_GAP_SECONDS;
   }
 
   private boolean isSpareTrackStale(long time) {

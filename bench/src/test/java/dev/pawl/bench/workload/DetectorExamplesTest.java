@@ -440,6 +440,38 @@ class DetectorExamplesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 42, 1", "5, 35, 1", "10, 30, 1", "15, 30, 1", "5, 45, 0", "15, 45, 0"})
+  void silenceBetweenInfrequentReportsIsABreakFrom45Minutes(
+      int intervalMinutes, int silenceMinutes, int expectedCount) throws Exception {
+    Trip trip = new Trip(8 * REPORTS_PER_HOUR).sampleReports(12 * intervalMinutes);
+    trip.remove(240 / intervalMinutes + 1, silenceMinutes / intervalMinutes - 1);
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip)).hasSize(expectedCount);
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.reverse(0, trip.reports.size())))
+        .hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 1, 7200", "150, 1, 7207", "150, 3, 7200", "150, 3, 7207", "330, 1, -3593"})
+  void wrongTimeInsideABreakDoesNotEndIt(int firstMinute, int count, int offsetSeconds)
+      throws Exception {
+    for (int intervalSeconds : new int[] {90, 120, 300}) {
+      Trip trip = new Trip(6 * REPORTS_PER_HOUR).park(4 * REPORTS_PER_HOUR, REPORTS_PER_HOUR);
+      trip.sampleReports(intervalSeconds / 5)
+          .shiftTime(firstMinute * 60 / intervalSeconds, count, offsetSeconds);
+      assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip))
+          .as("intervalSeconds %d", intervalSeconds)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "wrong-times-in-break", message = "driving_limit")
+  void consecutiveWrongTimesInsideASilentBreakDoNotEndIt() throws Exception {
+    Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12).shiftTime(150, 2, 7_200);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(240, 60))).isEmpty();
+  }
+
   @Test
   void stopsDoNotCountAsDrivingTime() throws Exception {
     Trip trip = new Trip(10 * REPORTS_PER_HOUR).sampleReports(12);
@@ -470,7 +502,7 @@ class DetectorExamplesTest {
       trip.park(index, 1);
     }
     SandboxInstance instance = run(DRIVER_FATIGUE, trip);
-    assertThat(instance.getState()).hasSize(8 + 12 * 1_024);
+    assertThat(instance.getState()).hasSize(16 + 12 * 1_024);
     assertThat(instance.getTextOutputs()).hasSize(1);
   }
 
@@ -496,19 +528,32 @@ class DetectorExamplesTest {
     assertThat(getAlertsOfBothForms(FUEL_THEFT, trip)).hasSize(expectedCount);
   }
 
+  @Test
+  @ExpectedFailure(value = "user/12", message = "alerts with a stuck odometer")
+  void odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert() throws Exception {
+    Trip trip = createHighwayTrip(2 * REPORTS_PER_HOUR + 50).remove(25, 2 * REPORTS_PER_HOUR);
+    trip.mapInt(20, 30, ODOMETER_OFFSET, _ -> 2_500).setShort(25, 25, SPEED_OFFSET, 0);
+    assertThat(getAlerts(FUEL_THEFT, trip)).as("alerts with a stuck odometer").isEmpty();
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {-20 * YEAR_SECONDS, 5 * YEAR_SECONDS})
+  @CsvSource({"30000, -1400000000", "30000, 150000000", "8640000, 0"})
+  void normalUseAcrossATimeStepOfMonthsRaisesNoAlert(int gapSeconds, int offsetSeconds)
+      throws Exception {
+    Trip trip = new Trip(240).sampleReports(12).park(0, 20);
+    trip.setFuel(0, 10, 3_000).setFuel(10, 10, 2_800);
+    trip.shiftTime(10, 10, gapSeconds).shiftTime(10, 1, offsetSeconds);
+    assertThat(getAlertsOfBothForms(FUEL_THEFT, trip)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20 * YEAR_SECONDS, -86_400, 5 * YEAR_SECONDS})
+  @ExpectedFailure(value = "missed-thefts", message = "Expected size: 1 but was: 0")
   void clockChangeBetweenInfrequentReportsDoesNotHideTheft(int seconds) throws Exception {
     for (int count : new int[] {2, 5, 20}) {
       Trip trip = new Trip(40 * 60).addIncident(FUEL_THEFT, 20 * 60, 20 * 60).sampleReports(60);
       assertThat(getAlertsOfBothForms(FUEL_THEFT, trip.shiftTime(20, count, seconds))).hasSize(1);
     }
-  }
-
-  @Test
-  @ExpectedFailure(value = "missed-thefts", message = "Expected size: 1 but was: 0")
-  void clockChangeOfADayDoesNotHideTheft() throws Exception {
-    clockChangeBetweenInfrequentReportsDoesNotHideTheft(-86_400);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -140,18 +141,41 @@ class VehicleDistanceTest {
     assertThat(outputs.getLast().split(" ", -1)[2]).isEqualTo(outputs.get(4_999).split(" ", -1)[2]);
   }
 
-  @Test
-  void backlogThatPassesNearTheNewestPositionIsInserted() throws Exception {
+  /** Returns 60 rows, of which {@code wrongTimeCount} from the third are an hour ahead. */
+  private static List<String> createCircularTrip(double radiansPerRow, int wrongTimeCount) {
     List<String> payloads = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
-      // A circle with a radius of about 1 km, and a period of 63 rows.
+      // A circle with a radius of about 1 km.
       payloads.add(
           "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":%s}"
               .formatted(
-                  1_709_250_000 + 20 * index,
-                  Math.sin(index / 10.0) / 100,
-                  8 + Math.cos(index / 10.0) / 100));
+                  1_709_250_000
+                      + 20 * index
+                      + (index >= 2 && index < 2 + wrongTimeCount ? 3_600 : 0),
+                  Math.sin(index * radiansPerRow) / 100,
+                  8 + Math.cos(index * radiansPerRow) / 100));
     }
+    return payloads;
+  }
+
+  @Test
+  void liveRowAfterALapWithAWrongClockIsNoBacklog() throws Exception {
+    assertThat(run(createCircularTrip(0.2, 30)).getLast())
+        .isEqualTo(run(createCircularTrip(0.2, 0)).getLast());
+  }
+
+  @Test
+  @ExpectedFailure(value = "backlog-distance", message = "distance with the backlog")
+  void backlogOfALapAfterOneLiveRowIsInserted() throws Exception {
+    List<String> payloads = createCircularTrip(0.1, 0);
+    String expected = run(payloads).getLast();
+    Collections.rotate(payloads.subList(2, 58), 1);
+    assertThat(run(payloads).getLast()).as("distance with the backlog").isEqualTo(expected);
+  }
+
+  @Test
+  void backlogThatPassesNearTheNewestPositionIsInserted() throws Exception {
+    List<String> payloads = createCircularTrip(0.1, 0);
     String expected = run(payloads).getLast();
     Collections.rotate(payloads.subList(2, 58), 8);
     assertThat(run(payloads).getLast()).isEqualTo(expected);
