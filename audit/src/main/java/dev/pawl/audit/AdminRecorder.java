@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Reads, replays, resets and replaces through the Java client. Any thread may call it. */
 final class AdminRecorder {
@@ -22,6 +24,7 @@ final class AdminRecorder {
   private final History history;
   private final Admin admin;
   private final String tenant;
+  private final Queue<GenerationMismatch> mismatches = new ConcurrentLinkedQueue<>();
 
   AdminRecorder(Workload workload) {
     this.workload = workload;
@@ -58,6 +61,9 @@ final class AdminRecorder {
     try {
       admin.changeInstance(tenant, STREAM, instance.module.name(), getKey(instance), change, null);
     } catch (PawlException e) {
+      if (e.getCode() == ErrorCode.GENERATION_MISMATCH) {
+        mismatches.add(new GenerationMismatch(instance, change, Interval.since(startNanos)));
+      }
       outcome =
           e.getCode() == ErrorCode.NOT_FOUND || e.getCode() == ErrorCode.GENERATION_MISMATCH
               ? Outcome.REJECTED
@@ -108,6 +114,15 @@ final class AdminRecorder {
     history.incrementCounter((resetsState ? "deploy.reset." : "deploy.keep.") + outcome);
     history.deployments.add(
         new Deployment(build, resetsState, getInterval(startNanos, outcome), outcome));
+  }
+
+  /** Call it once every change has ended, and every output is recorded. */
+  void checkMismatches() {
+    for (GenerationMismatch mismatch : mismatches) {
+      if (!mismatch.hasConflict(history.deployments)) {
+        history.violations.add(Promise.NO_WRONG_ERROR, "no concurrent change explains " + mismatch);
+      }
+    }
   }
 
   boolean hasPendingTimers() {

@@ -133,6 +133,7 @@ final class Recording implements AutoCloseable {
     for (Thread consumer : javaConsumers) {
       waitUntil(deadlineNanos, consumer.getName() + " reaches the end", () -> !consumer.isAlive());
     }
+    admin.checkMismatches();
     pipeline.checker.checkCompleteness();
     pipeline.configChecker.checkRejectedChanges();
     for (Channel channel : history.channels) {

@@ -39,6 +39,9 @@ final class StreamScenario {
   private int build;
   private int messageCount;
 
+  /** Whether an earlier deploy, rollback or removal may still apply during a later change. */
+  private boolean hasUnknownChange;
+
   StreamScenario(Operator operator) {
     this.operator = operator;
     tenant = operator.createTenant();
@@ -63,13 +66,15 @@ final class StreamScenario {
       readInstance(History.formatKey(keyIndex));
       readOutputs(History.formatKey(keyIndex));
     }
-    // A change whose outcome was unknown may replace the module during a later one.
-    operations.removeAll(
-        operations.stream()
-            .dropWhile(operation -> !operation.answer().isUnknown())
-            .filter(operation -> operation.answer().result() == ErrorCode.GENERATION_MISMATCH)
-            .toList());
     operator.checkHistory(Promise.STREAM_CHANGES_ARE_TRUE, tenant, StreamModel.ABSENT, operations);
+  }
+
+  /** The model explains no conflict, so one that no earlier change can have caused is kept. */
+  private void recordChange(Operation<StreamModel> change) {
+    if (!hasUnknownChange || change.answer().result() != ErrorCode.GENERATION_MISMATCH) {
+      operations.add(change);
+    }
+    hasUnknownChange |= change.answer().isUnknown();
   }
 
   private long countUnknown() {
@@ -79,7 +84,10 @@ final class StreamScenario {
   private void replaceAfterRemoval(
       Supplier<Answer> removal, Function<Answer, Operation<StreamModel>> toOperation) {
     readOutputs(drawKey());
-    operations.addAll(Operator.repeatUntilDefinite(removal).stream().map(toOperation).toList());
+    List<Answer> answers = Operator.repeatUntilDefinite(removal);
+    hasUnknownChange |=
+        answers.stream().anyMatch(answer -> answer.result() == Answer.Status.NO_ANSWER);
+    operations.addAll(answers.stream().map(toOperation).toList());
     sendAndRead();
     deployNextBuild(false);
   }
@@ -114,7 +122,7 @@ final class StreamScenario {
             new Request(
                 "PUT", Operator.getModulePath(tenant) + "?reset_state=" + resetsState, wasm),
             StreamScenario::parseDeployment);
-    operations.add(StreamModel.deployBuild(build, resetsState, answer));
+    recordChange(StreamModel.deployBuild(build, resetsState, answer));
   }
 
   private void rollBackDeploy(boolean isForced) {
@@ -126,7 +134,7 @@ final class StreamScenario {
                     client.getAdmin().restoreVersion(tenant, STREAM, MODULE, 0, isForced)),
             new Request("POST", Operator.getModulePath(tenant) + "/rollback?force=" + isForced),
             StreamScenario::parseDeployment);
-    operations.add(StreamModel.rollBackDeploy(isForced, answer));
+    recordChange(StreamModel.rollBackDeploy(isForced, answer));
   }
 
   private void sendMessage(String key) {

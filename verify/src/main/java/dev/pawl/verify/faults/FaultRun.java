@@ -100,8 +100,9 @@ final class FaultRun {
     tasks.add(new MessageSender(workload, random.split(), stalls, loadDeadline)::sendMessages);
     tasks.add(() -> reader.readUntil(loadDeadline));
     tasks.add(() -> logCountsUntil(loadDeadline, stalls));
+    ResetConflicts conflicts = new ResetConflicts();
     for (int index = 0; index < PROBE_COUNT; index++) {
-      InstanceProbe probe = new InstanceProbe(workload, random.split());
+      InstanceProbe probe = new InstanceProbe(workload, conflicts, random.split());
       tasks.add(() -> probe.probeUntil(loadDeadline));
     }
     FaultInjector injector =

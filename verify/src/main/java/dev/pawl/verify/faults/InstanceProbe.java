@@ -17,10 +17,12 @@ final class InstanceProbe {
 
   private final Workload workload;
   private final History history;
+  private final ResetConflicts conflicts;
   private final Admin admin;
   private final RandomGenerator random;
 
-  InstanceProbe(Workload workload, RandomGenerator random) {
+  InstanceProbe(Workload workload, ResetConflicts conflicts, RandomGenerator random) {
+    this.conflicts = conflicts;
     this.workload = workload;
     this.history = workload.history();
     this.admin = workload.client().getAdmin();
@@ -34,9 +36,9 @@ final class InstanceProbe {
       switch (random.nextInt(10)) {
         case 0 -> {
           int appliedSequence = history.beginReset(key);
-          history.endReset(key, appliedSequence, tryChange(key, Change.RESET));
+          history.endReset(key, appliedSequence, tryReset(key));
         }
-        case 1 -> tryChange(key, Change.EVICT);
+        case 1 -> evictInstance(key);
         default -> {}
       }
       readInstance(key);
@@ -60,17 +62,33 @@ final class InstanceProbe {
     }
   }
 
-  private boolean tryChange(String key, Change change) {
+  private boolean tryReset(String key) {
+    int earlierCount = conflicts.beginReset(key);
     try {
-      admin.changeInstance(workload.tenant(), STREAM, MODULE, key, change, null);
+      admin.changeInstance(workload.tenant(), STREAM, MODULE, key, Change.RESET, null);
+      conflicts.recordConfirmation(key);
       return true;
     } catch (PawlException e) {
-      // Another probe may have reset the instance since this one read its generation.
-      boolean isConflict = change == Change.RESET && e.getCode() == ErrorCode.GENERATION_MISMATCH;
-      if (e.getCode() != ErrorCode.NOT_FOUND && !isConflict) {
-        Workload.requireTransient(e);
+      boolean mayConflict =
+          e.getCode() != ErrorCode.OUTCOME_UNKNOWN && conflicts.recordRefusal(key, earlierCount);
+      if (!mayConflict || e.getCode() != ErrorCode.GENERATION_MISMATCH) {
+        requireAbsentOrTransient(e);
       }
       return false;
+    }
+  }
+
+  private void evictInstance(String key) {
+    try {
+      admin.changeInstance(workload.tenant(), STREAM, MODULE, key, Change.EVICT, null);
+    } catch (PawlException e) {
+      requireAbsentOrTransient(e);
+    }
+  }
+
+  private static void requireAbsentOrTransient(PawlException error) {
+    if (error.getCode() != ErrorCode.NOT_FOUND) {
+      Workload.requireTransient(error);
     }
   }
 }

@@ -1,10 +1,15 @@
 package dev.pawl.verify.simulation;
 
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.GetCatalogVersion;
+import dev.pawl.protocol.CatalogRequest.ModuleChange;
+import dev.pawl.protocol.CatalogRequest.RemoveStream;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Subscription;
 import dev.pawl.verify.simulation.CatalogSteps.Step;
 import dev.pawl.verify.simulation.catalog.Command;
 import dev.pawl.verify.simulation.catalog.CompletedCall;
@@ -13,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,12 @@ final class CatalogHistory {
           ErrorCode.INVALID_MODULE,
           ErrorCode.PERMISSION_DENIED);
 
+  private record ConfirmedRequest(CatalogRequest<?> request, long endNanos) {}
+
+  /** The requests that are in progress, or whose outcome is unknown. */
+  private final List<CatalogRequest<?>> unresolvedRequests = new ArrayList<>();
+
+  private final List<ConfirmedRequest> confirmedRequests = new ArrayList<>();
   private final Environment environment;
   private final List<CompletedCall> calls = new ArrayList<>();
   private long highestVersion;
@@ -40,6 +52,7 @@ final class CatalogHistory {
       Caller caller, Step<R> step, Consumer<R> onReply, Consumer<Failure> onFailure) {
     long startNanos = environment.getNowNanos();
     openCallCount++;
+    unresolvedRequests.add(step.request());
     caller
         .client()
         .callWithRetries(
@@ -47,17 +60,22 @@ final class CatalogHistory {
             step.request(),
             reply -> {
               openCallCount--;
+              unresolvedRequests.remove(step.request());
+              confirmedRequests.add(
+                  new ConfirmedRequest(step.request(), environment.getNowNanos()));
               recordCall(
                   createCommand(caller, step, reply), startNanos, step.renderer().apply(reply));
               onReply.accept(reply);
             },
             failure -> {
               openCallCount--;
+              unresolvedRequests.remove(step.request());
               if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                unresolvedRequests.add(step.request());
                 recordCall(createCommand(caller, step, null), startNanos, null);
               } else if (MODELED_CODES.contains(failure.code())) {
                 recordCall(createCommand(caller, step, null), startNanos, failure.code().name());
-              } else if (mayConflict(step.request())) {
+              } else if (hasConflict(step.request(), startNanos)) {
                 Client.requireExpected(step.request(), failure, ErrorCode.GENERATION_MISMATCH);
               } else {
                 Client.requireExpected(step.request(), failure);
@@ -88,11 +106,31 @@ final class CatalogHistory {
         });
   }
 
-  /** Returns whether a concurrent change can replace an object that {@code request} replaces. */
-  private static boolean mayConflict(CatalogRequest<?> request) {
-    return request instanceof CatalogRequest.ModuleChange
-        || (request instanceof CatalogRequest.CreateSubscription create
-            && create.replacesDefault());
+  /** Returns whether a conflicting change may have applied since {@code startNanos}. */
+  private boolean hasConflict(CatalogRequest<?> request, long startNanos) {
+    return Stream.concat(
+            unresolvedRequests.stream(),
+            confirmedRequests.stream()
+                .filter(confirmed -> confirmed.endNanos() >= startNanos)
+                .map(ConfirmedRequest::request))
+        .anyMatch(other -> mayConflict(request, other));
+  }
+
+  /** Returns whether {@code other} can replace an object that {@code request} replaces. */
+  private static boolean mayConflict(CatalogRequest<?> request, CatalogRequest<?> other) {
+    if (request instanceof ModuleChange change) {
+      return switch (other) {
+        case ModuleChange rival ->
+            rival.stream().equals(change.stream()) && rival.module().equals(change.module());
+        case RemoveStream removal -> removal.stream().equals(change.stream());
+        default -> other instanceof RemoveTenant;
+      };
+    }
+    return request instanceof CreateSubscription create
+        && create.replacesDefault()
+        && other instanceof CreateSubscription rival
+        && rival.streamId() == create.streamId()
+        && rival.name().equals(Subscription.DEFAULT_NAME);
   }
 
   boolean hasOpenCalls() {
