@@ -98,6 +98,16 @@ final class Certificates {
     }
   }
 
+  /** Returns whether {@code bundle} contains the first certificate of {@code file}. */
+  static boolean containsCertificate(Path bundle, Path file) throws IOException {
+    try {
+      return NodeTrustManager.readCertificates(bundle)
+          .contains(NodeTrustManager.readCertificates(file).getFirst());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot load " + bundle + " or " + file + ": " + e.getMessage(), e);
+    }
+  }
+
   static void requireMatchingKey(KeyFiles files) throws IOException {
     JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
     PrivateKey key = converter.getPrivateKey(readPem(files.privateKey(), PrivateKeyInfo.class));

@@ -95,8 +95,9 @@ public record ClusterDirectory(Path root) {
 
   /**
    * Configures nodes with ids that were never used. For a new cluster it generates the secrets
-   * first; in an existing one the nodes get the settings of the first node. Nothing is written if a
-   * setting is invalid, and no node's file is ever replaced.
+   * first; in an existing one the nodes get the settings of the first node that accepts the
+   * operator's token. Nothing is written if a setting is invalid, and no node's file is ever
+   * replaced.
    *
    * @param useTls applies to a new cluster only
    * @param overrides keys of the nodes' configuration files
@@ -127,8 +128,9 @@ public record ClusterDirectory(Path root) {
       }
       peers.put(firstNodeId + index, address);
     }
+    NodeConfig template = isNew ? null : selectTemplate(existing);
     Map<String, String> common =
-        isNew ? generateCommonValues(useTls) : readCommonValues(existing.getFirst());
+        template == null ? generateCommonValues(useTls) : readCommonValues(template);
     overrides.forEach(
         (key, value) -> {
           if (GENERATED_KEYS.contains(key)) {
@@ -141,8 +143,8 @@ public record ClusterDirectory(Path root) {
     List<Settings> files = new ArrayList<>();
     for (NewNode node : nodes) {
       Map<String, String> values = new TreeMap<>(common);
-      if (!isNew) {
-        inheritListenAddresses(existing.getFirst(), node, values);
+      if (template != null) {
+        inheritListenAddresses(template, node, values);
       }
       files.add(createNodeSettings(firstNodeId + files.size(), node, values));
     }
@@ -159,7 +161,11 @@ public record ClusterDirectory(Path root) {
     Files.writeString(root.resolve(LAST_NODE_ID), configs.getLast().nodeId() + "\n");
     Set<Address> addresses = new LinkedHashSet<>(isNew ? List.of() : readCredentials().addresses());
     addresses.addAll(peers.values());
-    writeCredentials(List.copyOf(addresses), first);
+    if (isNew) {
+      writeCredentials(List.copyOf(addresses), first);
+    } else {
+      updateAddresses(addresses);
+    }
     return configs;
   }
 
@@ -169,7 +175,6 @@ public record ClusterDirectory(Path root) {
 
   /** Puts a node's new address into the credentials, and into its files if they are here. */
   public void setAddress(int nodeId, Address address) throws IOException {
-    Settings credentials = Settings.read(getCredentialsFile());
     Set<Address> addresses = new LinkedHashSet<>(readCredentials().addresses());
     Path file = getConfigFile(nodeId);
     if (Files.exists(file)) {
@@ -177,7 +182,9 @@ public record ClusterDirectory(Path root) {
       addresses.remove(oldAddress);
       if (!oldAddress.equals(address)) {
         Settings settings = Settings.read(file).with("address", address.toString());
-        writeNodeFiles(NodeConfig.parse(settings), settings);
+        NodeConfig config = NodeConfig.parse(settings);
+        requireTrustedAuthority(config);
+        writeNodeFiles(config, settings);
       }
     }
     // The file of a copy still lists the original's addresses.
@@ -186,7 +193,13 @@ public record ClusterDirectory(Path root) {
       addresses.retainAll(nodeAddresses);
     }
     addresses.add(address);
-    credentials.with("address", formatAddresses(addresses)).write(CREDENTIALS_COMMENT);
+    updateAddresses(addresses);
+  }
+
+  private void updateAddresses(Collection<Address> addresses) throws IOException {
+    Settings.read(getCredentialsFile())
+        .with("address", formatAddresses(addresses))
+        .write(CREDENTIALS_COMMENT);
   }
 
   public void requireExists() throws IOException {
@@ -244,6 +257,44 @@ public record ClusterDirectory(Path root) {
       values.put("tls-ca-certificate", CA_CERTIFICATE);
     }
     return values;
+  }
+
+  /** The file of a removed node keeps the secrets that a later rotation has replaced. */
+  private NodeConfig selectTemplate(List<NodeConfig> configs) throws IOException {
+    String token = readCredentials().token();
+    List<NodeConfig> candidates =
+        configs.stream().filter(config -> config.operatorTokens().contains(token)).toList();
+    if (candidates.isEmpty()) {
+      throw new IOException(
+          "no node.properties in %s has the token of %s; copy a running node's directory there, or correct the token"
+              .formatted(root.resolve(CONFIG_DIRECTORY), getCredentialsFile()));
+    }
+    NodeConfig template = candidates.getFirst();
+    for (NodeConfig other : candidates) {
+      if (!other.clusterSecrets().equals(template.clusterSecrets())
+          || !other.operatorTokens().equals(template.operatorTokens())) {
+        throw new IOException(
+            "%s and %s have different secrets; finish the rotation, and delete the directories of removed nodes"
+                .formatted(getConfigFile(template.nodeId()), getConfigFile(other.nodeId())));
+      }
+    }
+    for (NodeConfig candidate : candidates) {
+      requireTrustedAuthority(candidate);
+    }
+    return template;
+  }
+
+  /** Refuses to issue certificates from an authority that a rotation has replaced. */
+  private void requireTrustedAuthority(NodeConfig config) throws IOException {
+    TlsFiles tls = config.tls();
+    Path authority = getAuthorityFiles().certificate();
+    if (tls != null
+        && Files.exists(tls.caCertificate())
+        && !Certificates.containsCertificate(tls.caCertificate(), authority)) {
+      throw new IOException(
+          "%s lacks the authority in %s; put the current ca.pem and ca.key in %s, and update or delete outdated node directories"
+              .formatted(tls.caCertificate(), authority, root));
+    }
   }
 
   private Map<String, String> readCommonValues(NodeConfig template) throws IOException {

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterDirectoryTest {
+  private static final String ROTATED_SECRET = "ab".repeat(32);
+
   @TempDir Path root;
 
   @Test
@@ -134,6 +136,58 @@ class ClusterDirectoryTest {
     assertThatThrownBy(() -> directory.addNodes(List.of(node), true, Map.of("memory", "1")))
         .hasMessageContaining("unknown key 'memory'");
     assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void laterNodeDoesNotGetReplacedToken() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    setProperty(root.resolve("client.properties"), "token", ROTATED_SECRET);
+    assertThatThrownBy(() -> addThirdNode(directory)).hasMessageContaining("has the token of");
+    setProperty(directory.getConfigFile(2), "operator-token", ROTATED_SECRET);
+
+    assertThat(addThirdNode(directory).operatorTokens()).containsExactly(ROTATED_SECRET);
+    assertThat(directory.readCredentials().token()).isEqualTo(ROTATED_SECRET);
+  }
+
+  @Test
+  void laterNodeDoesNotGetReplacedClusterSecret() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    setProperty(directory.getConfigFile(2), "cluster-secret", ROTATED_SECRET);
+
+    assertThatThrownBy(() -> addThirdNode(directory)).hasMessageContaining("different secrets");
+    Files.delete(directory.getConfigFile(1));
+    assertThat(addThirdNode(directory).clusterSecrets()).containsExactly(ROTATED_SECRET);
+  }
+
+  @Test
+  void replacedAuthorityIssuesNoCertificate(@TempDir Path rotatedRoot) throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    createTwoNodes(rotatedRoot);
+    String rotatedAuthority = Files.readString(rotatedRoot.resolve("ca.pem"));
+    Path trustFile = directory.getConfigDirectory(2).resolve("ca.pem");
+    Files.writeString(trustFile, rotatedAuthority);
+
+    assertThatThrownBy(() -> directory.setAddress(2, Address.parse("127.0.0.1:7409")))
+        .hasMessageContaining("lacks the authority");
+    assertThatThrownBy(() -> addThirdNode(directory)).hasMessageContaining("lacks the authority");
+    assertThat(trustFile).hasContent(rotatedAuthority);
+  }
+
+  private static ClusterDirectory createTwoNodes(Path root) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    directory.addNodes(
+        List.of(createNode("127.0.0.1:7401", ""), createNode("127.0.0.1:7402", "")),
+        true,
+        Map.of());
+    return directory;
+  }
+
+  private static NodeConfig addThirdNode(ClusterDirectory directory) throws IOException {
+    return directory.addNodes(List.of(createNode("127.0.0.1:7403", "")), true, Map.of()).getFirst();
+  }
+
+  private static void setProperty(Path file, String key, String value) throws IOException {
+    Settings.read(file).with(key, value).write("");
   }
 
   private static NewNode createNode(String address, String zone) {
