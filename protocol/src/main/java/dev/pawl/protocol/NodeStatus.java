@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param singleCopyGroupIds those of {@code ledGroupIds} that refuse requests, because they have
  *     one voter left
  * @param isDiskStalled whether a sync of its WAL has been pending for five election timeouts
+ * @param isStopping whether it gives up its leaderships, for a stop or an expired certificate
+ * @param skewedClockNodeIds if it leads the catalog, the replicas whose clocks differ from its own
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -71,7 +73,9 @@ public record NodeStatus(
     long provenLagMillis,
     List<Integer> stalledGroupIds,
     List<Integer> singleCopyGroupIds,
-    boolean isDiskStalled) {
+    boolean isDiskStalled,
+    boolean isStopping,
+    List<Integer> skewedClockNodeIds) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

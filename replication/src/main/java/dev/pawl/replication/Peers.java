@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** A host's peers: batches the messages to each into frames, and tracks their health. */
 final class Peers {
@@ -103,6 +104,7 @@ final class Peers {
     clock.onPeerTime(frame.epochMillis());
     peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();
+    peer.clockVotedAtMillis = peer.clockReadAtMillis;
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
@@ -122,6 +124,9 @@ final class Peers {
   boolean isClockTrusted(int nodeId, Membership membership) {
     long nowMillis = getMonotonicMillis();
     long localOffsetMillis = clock.getEpochMillis() - nowMillis;
+    if (nodeId == localNodeId) {
+      return renewLocalClockTrust(membership, nowMillis, localOffsetMillis);
+    }
     if (!hasRecentClock(nodeId, nowMillis)) {
       return false;
     }
@@ -130,6 +135,51 @@ final class Peers {
         voterId ->
             hasRecentClock(voterId, nowMillis)
                 && isClose(getClockOffsetMillis(voterId, localOffsetMillis), offsetMillis));
+  }
+
+  /**
+   * A peer that falls silent or is demoted keeps its vote while the local clock stays trusted
+   * without a gap, and close to that peer's last reading. The time then only continues one that a
+   * quorum has confirmed. Leaders call this at each heartbeat.
+   */
+  private boolean renewLocalClockTrust(
+      Membership membership, long nowMillis, long localOffsetMillis) {
+    IntPredicate isVoteValid =
+        voterId ->
+            voterId == localNodeId || isClockVoteValid(get(voterId), nowMillis, localOffsetMillis);
+    if (!membership.hasQuorum(isVoteValid)
+        && (membership.demoted().isEmpty()
+            || !Membership.hasMajority(membership.getElectorate().getReplicas(), isVoteValid))) {
+      return false;
+    }
+    renewClockVotes(membership.voters(), isVoteValid, nowMillis);
+    renewClockVotes(membership.demoted(), isVoteValid, nowMillis);
+    return true;
+  }
+
+  private void renewClockVotes(List<Integer> nodeIds, IntPredicate isVoteValid, long nowMillis) {
+    for (int nodeId : nodeIds) {
+      if (nodeId != localNodeId && isVoteValid.test(nodeId)) {
+        get(nodeId).clockVotedAtMillis = nowMillis;
+      }
+    }
+  }
+
+  /** Returns the peers whose recent wall clocks are not close to the local one. */
+  List<Integer> getSkewedClockNodeIds() {
+    long nowMillis = getMonotonicMillis();
+    long localOffsetMillis = clock.getEpochMillis() - nowMillis;
+    return peersById.keySet().stream()
+        .filter(id -> hasRecentClock(id, nowMillis))
+        .filter(id -> !isClose(getClockOffsetMillis(id, localOffsetMillis), localOffsetMillis))
+        .sorted()
+        .toList();
+  }
+
+  private boolean isClockVoteValid(Peer peer, long nowMillis, long localOffsetMillis) {
+    return peer.hasSentClock
+        && nowMillis - peer.clockVotedAtMillis <= maxClockSkewMillis
+        && isClose(peer.clockOffsetMillis, localOffsetMillis);
   }
 
   /** Returns whether the wall clock of the peer {@code nodeId} is close to the local one. */

@@ -218,6 +218,16 @@ public final class ReplicaHost {
     return groupsById.values().stream().allMatch(PlannedStop::isPrepared);
   }
 
+  /** Returns whether {@link #prepareStop} was called. */
+  public boolean isStopping() {
+    return context.peers.isStopping(context.nodeId);
+  }
+
+  /** Returns the peers whose wall clocks differ from this node's by more than the allowed skew. */
+  public List<Integer> getSkewedClockNodeIds() {
+    return context.peers.getSkewedClockNodeIds();
+  }
+
   /**
    * Starts to hand leadership to the voter {@code targetNodeId}.
    *

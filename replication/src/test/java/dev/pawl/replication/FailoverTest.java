@@ -235,6 +235,21 @@ class FailoverTest {
     assertThat(replica.isClockTrusted()).isFalse();
   }
 
+  @Test
+  void clockStaysTrustedWhenTheOnlyAgreeingPeerStops() {
+    Replica replica = leader.getMachine(GROUP).getReplica();
+    other.setClockSkewMillis(7_000);
+    cluster.runFor(1_000);
+    preferred.kill();
+    cluster.runFor(60_000);
+
+    assertThat(replica.isClockTrusted()).isTrue();
+    assertThat(leader.getHost().getSkewedClockNodeIds()).containsExactly(other.id);
+
+    leader.setClockSkewMillis(3_600_000);
+    assertThat(replica.isClockTrusted()).isFalse();
+  }
+
   private void assertLeaderUnchanged() {
     cluster.runFor(3_000);
     cluster.healAndConverge(cluster.getNodes());

@@ -31,6 +31,7 @@ import dev.pawl.server.http.HttpServer;
 import dev.pawl.server.loop.EventLoop;
 import dev.pawl.server.loop.LoopGroup;
 import dev.pawl.server.transport.FrameHandler;
+import dev.pawl.server.transport.RetainedEpochs;
 import dev.pawl.server.transport.Transport;
 import dev.pawl.server.transport.TransportConfig;
 import dev.pawl.storage.NodeStorage;
@@ -39,6 +40,7 @@ import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -58,6 +61,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 250;
 
   private static final long STOP_PREPARATION_TIMEOUT_SECONDS = 13;
 
@@ -77,12 +81,17 @@ public final class NodeServer implements AutoCloseable {
   private final @Nullable CertificateValidity certificate;
   private final NodeStorage storage;
   private final Node node;
+  private final RetainedEpochs retainedEpochs;
+  private final ScheduledExecutorService maintenanceExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("pawl-maintenance").daemon().factory());
 
   /** Recovers the node's storage. */
   public NodeServer(NodeConfig config, Clock clock, Consumer<Throwable> onFatalError)
       throws IOException {
     this.config = config;
     this.clock = clock;
+    retainedEpochs = new RetainedEpochs(config.dataDirectory(), config.clusterSecrets());
     heapPlan = config.resources().getHeapPlan();
     pools = Pools.divideHeap(heapPlan, openFiles);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
@@ -147,6 +156,9 @@ public final class NodeServer implements AutoCloseable {
     if (certificate != null) {
       certificate.startLogging();
     }
+    var _ =
+        maintenanceExecutor.scheduleWithFixedDelay(
+            this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     if (openFiles.limit() < OpenFiles.RECOMMENDED_LIMIT) {
       LOG.warn(
           "The limit of {} open files allows {} clients and {} HTTP requests; raise 'ulimit -n' to {}",
@@ -176,6 +188,19 @@ public final class NodeServer implements AutoCloseable {
         config.dataDirectory());
   }
 
+  private void runMaintenance() {
+    transport.retainEpoch(retainedEpochs);
+    // Peer connections outlive the certificate, but no client can connect to this leader anymore.
+    if (certificate != null
+        && certificate.hasJustExpired(Instant.ofEpochMilli(clock.getEpochMillis()))
+        && !node.isStopping()) {
+      LOG.error(
+          "Node {} hands over its leaderships, because tls-certificate has expired",
+          config.nodeId());
+      var _ = node.prepareStop();
+    }
+  }
+
   /** Closes the server once its groups are prepared for that, or after a timeout. */
   void stopGracefully() {
     LOG.info("Node {} hands over its leaderships, and then stops", config.nodeId());
@@ -191,6 +216,7 @@ public final class NodeServer implements AutoCloseable {
 
   @Override
   public void close() {
+    maintenanceExecutor.close();
     boolean isEveryLoopStopped = true;
     for (LoopGroup group : loopGroups) {
       isEveryLoopStopped &= group.stop();

@@ -201,7 +201,9 @@ public final class StatusService {
         diskMarks.getProvenLagMillis(),
         getGroupIds(replicas, replica -> replica.isSuspended() && !replica.needsSecondVoter()),
         getGroupIds(replicas, ReplicaStatus::needsSecondVoter),
-        replicas.stream().anyMatch(ReplicaStatus::isDiskStalled));
+        replicas.stream().anyMatch(ReplicaStatus::isDiskStalled),
+        catalogHost.isStopping(),
+        catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

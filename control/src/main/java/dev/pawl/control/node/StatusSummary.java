@@ -110,6 +110,15 @@ final class StatusSummary {
           null,
           0);
     }
+    if (status.isStopping()) {
+      problems.add(
+          "Node %d gives up its leaderships, because it is stopping or its certificate has expired."
+              .formatted(nodeId));
+    }
+    for (int peerId : status.skewedClockNodeIds()) {
+      problems.add(
+          "The clocks of nodes %d and %d differ. Synchronize them.".formatted(nodeId, peerId));
+    }
     if (status.isDiskStalled()) {
       problems.add("The disk of node %d does not complete its writes.".formatted(nodeId));
     }

@@ -1,6 +1,7 @@
 package dev.pawl.server.transport;
 
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;
@@ -47,6 +48,7 @@ final class Peer {
   private @Nullable Connection connection;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private @Nullable String loggedFailure;
+  private int epochNoticeCount;
 
   Peer(Transport transport, int nodeId, Address address, EventLoop ioThread) {
     this.transport = transport;
@@ -127,11 +129,24 @@ final class Peer {
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 
+  /** A node that refuses the current secret may be obsolete, and have any of the replaced ones. */
+  private void sendNextEpochNotice() {
+    List<SignedEpoch> epochs = transport.getEpochsOfReplacedSecrets();
+    if (!epochs.isEmpty() && !transport.isClosed()) {
+      EpochNotice.sendEpoch(
+          transport,
+          address,
+          ioThread,
+          epochs.get(Math.floorMod(epochNoticeCount++, epochs.size())));
+    }
+  }
+
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
     private final PeerGreeting local = transport.createGreeting();
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
+    private boolean hasSentProof;
 
     Handshake(Connection pending) {
       this.pending = pending;
@@ -144,6 +159,9 @@ final class Peer {
 
     @Override
     public void onClosed(@Nullable String failure) {
+      if (hasSentProof) {
+        sendNextEpochNotice();
+      }
       onFailure(Objects.requireNonNullElse(failure, closeReason));
     }
 
@@ -155,6 +173,7 @@ final class Peer {
       local.requireCompatible(remote);
       String secret = transport.getConfig().clusterSecrets().getFirst();
       pending.writeHandshakeFrame(PeerGreeting.computeProof(secret, Side.CONNECTOR, local, remote));
+      hasSentProof = true;
       closeReason = "it refused the handshake; both nodes must have the same cluster-secret";
       nextStep =
           proof -> {

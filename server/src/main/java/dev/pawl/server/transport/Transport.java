@@ -1,6 +1,8 @@
 package dev.pawl.server.transport;
 
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.replication.PeerTransport;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
@@ -50,6 +52,7 @@ public final class Transport implements AutoCloseable {
   private final AtomicLong nextRefusalLogNanos = new AtomicLong(System.nanoTime());
   private volatile @Nullable FrameHandler handler;
   private volatile boolean isClosed;
+  private volatile List<SignedEpoch> epochsOfReplacedSecrets = List.of();
 
   /** Creates a transport whose handler queues each frame on one of {@code loops}. */
   public Transport(TransportConfig config, Pools pools, List<? extends Executor> loops)
@@ -100,6 +103,17 @@ public final class Transport implements AutoCloseable {
     if (peer != null) {
       peer.disconnect("it was removed from the cluster");
     }
+  }
+
+  /** Stores the node's epoch, and adopts those of replaced secrets. It may block on the disk. */
+  public void retainEpoch(RetainedEpochs retainedEpochs) {
+    ClusterEpoch epoch = getHandler().findClusterEpoch();
+    retainedEpochs.storeEpoch(getHandler().getClusterId(), epoch);
+    epochsOfReplacedSecrets = retainedEpochs.getEpochsOfReplacedSecrets();
+  }
+
+  List<SignedEpoch> getEpochsOfReplacedSecrets() {
+    return epochsOfReplacedSecrets;
   }
 
   public void closeRevokedSessions() {

@@ -7,12 +7,14 @@ import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
 import dev.pawl.server.config.ClusterDirectory.NewNode;
 import dev.pawl.server.config.TlsFiles;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.transport.TestNode.PeerFrame;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -248,6 +251,44 @@ class PeerLinkTest {
   }
 
   /** Sends a frame to {@code receiver}, which {@code sender} takes for node 2. */
+  @Test
+  void nodeWithReplacedSecretReceivesEpoch() throws Exception {
+    for (String secret : List.of(SECRET, "second secret")) {
+      new RetainedEpochs(directory, List.of(secret)).storeEpoch(0, new ClusterEpoch(5, List.of(1)));
+    }
+    TestNode sender = startNodeWithRotatedSecret();
+    TestNode obsolete = startNode(2, SECRET, null, LOOP_COUNT);
+
+    // Each refusal presents the epoch of one replaced secret.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      sendFrame(sender, obsolete);
+      takeNext(sender.disconnectedNodeIds);
+    }
+
+    assertThat(takeNext(obsolete.presentedEpochs).version()).isEqualTo(5);
+    assertThat(obsolete.peerFrames).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator2/04", message = "the presented epoch")
+  void nodeAddedAfterRotationPresentsEpoch() throws Exception {
+    TestNode sender = startNodeWithRotatedSecret();
+    TestNode obsolete = startNode(2, SECRET, null, LOOP_COUNT);
+
+    sendFrame(sender, obsolete);
+    takeNext(sender.disconnectedNodeIds);
+
+    assertThat(obsolete.presentedEpochs.poll(1, TimeUnit.SECONDS))
+        .as("the presented epoch")
+        .isNotNull();
+  }
+
+  private TestNode startNodeWithRotatedSecret() throws IOException {
+    TestNode node = startNode(1, "rotated secret", null, LOOP_COUNT);
+    node.transport.retainEpoch(new RetainedEpochs(directory, List.of("rotated secret")));
+    return node;
+  }
+
   private static void sendFrame(TestNode sender, TestNode receiver) {
     sender.transport.setPeerAddress(2, receiver.address);
     sender.transport.createPeerTransport(0).send(2, FRAME);
