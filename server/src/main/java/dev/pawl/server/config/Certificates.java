@@ -1,5 +1,6 @@
 package dev.pawl.server.config;
 
+import dev.pawl.protocol.NodeTrustManager;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.Reader;
