@@ -26,6 +26,7 @@ final class ResetConflicts {
    * @param earlierCount the result of its {@link #beginReset}
    */
   synchronized boolean recordRefusal(String key, int earlierCount) {
-    return possibleCountsByKey.merge(key, -1, Integer::sum) > earlierCount;
+    possibleCountsByKey.merge(key, -1, Integer::sum);
+    return possibleCountsByKey.getOrDefault(key, 0) > earlierCount;
   }
 }
