@@ -6,3 +6,4 @@
 - **Fix.** A partition keeps them, since each term's skip protects its ids (`bug-core2-15.md`).
 - **Cost and limits.** The catalog still drops them, because no term skips a module's version numbers.
 - **Test.** `OverrideTest.staleLeadersUncommittedCommandsAreKept`.
+- **Test of what remains.** `DataLossTest.deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted`, which is expected to fail.

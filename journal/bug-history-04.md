@@ -3,6 +3,7 @@
 - **Found by** an independent, model-run test of faults under recorded load.
 - **Symptom.** No partition had a leader after 60 s.
 - **Cause.** The planned stops left four catalog voters, whose restart needs both demoted replicas.
-- **Fix.** Six voters do not demote one that has announced its stop. No quorum rule changes.
-- **Cost and limits.** With two such nodes down, a restart of a third stops the catalog until one returns. A leader that missed the announcement still demotes the silent node, and so does a replacement after `replace-after-seconds`.
+- **Fix.** Six voters do not demote one that has announced its stop, until every stopping voter has been silent for 2 s (`bug-replication3-02.md`). No quorum rule changes.
+- **Cost and limits.** Stops with more than 2 s between them still leave four voters. A leader that missed the announcement still demotes the silent node, and so does a replacement after `replace-after-seconds`.
 - **Test.** `AvailabilityTest.catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst`.
+- **Test of what remains.** `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst`, which is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** A partition that has settled with several replicas serves nothing with one voter. Its leader promotes the first learner that is ready, without waiting for the whole target.
 - **Cost and limits.** Reads wait too, until a second node runs; beside spare nodes, for `replace-after-seconds`. The catalog still commits on one copy, because it must add that node.
 - **Test.** `LossDuringMoveTest.soleSurvivorAcknowledgesNothingUntilItHasASecondVoter`.
+- **Test of what remains.** `DataLossTest.soleSurvivorAcknowledgesNoCatalogChange`, which is expected to fail.

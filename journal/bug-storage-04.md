@@ -6,3 +6,4 @@
 - **Fix.** That retention lasts until their segments are overdue, one to two minutes later. The deadline of an erasure already allows that time for stalled groups.
 - **Cost and limits.** A transfer that outlasts that time, `history-mib` or the free space still starts again.
 - **Test.** `CatchUpLogTest.entriesAfterASnapshotOutliveAHistoryAgeOfZeroForALimitedTime`.
+- **Test of what remains.** `CatchUpLogTest.transferThatOutlastsTheHistoryBudgetCompletesOnce`, which is expected to fail.

@@ -34,12 +34,14 @@ final class DemotionRules {
   }
 
   /**
-   * Returns whether a voter that stops as planned keeps its vote. Six voters restart without any
-   * one of them, and the four that would remain do not.
+   * Returns whether {@code voterId} stops as planned, and keeps its vote while the whole cluster
+   * may be stopping. Six voters restart without any one of them, and the four that would remain do
+   * not.
    */
-  private boolean keepsStoppingVoter(int voterId) {
+  boolean keepsStoppingVoter(int voterId) {
     Membership target = group.findTargetMembership();
     return target != null
+        && group.host.peers.isStopping(voterId)
         && target.isVoter(voterId)
         && !group.log.getMembership().getElectorate().getSpareVoters().isEmpty();
   }
@@ -54,7 +56,6 @@ final class DemotionRules {
     Membership target = group.findTargetMembership();
     return target != null
         && getMaxDemotionCount(current) > 0
-        && !(group.host.peers.isStopping(voterId) && keepsStoppingVoter(voterId))
         && (!target.isVoter(voterId)
             || settledVoterIds.equals(Set.copyOf(current.getElectorate().getReplicas())));
   }

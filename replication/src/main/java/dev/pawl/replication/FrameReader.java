@@ -175,13 +175,14 @@ final class FrameReader {
 
   private Message.HistoryResponse readHistoryResponse() {
     LogPosition successor = readPosition();
-    long ageMillis = readNonNegative();
+    long writeMillis = readNonNegative();
     long previousIndex = readNonNegative();
     List<LogEntry> entries = readEntries(new LogPosition(0, previousIndex), successor.term());
     if (previousIndex + entries.size() + 1 != successor.index()) {
       throw new MalformedDataException("history does not end before entry " + successor.index());
     }
-    return new Message.HistoryResponse(successor, new HistoryChunk(entries.reversed(), ageMillis));
+    return new Message.HistoryResponse(
+        successor, new HistoryChunk(entries.reversed(), writeMillis));
   }
 
   private FetchRequest readFetchRequest() {

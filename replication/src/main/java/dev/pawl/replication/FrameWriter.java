@@ -167,7 +167,7 @@ final class FrameWriter {
       case Message.HistoryResponse response -> {
         response.successor().writeTo(fields.writeByte(HISTORY_RESPONSE));
         fields
-            .writeVarint(response.chunk().ageMillis())
+            .writeVarint(response.chunk().writeMillis())
             .writeVarint(response.successor().index() - response.chunk().entries().size() - 1);
         writeEntries(response.chunk().entries().reversed());
       }

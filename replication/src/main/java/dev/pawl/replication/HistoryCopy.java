@@ -143,7 +143,7 @@ final class HistoryCopy {
       LogEntry entry = chunk.entries().get(index);
       merged.add(lacksInputs(entry) ? other.entries().get(index) : entry);
     }
-    return new HistoryChunk(merged, Math.max(chunk.ageMillis(), other.ageMillis()));
+    return new HistoryChunk(merged, Math.min(chunk.writeMillis(), other.writeMillis()));
   }
 
   private static boolean lacksInputs(LogEntry entry) {

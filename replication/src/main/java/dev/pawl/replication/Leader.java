@@ -44,6 +44,9 @@ final class Leader {
 
   private long caughtUpIndex;
 
+  /** See {@link #requestEntryAfter}. */
+  private long requestedIndex;
+
   /** Appends the term's first entry: the membership of a new group or of survivors, or a marker. */
   Leader(Group group, Electorate electorate) {
     this.group = group;
@@ -159,6 +162,16 @@ final class Leader {
     return entry;
   }
 
+  /**
+   * Repeats the membership entry if the log ends at {@code snapshotIndex}. A {@link HistoryCopy}
+   * starts from the entry after the snapshot, which an idle group would never append.
+   */
+  void requestEntryAfter(long snapshotIndex) {
+    if (snapshotIndex == log.getLastIndex()) {
+      requestedIndex = snapshotIndex + 1;
+    }
+  }
+
   /** Returns a round of heartbeats that has not been sent yet, and sends it in this turn. */
   long requestConfirmation() {
     isConfirmationDue = true;
@@ -272,6 +285,9 @@ final class Leader {
     if ((group.isServing() || (needsSecondVoter() && isEstablished()))
         && !handover.isInProgress()) {
       membershipChange.process();
+      if (log.getLastIndex() < requestedIndex && log.isMembershipCommitted()) {
+        group.proposeMembership(log.getMembership());
+      }
     }
     handover.process();
     if (isConfirmationDue) {

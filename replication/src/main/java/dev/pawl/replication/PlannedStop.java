@@ -22,7 +22,8 @@ final class PlannedStop {
     }
     // The promotion of a running replica will allow the demotion of this one.
     return !membership.isJoint()
-        && !group.demotionRules.mayDemote(host.nodeId)
+        && (!group.demotionRules.mayDemote(host.nodeId)
+            || group.demotionRules.keepsStoppingVoter(host.nodeId))
         && membership.demoted().stream().noneMatch(host.peers::isRunningDuringStop);
   }
 }

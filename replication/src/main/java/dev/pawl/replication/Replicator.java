@@ -206,6 +206,10 @@ final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.process();
       if (snapshotSender.isFinished()) {
+        if (host.isHistoryCopyEnabled && group.id != ReplicaHost.CATALOG_GROUP_ID && !isPaused) {
+          Objects.requireNonNull(group.getLeader())
+              .requestEntryAfter(snapshotSender.getCoveredIndex());
+        }
         startProbe(Math.min(snapshotSender.getCoveredIndex(), log.getLastIndex()) + 1);
       }
     }
@@ -274,11 +278,23 @@ final class Replicator {
     long index = log.findPossibleMatch(rejected.hint());
     if (index < rejected.committed().index()) {
       onDivergence(rejected.committed());
-    } else if (index < log.getBaseIndex()) {
+    } else if (index < log.getBaseIndex() || (index == 0 && needsHistoryCopy())) {
       startSnapshot(false);
     } else {
       startProbe(index + 1);
     }
+  }
+
+  /**
+   * Returns whether an empty follower starts with a snapshot even if this log is untrimmed. Entries
+   * of earlier terms may lack inputs, which only a {@link HistoryCopy} gets from the other
+   * replicas.
+   */
+  private boolean needsHistoryCopy() {
+    return host.isHistoryCopyEnabled
+        && group.id != ReplicaHost.CATALOG_GROUP_ID
+        && group.isServing()
+        && log.getPosition(1).term() != group.getTerm();
   }
 
   /** A paused follower misses deletions, so a snapshot replaces its rows once they have shrunk. */

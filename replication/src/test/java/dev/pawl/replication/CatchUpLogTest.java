@@ -1,11 +1,13 @@
 package dev.pawl.replication;
 
+import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,37 @@ class CatchUpLogTest {
     events.runUntil(125_000, () -> false);
     appendEntries(storage, 100);
     assertThat(log.getBaseIndex()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage/04", message = "installed snapshots")
+  void transferThatOutlastsTheHistoryBudgetCompletesOnce() {
+    assertThat(countInstalledSnapshots(0)).as("installed snapshots").isEqualTo(1);
+  }
+
+  @Test
+  void transferWithinTheHistoryBudgetCompletesOnce() {
+    assertThat(countInstalledSnapshots(256 << 20)).isEqualTo(1);
+  }
+
+  /** The last chunk of the first snapshot is held while the leader appends 1,000 entries. */
+  private static int countInstalledSnapshots(int historyBytes) {
+    TestCluster cluster = new TestCluster(1, 4, TestCluster.SMALL_CONFIG);
+    for (TestNode node : cluster.getNodes()) {
+      node.disk.setConfig(
+          SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofHours(1), historyBytes));
+      node.restart();
+    }
+    cluster.bootstrap(GROUP, cluster.getNodes().subList(0, 3));
+    cluster.commitCommands(500);
+    cluster.network.hold(
+        it -> it.getMessage() instanceof Message.SnapshotChunk chunk && chunk.rows().isEmpty());
+    List<TestNode> voters = List.of(cluster.getNode(1), cluster.getNode(2), cluster.getNode(4));
+    cluster.startMove(voters, 1);
+    cluster.waitUntil("the last chunk is sent", () -> cluster.network.isHeld(_ -> true));
+    cluster.commitCommands(1_000);
+    cluster.healAndConverge(voters);
+    return voters.getLast().getCreatedMachineCount() - 1;
   }
 
   private Storage openStorage() {

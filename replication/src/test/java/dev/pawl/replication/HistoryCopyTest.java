@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,13 +13,7 @@ import org.junit.jupiter.api.Test;
 class HistoryCopyTest {
   @Test
   void historyKeepsItsInputsAndItsAgeWhenEveryReplicaMoves() {
-    TestCluster cluster = new TestCluster(1, 6, TestCluster.SMALL_CONFIG);
-    for (TestNode node : cluster.getNodes()) {
-      node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofMinutes(2), 256 << 20));
-      node.restart();
-      node.getHost().setHistoryCopyEnabled(true);
-    }
-    cluster.bootstrap(GROUP, cluster.getNodes().subList(0, 3));
+    TestCluster cluster = createCluster();
     cluster.commitCommands(500);
     long lastIndex = cluster.waitForLeader().getStatus(GROUP).commitIndex();
     cluster.runFor(60_000);
@@ -45,5 +40,82 @@ class HistoryCopyTest {
     }
     cluster.runFor(60_000);
     assertThat(newest.readEntry(GROUP, 10)).isNull();
+  }
+
+  @Test
+  void moveCopiesInputsThatTheLeadersUntrimmedLogLacks() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(2_000);
+    cluster.commitCommands(30);
+    cluster.runFor(300);
+    TestNode leader = cluster.waitForLeader();
+    long index = leader.getStatus(GROUP).commitIndex();
+    TestNode deferred =
+        cluster.getNodes().subList(0, 3).stream()
+            .filter(it -> it.readEntry(GROUP, index).type() == LogEntry.COMMAND_WITHOUT_INPUTS)
+            .findFirst()
+            .orElseThrow();
+    leader.getHost().transferLeadership(GROUP, deferred.id);
+    cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+
+    List<TestNode> voters = cluster.getNodes().subList(3, 6);
+    cluster.startMove(voters, 1);
+    voters.forEach(voter -> voter.getHost().setSettledVoters(GROUP, List.of(1, 2, 3)));
+
+    for (TestNode voter : voters) {
+      cluster.waitUntil("the history is copied", () -> !voter.getStatus(GROUP).isCopyingHistory());
+      assertThat(voter.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+    }
+  }
+
+  @Test
+  void rebuiltReplicaOfAnIdleGroupCopiesItsHistory() {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(500);
+    cluster.runFor(30_000);
+    TestNode follower = cluster.getNode(3);
+
+    follower.loseDisk(GROUP);
+    follower.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    assertThat(follower.readEntry(GROUP, 10))
+        .extracting(LogEntry::type)
+        .isEqualTo(LogEntry.COMMAND);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/07", message = "entry that the follower missed")
+  void followerThatLagsIntoASnapshotCopiesWhatItMissed() {
+    TestCluster cluster = createCluster();
+    cluster.commitCommands(30);
+    cluster.runFor(2_000);
+    TestNode follower = cluster.getNode(3);
+    long missedIndex = follower.getStatus(GROUP).lastIndex() + 1;
+    follower.kill();
+    cluster.commitCommands(500);
+    cluster.runFor(30_000);
+
+    follower.start();
+    follower.getHost().setHistoryCopyEnabled(true);
+    cluster.healAndConverge(cluster.getNodes().subList(0, 3));
+    cluster.commitCommands(1);
+    cluster.waitUntil("the history is copied", () -> !follower.getStatus(GROUP).isCopyingHistory());
+
+    assertThat(cluster.waitForLeader().readEntry(GROUP, missedIndex)).isNotNull();
+    assertThat(follower.readEntry(GROUP, missedIndex))
+        .as("entry that the follower missed")
+        .isNotNull();
+  }
+
+  private static TestCluster createCluster() {
+    TestCluster cluster = new TestCluster(1, 6, TestCluster.SMALL_CONFIG);
+    for (TestNode node : cluster.getNodes()) {
+      node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofMinutes(2), 256 << 20));
+      node.restart();
+      node.getHost().setHistoryCopyEnabled(true);
+    }
+    cluster.bootstrap(GROUP, cluster.getNodes().subList(0, 3));
+    return cluster;
   }
 }

@@ -73,6 +73,41 @@ class SegmentExpiryTest {
     assertThat(node.readHistory(1, 200)).isEmpty();
   }
 
+  @Test
+  void clockThatIsAheadDeletesNoCopiedHistoryWhileThePeersDisagree() {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    LogEntry successor = TestNode.createEntry(2, 1, 10);
+    HistoryChunk chunk = exportFirstEntry();
+    node.<Boolean>awaitResult(callback -> node.getLog(1).importHistory(successor, chunk, callback));
+
+    node.setClockOffset(Duration.ofDays(2));
+    for (int second = 0; second < 900; second++) {
+      node.runFor(Duration.ofSeconds(1));
+      node.getStorage().reportClockDisagreement();
+    }
+
+    assertThat(node.listFiles("data/wal", ".history")).hasSize(1);
+  }
+
+  @Test
+  void historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime() {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofMinutes(2), CONFIG.historyBytes()));
+    LogEntry successor = TestNode.createEntry(2, 1, 10);
+    HistoryChunk chunk = exportFirstEntry();
+
+    node.setClockOffset(Duration.ofDays(30));
+    node.<Boolean>awaitResult(callback -> node.getLog(1).importHistory(successor, chunk, callback));
+    assertThat(node.listFiles("data/wal", ".history")).hasSize(1);
+    node.setClockOffset(Duration.ZERO);
+    node.runFor(Duration.ofMinutes(3));
+
+    assertThat(node.listFiles("data/wal", ".history")).isEmpty();
+  }
+
+  private HistoryChunk exportFirstEntry() {
+    return node.awaitResult(callback -> node.getLog(1).exportHistory(2, 1, 1, callback));
+  }
+
   private void setFutureModificationTimes() throws IOException {
     for (Path segment : node.listFiles("data/wal", ".wal")) {
       node.getDisk()

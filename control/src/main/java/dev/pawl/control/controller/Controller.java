@@ -310,7 +310,9 @@ public final class Controller {
             requireNonNull(nodesById.get(first))
                 .sharesZoneWith(requireNonNull(nodesById.get(second)));
     MoveCounts counts = new MoveCounts();
-    getPartitions(transaction.getCatalog()).stream().filter(this::canProgress).forEach(counts::add);
+    getPartitions(transaction.getCatalog()).stream()
+        .filter(this::countsTowardMoveLimit)
+        .forEach(counts::add);
     for (Assignment assignment :
         misplaced.stream().sorted(Comparator.comparing(this::isTargetUp)).toList()) {
       boolean isRepair = !isTargetUp(assignment);
@@ -343,6 +345,15 @@ public final class Controller {
         && (isMajorityUp(assignment.settled())
             || isMajorityUp(assignment.target())
             || monitor.hasReducedLeader(assignment));
+  }
+
+  /**
+   * A reduced group cannot reach a target that has a dead node. Its move would count forever, and
+   * keep other partitions from the second voter without which they refuse requests.
+   */
+  private boolean countsTowardMoveLimit(Assignment assignment) {
+    return canProgress(assignment)
+        && (isTargetUp(assignment) || isMajorityUp(assignment.settled()));
   }
 
   private boolean isMajorityUp(List<Integer> nodeIds) {

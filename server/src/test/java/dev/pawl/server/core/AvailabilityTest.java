@@ -12,11 +12,13 @@ import dev.pawl.protocol.ClusterStatus.Member;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.GetRouting;
+import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.Principal;
 import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,14 +197,93 @@ class AvailabilityTest {
     TestCluster cluster = TestCluster.createHealthy(6, 2);
     cluster.events.runFor(3_000);
     for (int nodeId = 1; nodeId <= 6; nodeId++) {
-      cluster.events.runUntil(cluster.findProcess(nodeId).node.prepareStop()::isDone, 13_000);
-      cluster.kill(nodeId);
+      stopAsPlanned(cluster, nodeId);
       cluster.events.runFor(1_000);
     }
 
     IntStream.rangeClosed(2, 6).forEach(cluster::start);
 
     assertThat(cluster.getCatalogLeaderId()).isBetween(2, 6);
+  }
+
+  @Test
+  void catalogOfSixNodesSurvivesARestartAfterTwoPlannedStops() {
+    TestCluster cluster = TestCluster.createHealthy(6, 2);
+    cluster.events.runFor(3_000);
+    List.of(5, 6).forEach(nodeId -> stopAsPlanned(cluster, nodeId));
+    cluster.events.runFor(3_000);
+
+    stopAsPlanned(cluster, 1);
+    cluster.start(1);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callCatalog(new CreateTenant("acme")).name()).isEqualTo("acme");
+  }
+
+  @Test
+  void catalogOfSixNodesSurvivesTwoCrashesAfterAPlannedStop() {
+    TestCluster cluster = TestCluster.createHealthy(6, 2);
+    cluster.events.runFor(3_000);
+    stopAsPlanned(cluster, 4);
+    cluster.events.runFor(3_000);
+
+    List.of(5, 6).forEach(cluster::kill);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callCatalog(new CreateTenant("acme")).name()).isEqualTo("acme");
+  }
+
+  @Test
+  @ExpectedFailure(value = "history/04", message = "catalog leader without node 1")
+  void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst() {
+    TestCluster cluster = TestCluster.createHealthy(6, 2);
+    for (int nodeId = 1; nodeId <= 6; nodeId++) {
+      cluster.events.runFor(5_000);
+      stopAsPlanned(cluster, nodeId);
+    }
+
+    IntStream.rangeClosed(2, 6).forEach(cluster::start);
+    cluster.events.runFor(30_000);
+
+    assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
+        .as("catalog leader without node 1")
+        .isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(value = "replication3/02", message = "catalog leader after the restart")
+  void catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops() {
+    TestCluster cluster = TestCluster.createHealthy(6, 2);
+    cluster.events.runFor(3_000);
+
+    List.of(5, 6, 1).forEach(nodeId -> stopAsPlanned(cluster, nodeId));
+    cluster.start(1);
+    cluster.events.runFor(30_000);
+
+    assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
+        .as("catalog leader after the restart")
+        .isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(value = "replication3/06", message = "catalog leader without node 4")
+  void catalogOfSixNodesInUnevenZonesResumesWithoutOne() {
+    TestCluster cluster = new TestCluster(0);
+    cluster.zonesByNode.putAll(Map.of(1, "a", 2, "a", 3, "a", 4, "a", 5, "b", 6, "c"));
+    IntStream.rangeClosed(1, 6).forEach(cluster::start);
+    cluster.callNode(
+        1,
+        new InitCluster(
+            IntStream.rangeClosed(1, 6).mapToObj(cluster::getSpecWithZone).toList(),
+            PARTITION_COUNT));
+    cluster.waitUntilHealthy();
+
+    restartAllExcept(cluster, 6, 4);
+    cluster.events.runFor(30_000);
+
+    assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
+        .as("catalog leader without node 4")
+        .isPositive();
   }
 
   @Test
@@ -218,6 +299,11 @@ class AvailabilityTest {
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
         .as("leaders beside the dead node")
         .doesNotContain(0);
+  }
+
+  private static void stopAsPlanned(TestCluster cluster, int nodeId) {
+    cluster.events.runUntil(cluster.findProcess(nodeId).node.prepareStop()::isDone, 13_000);
+    cluster.kill(nodeId);
   }
 
   private static SimulatedDisk.Copy copyDiskAndWriteMore(TestCluster cluster, int nodeId) {

@@ -4,6 +4,7 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
@@ -416,6 +417,19 @@ class DataLossTest {
   }
 
   @Test
+  void secondNodeRepairsMorePartitionsThanItsMoveLimit() {
+    createCluster(3, 24);
+    List.of(2, 3).forEach(cluster::wipe);
+    cluster.events.runFor(3_000);
+    cluster.callNode(1, new ProceedWithout(List.of(2, 3), true));
+    cluster.start(4);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.events.runFor(700_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).doesNotContain(0);
+  }
+
+  @Test
   @ExpectedFailure(value = "core2/04", message = "streams after the loss")
   void acceptedLossKeepsACatalogThatTheSurvivorHasFetched() {
     createCluster(3, 1);
@@ -432,6 +446,54 @@ class DataLossTest {
     assertThat(cluster.callCatalog(new ListStreams(null)).streams())
         .as("streams after the loss")
         .hasSize(1);
+  }
+
+  /** The leader is cut off before its followers' disks complete the write. */
+  @Test
+  @ExpectedFailure(value = "core2/06", message = "tenants after the loss")
+  void deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted() {
+    createCluster(3, 1);
+    int survivorId = cluster.getCatalogLeaderId();
+    List<Integer> lostIds = Stream.of(1, 2, 3).filter(id -> id != survivorId).toList();
+    ChangeId changeId = cluster.beginChange();
+    lostIds.forEach(id -> cluster.getDisk(id).setHung(true));
+    var _ =
+        cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
+    cluster.events.runFor(100);
+    cluster.isolate(List.of(survivorId));
+    lostIds.forEach(id -> cluster.getDisk(id).setHung(false));
+    cluster.events.runFor(3_000);
+    for (int lostId : lostIds) {
+      Catalog catalog = (Catalog) cluster.findProcess(lostId).node.findDefinitions();
+      assertThat(catalog.findTenant("tail")).isNotNull();
+    }
+
+    wipeAndStart(lostIds);
+    cluster.heal();
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants())
+        .as("tenants after the loss")
+        .hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/10", message = "acknowledged on one disk")
+  void soleSurvivorAcknowledgesNoCatalogChange() {
+    createCluster(3, 1);
+    List.of(2, 3).forEach(cluster::wipe);
+    cluster.events.runFor(3_000);
+    cluster.callNode(1, new ProceedWithout(List.of(2, 3), true));
+    cluster.events.runFor(5_000);
+
+    var answer =
+        cluster.submitChange(
+            1, Principal.OPERATOR, new CreateTenant("later"), cluster.beginChange());
+    cluster.events.runFor(30_000);
+
+    assertThat(answer.isDone() && !answer.isCompletedExceptionally())
+        .as("acknowledged on one disk")
+        .isFalse();
   }
 
   private void createCluster(int nodeCount, int partitionCount) {

@@ -12,6 +12,7 @@ import dev.pawl.protocol.NodeRequest.GetNodeStatus;
 import dev.pawl.protocol.NodeRequest.ProceedWithout;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,23 @@ class OldDiskTest {
     List.of(2, 3).forEach(cluster::start);
     cluster.waitUntilHealthy();
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/01", message = "leaders elected from old disks")
+  void twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk() {
+    createCluster(3);
+    List<SimulatedDisk.Copy> oldDisks = copyDisks();
+    createTenant("witnessed");
+
+    cluster.wipe(3);
+    restartWithDisks(oldDisks);
+    cluster.start(3);
+    cluster.events.runFor(20_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .as("leaders elected from old disks")
+        .containsOnly(0);
   }
 
   private void createCluster(int nodeCount) {

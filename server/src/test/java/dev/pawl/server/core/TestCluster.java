@@ -51,6 +51,7 @@ final class TestCluster {
   private final Set<List<Integer>> cutLinks = new HashSet<>();
   private final TreeMap<Integer, TestProcess> processesByNode = new TreeMap<>();
   final Map<Integer, Integer> maxClusterVersionsByNode = new HashMap<>();
+  final Map<Integer, String> zonesByNode = new HashMap<>();
 
   /** How long each task takes on a node's one background thread. */
   long backgroundTaskNanos;
@@ -72,6 +73,10 @@ final class TestCluster {
 
   static NodeSpec getSpec(int nodeId) {
     return new NodeSpec(nodeId, "node-" + nodeId + ":7000", "");
+  }
+
+  NodeSpec getSpecWithZone(int nodeId) {
+    return new NodeSpec(nodeId, getSpec(nodeId).address(), zonesByNode.getOrDefault(nodeId, ""));
   }
 
   static InitCluster createInit(int partitionCount, int... nodeIds) {
@@ -101,7 +106,8 @@ final class TestCluster {
   }
 
   void start(int nodeId, int loopCount) {
-    processesByNode.put(nodeId, new TestProcess(this, getSpec(nodeId), loopCount, getDisk(nodeId)));
+    processesByNode.put(
+        nodeId, new TestProcess(this, getSpecWithZone(nodeId), loopCount, getDisk(nodeId)));
   }
 
   void kill(int nodeId) {

@@ -110,10 +110,6 @@ final class HistoryArchive {
     return segments.findWriteMillis(segmentNumber, context.clock().getEpochMillis());
   }
 
-  long getAgeMillis(long writeMillis) {
-    return Math.max(0, context.clock().getEpochMillis() - writeMillis);
-  }
-
   /**
    * Returns the consecutive files that precede the group's first entry in the WAL, by first index.
    */
@@ -168,7 +164,7 @@ final class HistoryArchive {
     int end = bytes.length - Integer.BYTES;
     Bytes.putInt(bytes, end, SegmentFormat.computeChecksum(bytes, 0, end));
     LogEntry first = chunk.entries().getLast();
-    long writeMillis = Math.max(0, context.clock().getEpochMillis() - chunk.ageMillis());
+    long writeMillis = Math.min(chunk.writeMillis(), context.clock().getEpochMillis());
     ChunkFile file = new ChunkFile(key, first.index(), first.term(), writeMillis, bytes.length);
     if (context.volume().getHistoryDeficitBytes() > 0 || isExpired(file, bytes.length)) {
       return false;

@@ -74,7 +74,7 @@ final class HistoryCursor {
       oldestMillis = Math.min(oldestMillis, writeMillis);
       sizeBytes += WalReaders.ENTRY_OVERHEAD_BYTES + entry.payload().length;
     }
-    return new HistoryChunk(entries, archive.getAgeMillis(oldestMillis));
+    return new HistoryChunk(entries, oldestMillis);
   }
 
   private NavigableMap<Long, HistoryArchive.ChunkFile> getFiles() {
