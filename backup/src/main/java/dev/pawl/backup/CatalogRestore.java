@@ -81,6 +81,18 @@ final class CatalogRestore {
   /** Decides which settings to restore, and discards an unfinished restore. */
   void prepareCluster(boolean isWholeBackup) {
     CatalogBackup current = cluster.callCatalog(new ExportCatalog());
+    // An older node would accept such a module, and then exit at every start.
+    int requiredVersion = ClusterFeature.SECOND_SCRIPT_ENGINE.getVersion();
+    if (current.clusterVersion() < requiredVersion
+        && catalog.streams().stream()
+            .anyMatch(
+                stream ->
+                    tenantNames.contains(stream.tenant()) && stream.needsSecondScriptEngine())) {
+      throw new PawlException(
+          ErrorCode.UNAVAILABLE,
+          "the backup's modules need cluster version %d; upgrade every node, and check max-cluster-version"
+              .formatted(requiredVersion));
+    }
     clusterDefaults = current.defaultQuotas();
     includesSettings = isWholeBackup && current.tenants().isEmpty();
     lacksClusterSubscription =

@@ -7,6 +7,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Sha256;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import java.nio.ByteBuffer;
@@ -31,7 +32,12 @@ record Manifest(
     long copiedBytes,
     long unusedEpoch) {
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
-  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * Format 2 has the encoding of format 1. Older releases refuse it, and cannot run its modules.
+   */
+  private static final int LATEST_FORMAT_VERSION = 2;
+
   private static final int SHA256_LENGTH = 64;
   private static final int VERSION_OFFSET = MAGIC.length + SHA256_LENGTH;
 
@@ -41,7 +47,12 @@ record Manifest(
 
   /** Returns the magic, the SHA-256 of the rest in hexadecimal, the format version and this. */
   byte[] encode() {
-    WireWriter content = new WireWriter().writeInt(FORMAT_VERSION);
+    WireWriter content =
+        new WireWriter()
+            .writeInt(
+                catalog.streams().stream().anyMatch(StreamDefinition::needsSecondScriptEngine)
+                    ? 2
+                    : 1);
     RecordCodec.write(content, Manifest.class, this);
     byte[] bytes = content.toByteArray();
     return ByteBuffer.allocate(VERSION_OFFSET + bytes.length)
@@ -61,11 +72,11 @@ record Manifest(
         .checkContent(content);
     WireReader reader = new WireReader(content);
     int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > LATEST_FORMAT_VERSION) {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT,
-          "%s has backup format %d, but this release reads format %d"
-              .formatted(name, version, FORMAT_VERSION));
+          "%s has backup format %d, but this release reads formats up to %d"
+              .formatted(name, version, LATEST_FORMAT_VERSION));
     }
     return RecordCodec.read(reader, Manifest.class);
   }

@@ -175,6 +175,33 @@ class BackupRacesTest {
   }
 
   @Test
+  void olderReleasesNeverGetAModuleOfClusterVersion3() throws IOException {
+    String id = backups.createBackup(access, false).id();
+    stopCluster();
+    cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSpec.ofNodes(1)
+                .withSmallFootprint()
+                .withPartitionCount(1)
+                .withSetting("max-cluster-version", "2"));
+    client = cluster.connect();
+    ClusterAccess older =
+        intercept(
+            ClusterAccess.class,
+            ClusterAccess.of(client),
+            RestoreObjects.class::isInstance,
+            () -> {
+              throw new Interruption();
+            });
+
+    assertThatThrownBy(() -> backups.restoreBackup(older, id, "acme"))
+        .hasMessageContaining("cluster version 3");
+    // The format version follows the magic and the checksum.
+    assertThat(Files.readAllBytes(directory.resolve("target/manifests/" + id))[8 + 64])
+        .isEqualTo((byte) 2);
+  }
+
+  @Test
   void sharesNoDamagedObjectWithTheBackupBefore() throws IOException {
     backups.createBackup(access, false);
     try (Stream<Path> files = Files.list(directory.resolve("target/data"))) {

@@ -19,6 +19,9 @@ public record StreamDefinition(
     List<ModuleDefinition> modules,
     List<Subscription> subscriptions,
     boolean isRestored) {
+  /** The highest execution level that cluster version 2 has. */
+  private static final int INITIALIZER_LEVEL = 1;
+
   /** Defines a stream that was created in this cluster. */
   public StreamDefinition(
       int id,
@@ -29,6 +32,12 @@ public record StreamDefinition(
       List<ModuleDefinition> modules,
       List<Subscription> subscriptions) {
     this(id, tenantId, tenant, name, isHeld, modules, subscriptions, false);
+  }
+
+  public boolean needsSecondScriptEngine() {
+    return modules.stream()
+        .flatMap(module -> module.versions().stream())
+        .anyMatch(version -> version.executionLevel() > INITIALIZER_LEVEL);
   }
 
   /** Returns the hashes of the binaries and configurations that its retained versions need. */

@@ -189,6 +189,12 @@ final class Peers {
         && isClose(get(nodeId).clockOffsetMillis, clock.getEpochMillis() - nowMillis);
   }
 
+  boolean isLocalClockAheadByAtMost(int nodeId, long maxMillis) {
+    long nowMillis = getMonotonicMillis();
+    return hasRecentClock(nodeId, nowMillis)
+        && clock.getEpochMillis() - nowMillis - get(nodeId).clockOffsetMillis <= maxMillis;
+  }
+
   private boolean isClose(long offsetMillis, long otherOffsetMillis) {
     return Math.abs(offsetMillis - otherOffsetMillis) <= maxClockSkewMillis;
   }

@@ -19,6 +19,8 @@ import java.util.random.RandomGenerator;
  * next event. State machines are created, and the listener is called, only inside {@link #endTurn}.
  */
 public final class ReplicaHost {
+  private static final long MAX_EARLY_EXPIRY_MILLIS = 600_000;
+
   /** The group whose followers learn each commit at once, instead of with the next message. */
   public static final int CATALOG_GROUP_ID = 0;
 
@@ -343,7 +345,7 @@ public final class ReplicaHost {
     return context.peers.isClockTrusted(context.nodeId, group.log.getMembership())
         || (leaderId != Replica.NO_NODE
             && leaderId != context.nodeId
-            && context.peers.isClockClose(leaderId));
+            && context.peers.isLocalClockAheadByAtMost(leaderId, MAX_EARLY_EXPIRY_MILLIS));
   }
 
   private void processActiveGroups(int applyBudgetBytes) {

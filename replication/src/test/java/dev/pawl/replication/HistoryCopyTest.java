@@ -12,6 +12,28 @@ import org.junit.jupiter.api.Test;
 
 class HistoryCopyTest {
   @Test
+  void historyExpiresOnARestartedNodeWhoseClockIsSlightlyAhead() {
+    TestCluster cluster = new TestCluster(1, 3, TestCluster.SMALL_CONFIG);
+    for (TestNode node : cluster.getNodes()) {
+      node.disk.setConfig(SimulatedDisk.SMALL_CONFIG.withHistory(Duration.ofHours(1), 256 << 20));
+      node.restart();
+    }
+    cluster.bootstrap(GROUP, cluster.getNodes());
+    cluster.commitCommands(500);
+    cluster.runFor(60_000);
+    cluster.getNodes().forEach(TestNode::kill);
+    cluster.runFor(Duration.ofHours(2).toMillis());
+    for (TestNode node : cluster.getNodes()) {
+      node.setClockSkewMillis(node.id == 3 ? 10_000 : 0);
+      node.start();
+    }
+
+    cluster.runFor(600_000);
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.readEntry(GROUP, 2) == null);
+  }
+
+  @Test
   void historyKeepsItsInputsAndItsAgeWhenEveryReplicaMoves() {
     TestCluster cluster = createCluster();
     cluster.commitCommands(500);

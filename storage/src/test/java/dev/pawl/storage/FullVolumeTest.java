@@ -37,6 +37,18 @@ class FullVolumeTest {
   }
 
   @Test
+  void entriesOnAFullVolumeDelayIntakeOnlyBriefly() {
+    node.getDisk().setFreeBytes(0);
+    node.runFor(SECOND);
+    for (int count = 0; count < 100; count++) {
+      node.getStorage().addIntakeBytes(100, /* nowNanos= */ 0);
+    }
+
+    assertThat(node.getStorage().isIntakeRateExceeded(SECOND.toNanos())).isTrue();
+    assertThat(node.getStorage().isIntakeRateExceeded(8 * SECOND.toNanos())).isFalse();
+  }
+
+  @Test
   void deletionOfAFifthOfAGroupCommitsAndUnblocksLargeFlushes() {
     WriteBatch batch = new WriteBatch();
     for (int index = 1000; index < 2000; index++) {

@@ -175,10 +175,7 @@ final class BackupCommands {
       throw new PawlException(
           ErrorCode.INVALID_ARGUMENT, "stream id " + saved.id() + " is not reserved and unused");
     }
-    int latestLevel = ModuleCommands.getLatestLevel(catalog).ordinal();
-    if (saved.modules().stream()
-        .flatMap(module -> module.versions().stream())
-        .anyMatch(version -> version.executionLevel() > latestLevel)) {
+    if (saved.needsSecondScriptEngine()) {
       requireFeature(ClusterFeature.SECOND_SCRIPT_ENGINE);
     }
     List<ModuleDefinition> modules =

@@ -54,7 +54,7 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   }
 
   long getHttpResponseBytes() {
-    return Math.max(heapBytes / 64, 40 * MIB);
+    return Math.max(heapBytes / 64, 48 * MIB);
   }
 
   long getHttpOutputBytes() {

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.HeapPlan;
+import dev.pawl.server.config.OpenFiles;
+import dev.pawl.server.config.Pools;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class ResponseMemoryTest {
-  private final Pool pool = new Pool("http_response_bytes", 40 << 20);
+  private final Pool pool =
+      Pools.divideHeap(new HeapPlan(682 << 20, 2, 85 << 20), OpenFiles.readLimit()).httpResponses();
   private final ResponseMemory memory = new ResponseMemory(pool);
   private long freeBytes;
 
@@ -19,6 +23,17 @@ class ResponseMemoryTest {
 
     assertThat(freeBytes).isGreaterThan(ResponseMemory.PAGE_BYTES);
     assertThat(pool.getUsedAmount()).isZero();
+  }
+
+  @Test
+  void tenantReadsAnObjectWhileItsReportIsBuilt() throws IOException {
+    FullHttpResponse response =
+        memory.buildResponse(
+            1,
+            ResponseMemory.REPORT_BYTES,
+            () -> memory.buildResponse(1, ResponseMemory.OBJECT_BYTES, Responses::createEmpty));
+
+    assertThat(response.status().code()).isEqualTo(204);
   }
 
   /** Starts a list for one tenant after another, and reads the catalog at the first refusal. */

@@ -31,6 +31,8 @@ public final class IntakeRateLimit {
     double fraction =
         Math.min(1, sizeBytes / (double) Math.max(1, volume.getFreeBytesAfterFlushes()));
     long durationNanos = (long) (fraction * FILL_NANOS);
-    dueNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos) + durationNanos);
+    // Removals commit on a full volume too, and must not delay intake once it has space again.
+    dueNanos.updateAndGet(
+        nanos -> Math.min(Math.max(nanos, nowNanos) + durationNanos, nowNanos + FILL_NANOS));
   }
 }
