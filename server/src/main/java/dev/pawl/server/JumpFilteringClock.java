@@ -16,6 +16,7 @@ final class JumpFilteringClock implements Clock {
 
   private static final Logger LOG = LoggerFactory.getLogger(JumpFilteringClock.class);
   private static final long MAX_STEP_MILLIS = 5_000;
+  private static final long MAX_PEER_ERROR_MILLIS = 60_000;
   private static final long TOLERANCE_MILLIS = 100;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -70,17 +71,20 @@ final class JumpFilteringClock implements Clock {
     }
   }
 
-  /** A jump of a clock that was behind a peer's is a correction. */
+  /** A jump from behind a peer's time to near it is a correction. */
   @Override
   public void onPeerTime(long epochMillis) {
     if (offsets.isAhead() && epochMillis - getEpochMillis() > MAX_STEP_MILLIS) {
-      acceptJump();
+      acceptCorrection(epochMillis);
     }
   }
 
-  private synchronized void acceptJump() {
+  private synchronized void acceptCorrection(long peerMillis) {
     long observedMillis = measureOffsetMillis();
-    offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
+    // The peer may still ignore a correction of its own.
+    if (getMonotonicMillis() + observedMillis - peerMillis <= MAX_PEER_ERROR_MILLIS) {
+      offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
+    }
   }
 
   private synchronized void updateOffsets() {

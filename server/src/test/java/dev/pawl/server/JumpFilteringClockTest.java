@@ -42,6 +42,16 @@ class JumpFilteringClockTest implements Clock {
   }
 
   @Test
+  void peerThatIsSlightlyAheadConfirmsNoLargeJump() {
+    errorMillis = DAY_MILLIS;
+    assertThat(measureErrorMillis()).isZero();
+
+    clock.onPeerTime(START_MILLIS + 7_000);
+
+    assertThat(measureErrorMillis()).isZero();
+  }
+
+  @Test
   void followsAJumpThatLasts() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();
