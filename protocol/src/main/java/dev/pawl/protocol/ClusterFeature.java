@@ -32,6 +32,8 @@ public enum ClusterFeature {
 
   /** A new replica copies the history that precedes its snapshot. */
   HISTORY_COPIES(3),
+  /** One of six voters exits from a planned stop without waiting for its demotion. */
+  DELAYED_DEMOTION(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3);
 

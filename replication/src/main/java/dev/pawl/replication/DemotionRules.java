@@ -41,6 +41,7 @@ final class DemotionRules {
   boolean keepsStoppingVoter(int voterId) {
     Membership target = group.findTargetMembership();
     return target != null
+        && group.host.isDelayedDemotionEnabled
         && group.host.peers.isStopping(voterId)
         && target.isVoter(voterId)
         && !group.log.getMembership().getElectorate().getSpareVoters().isEmpty();

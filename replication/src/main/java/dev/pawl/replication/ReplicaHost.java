@@ -200,6 +200,11 @@ public final class ReplicaHost {
     context.isDemotionEnabled = isEnabled;
   }
 
+  /** Sets whether six voters demote a stopping one only after its exit, which is off by default. */
+  public void setDelayedDemotionEnabled(boolean isEnabled) {
+    context.isDelayedDemotionEnabled = isEnabled;
+  }
+
   /**
    * Sets whether replicas that began with a snapshot copy older history, which is off by default.
    */

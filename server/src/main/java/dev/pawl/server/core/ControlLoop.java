@@ -352,6 +352,7 @@ final class ControlLoop implements NodeLoop {
     publishedVersion = catalog.getVersion();
     isPublishedAsCurrent = isCurrent;
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
+    host.setDelayedDemotionEnabled(catalog.isEnabled(ClusterFeature.DELAYED_DEMOTION));
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();

@@ -233,6 +233,23 @@ class AvailabilityTest {
     assertThat(cluster.callCatalog(new CreateTenant("acme")).name()).isEqualTo("acme");
   }
 
+  /** A node of cluster version 2 waits for its demotion until its stop times out. */
+  @Test
+  void sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits() {
+    TestCluster cluster = new TestCluster(5);
+    cluster.maxClusterVersionsByNode.put(6, 2);
+    cluster.start(6);
+    cluster.callNode(1, TestCluster.createInit(2, 1, 2, 3, 4, 5, 6));
+    cluster.waitUntilHealthy();
+    cluster.events.runFor(3_000);
+
+    stopAsPlanned(cluster, 6);
+
+    assertThat(cluster.waitUntil(_ -> true).demotedReplicaCount())
+        .as("demoted replicas, of the catalog and of one partition")
+        .isEqualTo(2);
+  }
+
   @Test
   @ExpectedFailure(value = "history/04", message = "catalog leader without node 1")
   void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst() {
