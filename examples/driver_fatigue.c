@@ -55,6 +55,12 @@ static void load_state(State *state) {
   }
 }
 
+static void save_state(const State *state) {
+  int32_t size = HEADER_SIZE + state->span_count * sizeof(Span);
+  pawl_state_resize(size);
+  pawl_state_write(0, state, size);
+}
+
 /* Returns the index of the first span that does not end before `time`, or else span_count. */
 static int find_span(const State *state, uint32_t time) {
   int index = state->span_count;
@@ -208,10 +214,16 @@ void on_message(void) {
   alert.length = 0;
   detect(&state, &report, &alert);
 
-  int32_t size = HEADER_SIZE + state.span_count * sizeof(Span);
-  pawl_state_resize(size);
-  pawl_state_write(0, &state, size);
+  save_state(&state);
   if (alert.length > 0) pawl_emit(alert.bytes, alert.length);
+}
+
+/* Starts a new layout, so that a rollback passes no spans to a version that would misread them. */
+void on_upgrade(int32_t previous_version) {
+  (void)previous_version;
+  State state;
+  load_state(&state);
+  save_state(&state);
 }
 
 void on_timer(int32_t id) {

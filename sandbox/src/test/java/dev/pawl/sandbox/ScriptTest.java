@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -56,6 +57,31 @@ class ScriptTest {
     assertThat(getOutputs()).containsExactly("[5,{\"total\":16}]");
     assertThat(host.state).isEmpty();
     assertThat(module.hasCallback(Callback.UPGRADE)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(value = "scripts3/07", message = "out of fuel")
+  void largeOutputWithADateFitsTheDefaultFuel() throws InvalidModuleException {
+    GuestModule module =
+        loadBody("context.emit({ time: new Date(0), samples: Array(60000).fill(1) })");
+
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(value = "scripts3/08", message = "closedCount")
+  void exceptionInForAwaitWaitsForTheIteratorToClose() throws InvalidModuleException {
+    GuestModule module =
+        loadBody(
+            """
+            let closedCount = 0;
+            async function* readRows() { try { yield 1; } finally { await 0; closedCount++; } }
+            try { for await (const row of readRows()) throw row; } catch {}
+            context.emit(closedCount);
+            """);
+
+    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(getOutputs()).as("closedCount").containsExactly("1");
   }
 
   @Test

@@ -12,7 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.PartitionRequest.Timer;
+import dev.pawl.sandbox.Callback;
 import dev.pawl.sandbox.InvalidModuleException;
+import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -493,6 +495,12 @@ class DetectorExamplesTest {
     assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.sampleReports(12 * intervalMinutes)))
         .hasSize(2)
         .allMatch(alert -> alert.endsWith("\"minutes\":270}"));
+  }
+
+  @Test
+  void spansHaveTheirOwnLayout() throws Exception {
+    byte[] wasm = GuestBinaries.readExample(DRIVER_FATIGUE.getFileName());
+    assertThat(new WasmRuntime().load(wasm).hasCallback(Callback.UPGRADE)).isTrue();
   }
 
   @Test
