@@ -6,3 +6,4 @@
 - **Fix:** The replay resumes at a checkpoint after the damage, and a clean stop writes one. A truncated active segment, which passed as a torn tail, now counts as damage.
 - **Cost and limits:** After a crash, a lost frame behind the last checkpoint may have held any group's vote or entry, so all groups are still rebuilt. Only a second copy of the WAL would avoid that.
 - **Test:** `DiskFaultTest.quarantinesDamagedLastCommitInsteadOfTruncatingIt`, `FileFaultMatrixTest`.
+- **Test of what remains:** `LostFileTest.damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup`, expected to fail.

@@ -12,3 +12,5 @@ tenants share.
 the batch that it is in.
 
 **Test.** `ExamplesTest.test_bridge_spools_refused_stream_and_sends_it_in_order` in `examples/mqtt/test_examples.py`.
+
+**Test of what remains.** `ExamplesTest.test_bridge_does_not_wait_for_full_spool_of_one_stream`, expected to fail. The delay of a shared batch has no test.

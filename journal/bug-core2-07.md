@@ -5,3 +5,4 @@
 - **Fix.** It keeps its vote while the leader's clock stays trusted and close to its last reading. The status reports skew among the catalog's replicas.
 - **Cost and limits.** A restart or a 5 s pause of the leader in that state still halts its partitions, and its drift is not detected.
 - **Test.** `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops`.
+- **Test of what remains.** `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode`, expected to fail.

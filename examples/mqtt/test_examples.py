@@ -92,6 +92,17 @@ class ExamplesTest(unittest.TestCase):
             self.assertEqual(server.applied_sequences, [2, 4, 1, 3])
             self.assertEqual(open_spool().list_streams(), [])
 
+    @unittest.expectedFailure  # clients2/14
+    def test_bridge_does_not_wait_for_full_spool_of_one_stream(self):
+        spool = Spool(":memory:")
+        self.addCleanup(spool.connection.close)
+        messages = [{"stream": "acme/gps", "key": "bus", "sequence": index} for index in range(3)]
+        spool.append_messages(messages[:2])
+        self.enterContext(mock.patch("spool.MAX_STREAM_BYTES", 1))
+        clock = self.enterContext(mock.patch("bridge.time"))
+        clock.sleep.side_effect = AssertionError("the next batch of every tenant waits")
+        bridge.deliver_messages(messages[2:], spool)
+
     def test_webhook_prints_binary_alert_once(self):
         _, url = self.start_server(webhook.AlertHandler)
         with contextlib.redirect_stdout(io.StringIO()) as output:

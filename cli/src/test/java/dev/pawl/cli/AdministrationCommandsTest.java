@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -72,6 +73,21 @@ class AdministrationCommandsTest extends ClientCommandsTestBase {
     sendPayloads("bus-0", "new");
     run("instance", "rebuild", module, "bus-0").assertSuccess();
     assertThat(getState("bus-0")).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedFailure(value = "clients2/10", message = "tokens of the tenant")
+  void expiringTokenCreatesNoPermanentToken() throws IOException {
+    String[] create = {"token", "create", tenant, "--role", "admin", "--json"};
+    JsonNode expiring = run(concatenate(create, "--expires-in", "1h")).parseRecord();
+    assertThat(expiring.hasNonNull("expires_at_millis")).isTrue();
+
+    // A refusal and a limited lifetime are both correct.
+    run(concatenate(create, "--token", expiring.get("token").asText()));
+
+    assertThat(run("token", "list", tenant, "--json").parseRows())
+        .as("tokens of the tenant")
+        .allMatch(token -> token.hasNonNull("expires_at_millis"));
   }
 
   private String createToken(String role) throws IOException {

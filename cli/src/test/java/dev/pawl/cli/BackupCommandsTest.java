@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -164,6 +165,38 @@ class BackupCommandsTest extends ClientCommandsTestBase {
     assertThat(sendCsv(0, 210).parseColumn("applied_count")).containsExactly("10");
     assertThat(run(createSequencedSend()).parseColumn("applied_count")).containsExactly("0");
     assertThat(describeTenant(cluster)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator2/09", message = "keys after the restore")
+  void restoreIntoTheSameClusterOmitsAnErasedKey() throws IOException {
+    sendCsv(0, 2).assertSuccess();
+
+    restoreAfterCommand("key", "erase", stream, "bus-0");
+
+    assertThat(run("instance", "list", module, "--json").parseColumn("key"))
+        .contains("bus-1")
+        .as("keys after the restore")
+        .doesNotContain("bus-0");
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator2/09", message = "error for the revoked token")
+  void restoreIntoTheSameClusterOmitsARevokedToken() throws IOException {
+    JsonNode issued = run("token", "create", tenant, "--role", "admin", "--json").parseRecord();
+
+    restoreAfterCommand("token", "revoke", issued.get("id").asText());
+
+    assertThat(run("token", "list", tenant, "--token", issued.get("token").asText()).err())
+        .as("error for the revoked token")
+        .contains("UNAUTHENTICATED");
+  }
+
+  private void restoreAfterCommand(String... arguments) {
+    run("backup", "create", target).assertSuccess();
+    run(arguments).assertSuccess();
+    run("tenant", "remove", tenant).assertSuccess();
+    run("backup", "restore", target, "--tenant", tenant).assertSuccess();
   }
 
   private void fillTenant(int rowCount) throws IOException {

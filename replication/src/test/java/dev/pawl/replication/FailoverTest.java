@@ -3,7 +3,10 @@ package dev.pawl.replication;
 import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections and handovers. All durations are simulated time. */
 class FailoverTest {
@@ -248,6 +251,35 @@ class FailoverTest {
 
     leader.setClockSkewMillis(3_600_000);
     assertThat(replica.isClockTrusted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(value = "core2/07", message = "leader with a trusted clock")
+  void groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode(boolean restarts) {
+    other.setClockSkewMillis(7_000);
+    cluster.runFor(1_000);
+    preferred.kill();
+    cluster.runFor(10_000);
+    assertThat(hasLeaderWithTrustedClock()).isTrue();
+
+    if (restarts) {
+      leader.restart();
+    } else {
+      leader.setPaused(true);
+      cluster.runFor(6_000);
+      leader.setPaused(false);
+    }
+    cluster.runFor(60_000);
+
+    assertThat(hasLeaderWithTrustedClock()).as("leader with a trusted clock").isTrue();
+  }
+
+  private boolean hasLeaderWithTrustedClock() {
+    return cluster
+        .findLeader(GROUP)
+        .filter(node -> node.getMachine(GROUP).getReplica().isClockTrusted())
+        .isPresent();
   }
 
   private void assertLeaderUnchanged() {

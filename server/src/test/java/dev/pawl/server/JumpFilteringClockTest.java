@@ -3,6 +3,7 @@ package dev.pawl.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Clock;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,21 @@ class JumpFilteringClockTest implements Clock {
     elapsedMillis = suspendedMillis = DAY_MILLIS;
 
     assertThat(measureErrorMillis()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/08", message = "time before the correction")
+  void jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace() {
+    errorMillis = DAY_MILLIS;
+    assertThat(measureErrorMillis()).isZero();
+    elapsedMillis += TimeUnit.MINUTES.toMillis(11);
+    long recordedMillis = clock.getEpochMillis();
+
+    errorMillis = 0;
+
+    assertThat(recordedMillis)
+        .as("time before the correction")
+        .isLessThanOrEqualTo(clock.getEpochMillis());
   }
 
   private long measureErrorMillis() {

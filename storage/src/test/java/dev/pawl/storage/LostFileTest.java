@@ -4,6 +4,7 @@ import static dev.pawl.storage.TestNode.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,6 +111,49 @@ class LostFileTest {
     assertThat(node.getDamagedFileCount()).isEqualTo(1);
     node.restart();
     assertThat(node.getLog(1).getLastIndex()).isEqualTo(2 * ENTRY_COUNT);
+    assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage3/03", message = "damaged files")
+  void reportsAMissingFileOfCopiedHistory() throws IOException {
+    SimulatedNode source = new SimulatedNode(2);
+    List<LogEntry> entries = source.appendEntries(3, 1, 4, PAYLOAD_BYTES);
+    source.syncLogs();
+    node.getLog(3).reset(3, 1);
+    node.getLog(3).append(entries.getLast());
+    node.syncLogs();
+    for (LogEntry successor : entries.subList(1, 4).reversed()) {
+      HistoryChunk chunk =
+          source.awaitResult(
+              callback -> source.getLog(3).exportHistory(successor.index(), 1, 1, callback));
+      node.<Boolean>awaitResult(
+          callback -> node.getLog(3).importHistory(successor, chunk, callback));
+    }
+    node.restart();
+    assertThat(node.readHistory(3, 4)).hasSize(4);
+    List<Path> files = node.listFiles("data/wal", ".history");
+    assertThat(files).hasSize(3);
+
+    node.kill();
+    deleteFile(files.get(1));
+    HistoryCollector history = node.visitHistory(3, 4, 0);
+
+    assertThat(node.getDamagedFileCount()).as("damaged files").isEqualTo(1);
+    assertThat(history.damage).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(value = "D12", message = "groups after the crash")
+  void damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup() {
+    LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
+    node.syncLogs();
+    node.runFor(Duration.ofSeconds(1));
+    node.kill();
+
+    node.flipBit("data/wal", entry.payload());
+
+    assertThat(node.getStorage().getRecoveredGroupIds()).as("groups after the crash").contains(2);
     assertThat(node.readRows(2)).isEqualTo(ROWS);
   }
 

@@ -35,6 +35,7 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -324,6 +325,23 @@ class EnforcementTest {
 
     assertFails(
         ErrorCode.UNAVAILABLE, "caught up", () -> authenticate(nodeId, tokenRequest.secret()));
+  }
+
+  @Test
+  @ExpectedFailure(value = "core2/12", message = "authentication with the revoked token")
+  void isolatedNodeRefusesARevokedToken() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    authenticate(nodeId, tokenRequest.secret());
+    cluster.isolate(List.of(nodeId));
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    cluster.events.runFor(20_000);
+
+    CompletableFuture<Authentication> attempt =
+        cluster.findProcess(nodeId).node.authenticate(tokenRequest.secret());
+    cluster.events.runFor(10_000);
+
+    assertThat(attempt).as("authentication with the revoked token").isCompletedExceptionally();
   }
 
   private void assertChangesAreInForceOn(int nodeId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.storage.StorageConfig;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,13 +30,7 @@ class FullVolumeRecoveryTest {
   @Test
   void fullFollowerRecoversAfterMostOfItsDataIsRemoved() {
     TestCluster cluster = TestCluster.createHealthy(3, 1);
-    writeStates(cluster, "removed", 72);
-    writeStates(cluster, "kept", 8);
-    int followerId = cluster.waitUntil(_ -> true).leaderIdsByGroup().get(1) % 3 + 1;
-    cluster.getDisk(followerId).setFreeBytes(6 * MIB);
-    cluster.events.runFor(5_000);
-
-    cluster.callCatalog(new RemoveTenant("removed"));
+    removeTenantBesideFullFollower(cluster);
     cluster.events.runFor(90_000);
 
     assertThat(cluster.waitUntil(_ -> true).problems())
@@ -44,6 +39,45 @@ class FullVolumeRecoveryTest {
 
   @Test
   void burstOfOneTenantLeavesRoomForASmallTenantAndForItsRemoval() {
+    checkBurst(NODE_IDS);
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage3/04", message = "a send of the small tenant")
+  void burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader() {
+    checkBurst(List.of(1, 2));
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage3/05", message = "partition leader without the killed node")
+  void partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows() {
+    TestCluster cluster = TestCluster.createHealthy(3, 1);
+    int followerId = removeTenantBesideFullFollower(cluster);
+    int leaderId = cluster.waitUntil(_ -> true).leaderIdsByGroup().get(1);
+    cluster.events.runUntil(() -> cluster.getDisk(followerId).getFreeBytes() > 72 * MIB, 90_000);
+
+    cluster.kill(leaderId);
+    cluster.getDisk(followerId).setFull(false);
+    cluster.events.runFor(60_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup().get(1))
+        .as("partition leader without the killed node: %s", cluster.waitUntil(_ -> true).problems())
+        .isNotIn(0, leaderId);
+  }
+
+  /** Returns the id of the follower. */
+  private static int removeTenantBesideFullFollower(TestCluster cluster) {
+    writeStates(cluster, "removed", 72);
+    writeStates(cluster, "kept", 8);
+    int followerId = cluster.waitUntil(_ -> true).leaderIdsByGroup().get(1) % 3 + 1;
+    cluster.getDisk(followerId).setFreeBytes(6 * MIB);
+    cluster.events.runFor(5_000);
+
+    cluster.callCatalog(new RemoveTenant("removed"));
+    return followerId;
+  }
+
+  private static void checkBurst(List<Integer> smallNodeIds) {
     TestCluster cluster = new TestCluster(0);
     for (int nodeId : NODE_IDS) {
       cluster.getDisk(nodeId).setConfig(StorageConfig.DEFAULT.withLogBytes(48 * MIB));
@@ -53,7 +87,7 @@ class FullVolumeRecoveryTest {
     cluster.waitUntilHealthy();
     TestStream small = new TestStream(cluster, "small", "s", LARGE_STATE_WAT);
     TestStream large = new TestStream(cluster, "large", "s", LARGE_STATE_WAT);
-    NODE_IDS.forEach(nodeId -> cluster.getDisk(nodeId).setFreeBytes(140 * MIB));
+    smallNodeIds.forEach(nodeId -> cluster.getDisk(nodeId).setFreeBytes(140 * MIB));
     cluster.events.runFor(1_000);
 
     large.sendMessages(0, createKeys(0, 400 * STATES_PER_MIB), "");
