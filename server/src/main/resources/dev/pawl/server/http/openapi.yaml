@@ -81,6 +81,7 @@ paths:
         - { name: by_id, in: query, schema: { type: boolean, default: false }, description: "Takes the path's source as a listed id." }
       responses:
         "204": { description: Success }
+        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/subscriptions:
     parameters:
@@ -539,7 +540,6 @@ paths:
         - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "100 completes the rollout." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
-        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/abort:
     parameters:
@@ -554,7 +554,6 @@ paths:
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have the new version's layout, with their state unchanged." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
-        "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/stats:
     parameters:
@@ -809,7 +808,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeeds if the node has caught up with the catalog, and each of its replicas has caught up and knows a leader.
+      summary: Succeeds if the node has caught up with the catalog and has a working disk, free space and a valid certificate, and each of its replicas has caught up, is loaded and knows a leader.
       security: []
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }

@@ -40,7 +40,7 @@ class OpenApiTest {
                           operation.getRequestBody() != null)));
     }
     // No handler runs, so the API needs no node.
-    assertThat(new Api(null, null, null, null, null).getRoutes())
+    assertThat(new Api(null, null, null, null, ResponseMemoryTest.createSmallPools()).getRoutes())
         .map(
             route ->
                 new Signature(

@@ -100,7 +100,7 @@ class RepeatedRequestTest {
         _ -> {
           throw new PawlException(code, "injected failure");
         };
-    return new Api(null, null, null, null, null)
+    return new Api(null, null, null, null, ResponseMemoryTest.createSmallPools())
         .getRoutes().stream()
             .map(
                 route ->

@@ -13,9 +13,13 @@ import org.junit.jupiter.api.Test;
 
 class ResponseMemoryTest {
   private final Pool pool =
-      Pools.divideHeap(new HeapPlan(682 << 20, 2, 85 << 20), OpenFiles.readLimit()).httpResponses();
+      createSmallPools().httpResponses();
   private final ResponseMemory memory = new ResponseMemory(pool);
   private long freeBytes;
+
+  static Pools createSmallPools() {
+    return Pools.divideHeap(new HeapPlan(682 << 20, 2, 85 << 20), OpenFiles.readLimit());
+  }
 
   @Test
   void readsThatWaitForPartitionsLeaveRoomForAReadOfTheCatalog() throws IOException {

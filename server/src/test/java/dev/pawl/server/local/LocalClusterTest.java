@@ -128,7 +128,12 @@ class LocalClusterTest {
         flipBit(segment, FIRST_RECORD_OFFSET);
       }
     }
-    // The checkpoint of the stop makes that damage harmless.
+    // Node 2 must form a quorum after the damage to its WAL, and after that to its manifests.
+    healCluster();
+    cluster.kill(1);
+    load.waitForProgress();
+    healCluster();
+    cluster.stop(2);
     flipBit(directory.resolve("data/state/MANIFEST"), 0);
     flipBit(directory.resolve("data/state/MANIFEST.new"), 0);
 

@@ -58,7 +58,11 @@ final class History {
    *
    * @param condition the read whose generation was the request's condition
    */
-  record Clear(Interval interval, @Nullable Read condition) {}
+  record Clear(Interval interval, @Nullable Read condition, boolean keepsInstance) {
+    Clear(Interval interval, @Nullable Read condition) {
+      this(interval, condition, /* keepsInstance= */ false);
+    }
+  }
 
   /**
    * A deploy or rollback that added version {@code number}.
