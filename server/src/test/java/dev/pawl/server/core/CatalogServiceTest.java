@@ -4,7 +4,6 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static dev.pawl.server.core.TestCluster.compile;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogRequest;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
@@ -45,6 +44,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.StreamDefinition;
+import dev.pawl.protocol.StreamOrigin;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -169,22 +169,26 @@ class CatalogServiceTest {
   void restoreIsDiscardedOnceItsCommandIsSilent() {
     var tenant = new CatalogBackup.SavedTenant(1, "restored", Quotas.DEFAULT, List.of());
     var origin = new StreamOrigin(1, 1, 0, 1, 2, List.of());
-    var ids = cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(origin)));
+    var ids =
+        cluster.callCatalog(new CatalogRequest.BeginRestore(List.of(tenant), List.of(origin)));
     int id = ids.firstTenantId();
-    var stream = new StreamDefinition(ids.firstStreamIds().getFirst(), id, "restored", "s", false, List.of(), List.of());
-    cluster.callCatalog(new CatalogRequest.RestoreObjects(id, List.of(), List.of(stream), List.of()));
-    var listing = new CatalogRequest.ListStreams("restored");
+    var stream =
+        new StreamDefinition(
+            ids.firstStreamIds().getFirst(), id, "restored", "s", false, List.of(), List.of());
+    cluster.callCatalog(
+        new CatalogRequest.RestoreObjects(id, List.of(), List.of(stream), List.of()));
+    Node node = cluster.findProcess(1).node;
     var renewal = new CatalogRequest.RestoreObjects(id, List.of(), List.of(), List.of());
     for (int count = 0; count < 3; count++) {
       cluster.events.runFor(40_000);
       cluster.callCatalog(renewal);
     }
 
-    assertThat(cluster.callCatalog(listing).streams()).hasSize(1);
+    assertThat(node.findDefinitions().findStream(stream.id())).isNotNull();
 
     cluster.events.runFor(62_000);
 
-    assertThat(cluster.callCatalog(listing).streams()).isEmpty();
+    assertThat(node.findDefinitions().findStream(stream.id())).isNull();
     assertThat(cluster.callCatalog(new CatalogRequest.ExportCatalog()).restoringTenants())
         .containsExactly("restored");
     assertFails(

@@ -12,8 +12,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class ResponseMemoryTest {
-  private final Pool pool =
-      createSmallPools().httpResponses();
+  private final Pool pool = createSmallPools().httpResponses();
   private final ResponseMemory memory = new ResponseMemory(pool);
   private long freeBytes;
 

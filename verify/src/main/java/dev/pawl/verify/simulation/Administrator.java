@@ -78,7 +78,8 @@ final class Administrator {
     long startNanos = environment.getNowNanos();
     // Until an answer says otherwise, it may take effect at any time. An eviction is invisible.
     List<Clear> clears = change == Change.EVICT ? new ArrayList<>() : history.getClears(id);
-    Clear pending = new Clear(new Interval(startNanos, Environment.NEVER), condition, change == Change.RESET);
+    Clear pending =
+        new Clear(new Interval(startNanos, Environment.NEVER), condition, change == Change.RESET);
     clears.add(pending);
     callPartition(
         workload.topology.getPartition(id),
@@ -86,7 +87,11 @@ final class Administrator {
         _ -> {
           environment.addTrace(request + " done");
           clears.remove(pending);
-          clears.add(new Clear(new Interval(startNanos, environment.getNowNanos()), condition, pending.keepsInstance()));
+          clears.add(
+              new Clear(
+                  new Interval(startNanos, environment.getNowNanos()),
+                  condition,
+                  pending.keepsInstance()));
         },
         failure -> {
           Client.requireExpected(

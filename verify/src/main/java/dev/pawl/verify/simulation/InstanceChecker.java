@@ -172,7 +172,8 @@ final class InstanceChecker {
         index >= 0 && steps.get(index).isCreation() && steps.get(index).stateHash() == 0;
         index--) {
       for (Clear clear : clears) {
-        if (clear.keepsInstance() && !steps.get(index).interval().precedes(clear.interval())
+        if (clear.keepsInstance()
+            && !steps.get(index).interval().precedes(clear.interval())
             && (index == 0 || !clear.interval().precedes(steps.get(index - 1).interval()))) {
           return true;
         }
