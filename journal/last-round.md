@@ -21,10 +21,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | Id | State | Test |
 |---|---|---|
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
-| C6 | open, not tried | None |
+| [C6](bug-C6.md) | open, not tried | None |
 | [C8](bug-C8.md) | partly fixed | `FileFaultMatrixTest` |
 | [C9](bug-C9.md) | open, not tried | None |
-| clients2/10 (D25) | open, not tried | None |
+| [clients2/10](bug-clients2-10.md) (D25) | open, not tried | `AdministrationCommandsTest.expiringTokenCreatesNoPermanentToken` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_spools_refused_stream_and_sends_it_in_order` |
 | [connectors3/01](bug-connectors3-01.md) | partly fixed | `RecreatedStreamTest.streamThatWasCreatedBeforeACrashGetsItsFirstRecords`, `RecreatedStreamTest.streamThatWasCreatedAfterACrashGetsItsFirstRecords` (fails) |
 | [connectors3/04](bug-connectors3-04.md) | open | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` (fails), `InputOptionsTest.rowMayContainTheNamesOfTheKeyAndAnotherColumn` (fails) |
@@ -32,28 +32,28 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [core2/04](bug-core2-04.md) | open, not tried | `DataLossTest.acceptedLossKeepsACatalogThatTheSurvivorHasFetched` (fails) |
 | core2/05 | open, not tried | None |
 | [core2/06](bug-core2-06.md) | partly fixed | `OverrideTest.staleLeadersUncommittedCommandsAreKept`, `DataLossTest.deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted` (fails) |
-| [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops` |
+| [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops`, `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode` (fails) |
 | [core2/10](bug-D23.md) (D23) | partly fixed | None |
 | core2/11 (D7) | open, not tried | None |
-| core2/12 (J13) | open, not tried | None |
+| [core2/12](bug-core2-12.md) (J13) | open, not tried | `EnforcementTest.isolatedNodeRefusesARevokedToken` (fails) |
 | [core/03](bug-core-03.md) | open, not tried | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails) |
 | [D4](bug-D4.md) | open, not tried | `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
 | [D6](bug-D6.md) | partly fixed | `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, `MemoryBoundsTest.theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap` |
-| [D12](bug-D12.md) | partly fixed | `DiskFaultTest.quarantinesDamagedLastCommitInsteadOfTruncatingIt` |
+| [D12](bug-D12.md) | partly fixed | `DiskFaultTest.quarantinesDamagedLastCommitInsteadOfTruncatingIt`, `LostFileTest.damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup` (fails) |
 | [D15](bug-D15.md) | open, not tried | `PipedOutputsTest.outputsThatStayInThePipeAreNotCommitted` (fails) |
 | [D16](bug-D15.md) | open, argued to have no fix | None |
 | [D23](bug-D23.md) | partly fixed | `PutTest.stateConditionKeepsAMessageThatArrivedSinceTheRead`, `LifecycleCommandsTest.putWithAStateHashKeepsALaterMessage` |
-| D24 | open, argued to have no fix | None |
+| [D24](bug-D24.md) | open, argued to have no fix | None |
 | [engine3/06](bug-engine3-06.md) | partly fixed | `QuotaDeadlockTest.timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes` |
 | [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion` |
 | [engine/14](bug-engine-14.md) | open, argued to have no fix | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
-| heap-division | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
+| [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst` (fails) |
 | [J8](bug-J8.md) | open, argued to have no fix | None |
 | [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
 | [known/01](bug-known-01.md) | partly fixed | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk` (fails) |
 | [known/07](bug-known-07.md) | partly fixed | `HistoryCopyTest.historyKeepsItsInputsAndItsAgeWhenEveryReplicaMoves`, `HistoryCopyTest.followerThatLagsIntoASnapshotCopiesWhatItMissed` (fails) |
-| [known/08](bug-known-08.md) | partly fixed | `JumpFilteringClockTest.correctedJumpLeavesNoTrace` |
+| [known/08](bug-known-08.md) | partly fixed | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
 | [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen` |
 | [known/10](bug-known-10.md) | partly fixed | `LossDuringMoveTest.soleSurvivorAcknowledgesNothingUntilItHasASecondVoter`, `DataLossTest.soleSurvivorAcknowledgesNoCatalogChange` (fails) |
 | [known/13](bug-known-13.md) | open, argued to have no fix | `AvailabilityTest.statusNamesTheCommandThatReplacesOneOfTwoVoters`, `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
@@ -61,14 +61,16 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [missed-thefts](bug-missed-thefts.md) | partly fixed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
 | [operator2/04](bug-operator2-04.md) | partly fixed | `PeerLinkTest.nodeWithReplacedSecretReceivesEpoch`, `PeerLinkTest.nodeAddedAfterRotationPresentsEpoch` (fails) |
 | operator2/06 | open, not tried | None |
-| operator2/09 (D17) | open, not tried | None |
+| [operator2/09](bug-operator2-09.md) (D17) | open, not tried | `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails), `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken` (fails) |
 | operator3/03 | open, not tried | None |
 | [replication3/02](bug-replication3-02.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesSurvivesARestartAfterTwoPlannedStops`, `AvailabilityTest.catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops` (fails) |
 | [replication3/06](bug-replication3-06.md) | open, not tried | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne` (fails) |
+| [scripts3/07](bug-scripts3-07.md) | open, not tried | `ScriptTest.largeOutputWithADateFitsTheDefaultFuel` (fails) |
+| [scripts3/08](bug-scripts3-08.md) | open, not tried | `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` (fails) |
 | storage3/02 | open, not tried | None |
-| storage3/03 | open, not tried | None |
-| storage3/04 | open, not tried | None |
-| storage3/05 | open, not tried | None |
+| [storage3/03](bug-storage3-03.md) | open, not tried | `LostFileTest.reportsAMissingFileOfCopiedHistory` (fails) |
+| [storage3/04](bug-storage3-04.md) | open, not tried | `FullVolumeRecoveryTest.burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader` (fails) |
+| [storage3/05](bug-storage3-05.md) | open, not tried | `FullVolumeRecoveryTest.partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows` (fails) |
 | [storage/04](bug-storage-04.md) | partly fixed | `CatchUpLogTest.entriesAfterASnapshotOutliveAHistoryAgeOfZeroForALimitedTime`, `CatchUpLogTest.transferThatOutlastsTheHistoryBudgetCompletesOnce` (fails) |
 | [T4](bug-T4.md) | partly fixed | `SimulationTest` |
 | [T5](bug-T5.md) | partly fixed | `SimulationTest` |
@@ -79,7 +81,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [W2](bug-D4.md) | open, not tried | `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
 | [W3](bug-D4.md) | open, not tried | `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
 | [wrong-times-in-break](bug-wrong-times-in-break.md) | open, not tried | `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt` (fails) |
-| X6 | not reached | None |
+| [X6](bug-X6.md) | not reached | None |
 | [admin3/01](bug-admin3-01.md) | fixed | `OutputConsumerTest.unavailablePartitionDelaysNoOutputAndTheCursorSkipsNoneOfItsOwn` |
 | [admin3/02](bug-admin3-02.md) | fixed | `SendFilesTest.lineWithASequenceDoesNotOvertakeOneWithout` |
 | [admin3/03](bug-admin3-03.md) | fixed | `AdministrationApiTest.changeIdCreatesNoRemovedStreamAndRepeatsADeletionsResult` |
@@ -96,7 +98,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [C11](bug-C11.md) | fixed in the documents | None |
 | [C12](bug-C12.md) | fixed in the documents | None |
 | [C13](bug-C13.md) | fixed | `PutTest.startsALifetimeThatKeepsItsTimersAndFromWhichAReplayStarts` |
-| C14 | fixed | `RestoredSourceTest.recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset` |
+| [C14](bug-clients2-05.md) | fixed | `RestoredSourceTest.recordsThatTheBackupLacksAndKafkaHasDroppedAreAnErrorUntilTheOffsetIsReset` |
 | [C15](bug-T4.md) | fixed in the documents | None |
 | [C16](bug-C16.md) | fixed | None |
 | [clients2/01](bug-clients2-01.md) | fixed | `DeposedLeaderTest.compactedTopicReturnsNoStaleValue` |
@@ -126,7 +128,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients/11](bug-clients-11.md) | fixed | `ProducerTest.errorInACallbackStopsNoLaterSend` |
 | [clients/12](bug-clients-12.md) | fixed | `SendFilesTest.holdsBackALastRowUntilItsLineEnds` |
 | [clients/13](bug-clients-13.md) | fixed | `PutTest.requestsForARemovedModuleLeaveItsNamesakeAlone` |
-| config-byte-order-mark | fixed | `ScriptTest.jsonMayStartWithAByteOrderMark` |
+| [config-byte-order-mark](bug-config-byte-order-mark.md) | fixed | `ScriptTest.jsonMayStartWithAByteOrderMark` |
 | [connectors3/02](bug-connectors3-02.md) | fixed | `RestoredSourceTest.offsetThatIsSetBeforeTheFirstStartIsNoLoss` |
 | [connectors3/03](bug-connectors3-03.md) | fixed | `RestoredSourceTest.resetAcceptsTheLossOfARestoreOnlyAfterItsError` |
 | [connectors3/05](bug-connectors3-05.md) | fixed | `SourceShutdownTest.offlinePartitionDoesNotStopTheOthersAfterACrash` |
@@ -233,10 +235,10 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [operator/07](bug-operator-07.md) | fixed | `SendFilesTest.resumesWhereOnePartitionIsFarAheadOfAnother` |
 | [operator/08](bug-operator-08.md) | fixed | `BackupRacesTest.sharesNoDamagedObjectWithTheBackupBefore` |
 | [operator/09](bug-operator-09.md) | fixed | `BackupRacesTest.versionsThatExpireAfterTheCutStayInTheBackupWithNoSecondCut` |
-| regexp-captures | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
+| [regexp-captures](bug-sandbox-04.md) | fixed | `ScriptConformanceTest.generatedExpressionsMatchNode` |
 | [replication3/01](bug-replication3-01.md) | fixed | `HistoryCopyTest.moveCopiesInputsThatTheLeadersUntrimmedLogLacks` |
 | [replication3/03](bug-replication3-03.md) | fixed | `DataLossTest.secondNodeRepairsMorePartitionsThanItsMoveLimit` |
-| replication3/04 | fixed | `AvailabilityTest.sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits` |
+| [replication3/04](bug-replication3-04.md) | fixed | `AvailabilityTest.sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits` |
 | [replication3/05](bug-replication3-05.md) | fixed | `HistoryCopyTest.rebuiltReplicaOfAnIdleGroupCopiesItsHistory` |
 | [replication3/07](bug-replication3-07.md) | fixed | `SegmentExpiryTest.historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime` |
 | [sandbox/01](bug-sandbox-01.md) | fixed | `ModuleLoadingTest.aTenantDoesNotWaitForAllModulesOfAnotherAfterARestart` |
