@@ -318,6 +318,23 @@ class AvailabilityTest {
         .doesNotContain(0);
   }
 
+  @Test
+  @ExpectedFailure(value = "operator3/03", message = "leaders beside the expired node")
+  void nodeWithAnExpiredCertificateStillVotes() {
+    TestCluster cluster = TestCluster.createHealthy(3, 2);
+    cluster.events.runFor(3_000);
+    // NodeServer makes this call when tls-certificate expires.
+    cluster.await(cluster.findProcess(3).node.prepareStop());
+    cluster.events.runFor(12_000);
+
+    cluster.kill(2);
+    cluster.events.runFor(30_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
+        .as("leaders beside the expired node")
+        .containsOnly(1);
+  }
+
   private static void stopAsPlanned(TestCluster cluster, int nodeId) {
     cluster.events.runUntil(cluster.findProcess(nodeId).node.prepareStop()::isDone, 13_000);
     cluster.kill(nodeId);
