@@ -13,4 +13,4 @@ producer sends nothing there before that, so each message still applies once.
 
 **Cost and limits.** A caller that needs every partition fenced calls `NamedSource.getMarks`, which waits for all.
 
-**Test.** No new one.
+**Test.** No new one. None is expected to fail, since no implementation could pass a test of both promises.

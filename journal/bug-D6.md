@@ -13,3 +13,5 @@
 288 MiB for the largest message on a leader and a follower, and two guests' memories per loop. A leader judges by its own memory, so a follower with a smaller heap or more replicas is not protected.
 
 **Test.** `HeapPlanTest`, `RunWriterTest.theIndexOfARunIsCountedUntilItsRelease`, and in `MemoryBoundsTest`: `otherResidentDataDisplacesCachedInstances`, `theTablesOfStreamsAreChargedUntilTheReplicaCloses` and `theLargestTenantIsRefusedWhenDataThatCannotBeEvictedFillsTheHeap`.
+
+No test shows the unprotected follower. Its symptom is an exhausted heap, which needs separate JVMs, and depends on the timing of their garbage collectors.

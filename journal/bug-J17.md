@@ -14,3 +14,5 @@ deploys, rollbacks and removals take it as `change_id`.
 erasure take none, and keep status 424.
 
 **Test.** `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` and `changeThatIsRepeatedWithItsChangeIdAppliesOnce`.
+
+`AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, expected to fail, shows that an erasure refuses an `Idempotency-Key`, with status 400.

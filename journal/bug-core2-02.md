@@ -6,3 +6,5 @@
 - **Fix:** `RetentionClock` starts from a trusted reading in each term, and then advances no faster than the monotonic clock.
 - **Cost and limits:** A deploy is still dated by the leader's wall clock, so one that is a day behind at that moment shortens the replay of the version before it.
 - **Test:** `RetentionClockTest.followsNeitherAnUntrustedClockNorAJumpAhead`.
+
+No test shows the misdated deploy yet. It needs one node whose clock is behind, and the nodes of the server's `TestCluster` share one clock.

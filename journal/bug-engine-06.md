@@ -6,3 +6,5 @@
 - **Fix:** Forwarded messages are not refused by key. They become dead letters, and have one more share of the allowance than clients, so that those in flight still arrive when clients are refused.
 - **Cost and limits:** Those dead letters can fill the whole allowance, which then refuses the tenant's clients. No bounded design avoids that: the first stage cannot know where a message will be forwarded, so it either stops, or acknowledges inputs without limit that can be neither applied nor dropped.
 - **Test:** `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`.
+
+`RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys`, expected to fail, shows what remains.

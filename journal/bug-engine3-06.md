@@ -6,3 +6,5 @@
 - **Fix:** They go on until the tenant's outboxes are 1 MiB past their bound, and then wait.
 - **Cost and limits:** While one waits, so do its module's later timers. If only those would free the quota, the pipeline waits until the quota is raised.
 - **Test:** `QuotaDeadlockTest.timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes`.
+
+`QuotaDeadlockTest.expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer`, expected to fail, shows what remains.

@@ -13,3 +13,5 @@ Found by an independent, model-run test of the known issues.
 every applied sequence. A `SequencedSource` does that for each key.
 
 **Test.** `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`.
+
+`NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, expected to fail, shows what remains, on a fake cluster.

@@ -6,3 +6,5 @@
 - **Fix:** A reset continues the version numbers, so a dead letter with another id and a version in the module's own range is from a removed one. From cluster version 3, a reset also records the module's first id, which covers a removal followed by a reset. A dead letter without an id is compared by time.
 - **Cost and limits:** A removal followed by a deploy and a reset is missed if that reset precedes cluster version 3, if the stream was restored since, or if the dead letter is from release 0.1.0.
 - **Test:** `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `CommandsTest.resetKeepsTheFirstIdFromClusterVersion3`.
+
+`DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3`, expected to fail, shows the first of the missed cases.

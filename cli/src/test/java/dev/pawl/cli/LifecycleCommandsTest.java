@@ -8,6 +8,7 @@ import dev.pawl.client.InstanceImport;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.PartitionRequest.InstanceState;
 import dev.pawl.protocol.Sha256;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,6 +113,21 @@ class LifecycleCommandsTest extends ClientCommandsTestBase {
         .contains("GENERATION_MISMATCH");
     run(concatenate(put, Sha256.computeHex(new byte[] {'a', 'b'}))).assertSuccess();
     assertThat(getState("truck")).isEqualTo("put");
+  }
+
+  @Test
+  @ExpectedFailure(value = "core2/10", message = "state after the put")
+  void putWithOnlyAGenerationKeepsALaterMessage() throws IOException {
+    sendPayloads("truck", "a");
+    String generation =
+        run("instance", "get", module, "truck", "--json").parseRecord().get("generation").asText();
+    sendPayloads("truck", "b");
+    assertThat(getState("truck")).isEqualTo("ab");
+    String file = writeFile("state.bin", "put").toString();
+
+    run("instance", "put", module, "truck", "--state-file", file, "--if-generation", generation);
+
+    assertThat(getState("truck")).as("state after the put").isEqualTo("ab");
   }
 
   @Test

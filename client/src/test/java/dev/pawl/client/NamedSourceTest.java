@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.SourceFilter;
+import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -166,6 +167,20 @@ class NamedSourceTest extends FakeClusterTestBase {
     assertEnds(send(reopened, 2), REJECTED, ErrorCode.SEQUENCE_EXPIRED);
     assertEnds(send(reopened, 3), SendStatus.DUPLICATE, null);
     assertEnds(send(reopened, 4), APPLIED, null);
+  }
+
+  @Test
+  @ExpectedFailure(value = "known/09", message = "status of the skipped sequence")
+  void skippedSequenceIsNoDuplicateForAnotherProducer() {
+    Producer producer = client.createProducer();
+    cluster.refusedPayloads.add("1");
+    assertEnds(send(producer.openSource(1, "file"), 1), REJECTED, ErrorCode.QUOTA_EXCEEDED);
+    assertEnds(send(producer.openSource(1, "file"), 2), APPLIED, null);
+    cluster.refusedPayloads.clear();
+
+    SendResult result = send(client.createProducer().openSource(1, "file"), 1).join();
+
+    assertThat(result.status()).as("status of the skipped sequence").isNotEqualTo(DUPLICATE);
   }
 
   @Test

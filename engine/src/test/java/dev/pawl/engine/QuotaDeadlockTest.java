@@ -15,6 +15,7 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -81,6 +82,22 @@ class QuotaDeadlockTest {
         .isBetween((1 << 20) + 8_000L, (1 << 20) + 8_200L);
     assertThat(listDeadLetters(NEXT_STREAM_ID)).isEmpty();
     assertThat(getUsage(NEXT_STREAM_ID).timerCount()).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(value = "engine3/06", message = "forwarded messages after the expiry")
+  void expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer() {
+    setQuotas(new Limit(Kind.INSTANCE_COUNT, 2), new Limit(Kind.BACKLOG_BYTES, 1_000));
+    String script = "size 1; timer %d %d";
+    int timerId = ScriptedGuests.EXPIRING_TIMER_ID;
+    assertThat(fixture.send(NEXT_STREAM_ID, "expiring", script.formatted(timerId, 400_000)))
+        .isEqualTo("APPLIED");
+    assertThat(fixture.send(NEXT_STREAM_ID, "k", script.formatted(timerId + 90_000, 0)))
+        .isEqualTo("APPLIED");
+
+    fixture.runFor(430_000);
+
+    assertThat(getTotal()).as("forwarded messages after the expiry").isPositive();
   }
 
   static IntStream listSeeds() {

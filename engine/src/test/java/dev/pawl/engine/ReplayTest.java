@@ -2,20 +2,30 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
 import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Quotas;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks that a replay changes nothing, blocks nothing, and has bounded memory. */
 class ReplayTest {
-  private final PartitionFixture fixture = new PartitionFixture(64 << 20);
+  private PartitionFixture fixture = new PartitionFixture(64 << 20);
+
+  /** Has the pool for rebuilds and replays of a node with {@code memory-mib=1024}. */
+  private static EngineConfig createSmallPoolConfig() {
+    var capacities =
+        new NodeMemory.Capacities(Long.MAX_VALUE, 1L << 30, 1L << 30, 1L << 30, 40 << 20, 1);
+    return new EngineConfig(64 << 20, 16 << 20, 1, new NodeMemory(capacities, () -> 0));
+  }
 
   /** Lets time pass until one request is answered. */
   private Replay readPage(ReplayInstance request) {
@@ -113,6 +123,29 @@ class ReplayTest {
     }
 
     assertThat(readLastPage(new ReplayInstance(1, "m", "k", -1)).isMatch()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(value = "versions3/05", message = "replay beside the throttled one")
+  void throttledReplayBlocksNoReplayOfAnotherTenant() {
+    fixture = new PartitionFixture(ReplayTest::createSmallPoolConfig);
+    for (int index = 0; index < 60; index++) {
+      assertThat(fixture.send(2, "k", "append a; burn 1 " + "x".repeat(32_000)))
+          .isEqualTo("APPLIED");
+      fixture.advanceMillis(400);
+    }
+    IntStream.range(0, 5).forEach(_ -> createLongHistory());
+    IntPredicate isFinished =
+        replayId ->
+            IntStream.range(0, 25)
+                .anyMatch(_ -> !readPage(new ReplayInstance(2, "m", "k", replayId)).isUnfinished());
+    assertThat(isFinished.test(1)).isTrue();
+
+    fixture.submitCall(new ReplayInstance(1, "m", "k"));
+    fixture.pauseMillis(1_000);
+    fixture.runFor(5_000);
+
+    assertThat(isFinished.test(2)).as("replay beside the throttled one").isTrue();
   }
 
   @Test

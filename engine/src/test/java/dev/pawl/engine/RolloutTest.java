@@ -14,6 +14,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Rollout;
 import dev.pawl.protocol.RolloutCounts;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,6 +145,22 @@ class RolloutTest {
 
     assertThat(appliedCount).isBetween(20L, 99L);
     assertThat(fixture.getState(EXCLUDED)).isEqualTo("a" + "x".repeat((int) appliedCount));
+  }
+
+  @Test
+  @ExpectedFailure(value = "engine/06", message = "send to a key outside the rollout")
+  void forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys() {
+    fixture.catalog.resetModule(FakeCatalog.NEXT_STREAM_ID);
+    limitBacklogAndConvertIncludedKey();
+    assertThat(fixture.send(1, EXCLUDED, "append x")).isEqualTo("APPLIED");
+    for (int index = 0; index < 100; index++) {
+      fixture.send(FakeCatalog.NEXT_STREAM_ID, "k", "send s " + INCLUDED + " trap no");
+    }
+    fixture.runFor(2_000);
+
+    assertThat(fixture.send(1, EXCLUDED, "append x"))
+        .as("send to a key outside the rollout")
+        .isEqualTo("APPLIED");
   }
 
   private void limitBacklogAndConvertIncludedKey() {

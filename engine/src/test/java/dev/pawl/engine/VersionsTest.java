@@ -10,6 +10,7 @@ import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -195,6 +196,21 @@ class VersionsTest {
         .map(this::readInstance)
         .containsExactly("ab on 10", "av1 on 10");
     assertThat(countLeftBehind()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "core2/05", message = "state after the loss")
+  void instanceOfALostConfigurationChangeAppliesMessages() {
+    fixture.changeCatalog(
+        catalog -> catalog.addVersion(1, number -> createVersion(number, "log same", 1)));
+    fixture.send(1, "hot", "append b");
+    assertThat(readInstance("hot")).isEqualTo("ab on 2");
+    fixture.changeCatalog(catalog -> catalog.loseCurrentVersion(1));
+    fixture.changeCatalog(catalog -> catalog.addVersion(1, _ -> createVersion(9, "log same", 1)));
+
+    assertThat(fixture.send(1, "hot", "append c")).isEqualTo("APPLIED");
+
+    assertThat(fixture.getState("hot")).as("state after the loss").isEqualTo("abc");
   }
 
   @Test

@@ -11,7 +11,9 @@ import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Sha256;
 import dev.pawl.sandbox.WatCompiler;
+import dev.pawl.testing.ExpectedFailure;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.stream.Stream;
@@ -251,6 +253,67 @@ class AdministrationApiTest extends HttpTestBase {
         "GENERATION_MISMATCH");
     assertProblem(
         admin.call("DELETE", "/modules/echo?change_id=invalid", ""), 400, "INVALID_ARGUMENT");
+  }
+
+  @Test
+  @ExpectedFailure(value = "J17", message = "statuses of both erasures and the read")
+  void erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce() throws Exception {
+    Caller admin = createTenant("repeated-erasure");
+    String[] header = {"Idempotency-Key", "erasure-1"};
+    int firstStatus = admin.call("DELETE", "/keys/k", "", header).statusCode();
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    int secondStatus = admin.call("DELETE", "/keys/k", "", header).statusCode();
+
+    int readStatus = admin.call("GET", "/modules/echo/instances/k", "").statusCode();
+    assertThat(List.of(firstStatus, secondStatus, readStatus))
+        .as("statuses of both erasures and the read")
+        .isSubsetOf(200, 204);
+  }
+
+  @Test
+  @ExpectedFailure(value = "versions3/06", message = "status of the delayed rollback")
+  void rollbackWithAnOlderChangeIdLeavesALaterDeployInForce() throws Exception {
+    Caller admin = createTenant("delayed-rollback");
+    String issued = admin.withPrefix("").callSuccessfully("POST", "/v1/change-ids", "");
+    String rollback =
+        "/modules/echo/rollback?change_id=" + JSON.readTree(issued).get("change_id").asText();
+    byte[] binary = WatCompiler.compile(ECHO_WAT.replace("\"memory\") 1", "\"memory\") 2"));
+    HttpRequest deploy = admin.createRequest("PUT", "/modules/echo", binary);
+    assertThat(HTTP.send(deploy, BodyHandlers.ofString()).body()).contains("\"version\":2");
+
+    assertThat(admin.call("POST", rollback, "").statusCode())
+        .as("status of the delayed rollback")
+        .isEqualTo(409);
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator2/06", message = "used for another batch")
+  void retryMatchesAClaimOfAPayloadWithWhitespace() throws Exception {
+    Caller admin = createTenant("upgraded-retry");
+    String[] header = {"Idempotency-Key", "batch-1"};
+    // A string keeps its whitespace, so this claims the bytes that 0.1.0 took from the JSON array.
+    admin.callSuccessfully("POST", "/messages", "{\"key\":\"k\",\"payload\":\"[1, 2]\"}", header);
+
+    HttpResponse<String> retry =
+        admin.call("POST", "/messages", "{\"key\":\"k\",\"payload\":[1, 2]}", header);
+
+    assertThat(retry.statusCode()).as(retry.body()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(value = "core2/11", message = "state after an acknowledged send")
+  void restartedCounterIsAppliedOrRefusedAfterAnErasure() throws Exception {
+    Caller admin = createTenant("restarted-counter");
+    String message = "{\"key\":\"k\",\"sequence\":0,\"payload\":\"%s\"}";
+    admin.callSuccessfully("POST", "/messages", message.formatted("old device"));
+    admin.callSuccessfully("DELETE", "/keys/k", "");
+
+    int status = admin.call("POST", "/messages", message.formatted("new device")).statusCode();
+
+    assertThat(admin.call("GET", "/modules/echo/instances/k", "").statusCode())
+        .as("state after an acknowledged send")
+        .isEqualTo(status == 200 ? 200 : 404);
   }
 
   @Test
