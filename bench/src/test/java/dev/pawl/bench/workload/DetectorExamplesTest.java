@@ -475,6 +475,17 @@ class DetectorExamplesTest {
   }
 
   @Test
+  @ExpectedFailure(value = "kafka4/01", message = "alerts with a late report")
+  void lateReportKeepsAShortDriveBetweenTwoStops() throws Exception {
+    Trip trip = new Trip(8 * REPORTS_PER_HOUR).sampleReports(24).park(121, 14).park(136, 14);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip)).hasSize(1);
+
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.reverse(134, 2)))
+        .as("alerts with a late report")
+        .hasSize(1);
+  }
+
+  @Test
   void stopsDoNotCountAsDrivingTime() throws Exception {
     Trip trip = new Trip(10 * REPORTS_PER_HOUR).sampleReports(12);
     for (int minute = 0; minute < 10 * 60; minute += 20) {

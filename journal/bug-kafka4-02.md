@@ -1,0 +1,5 @@
+# kafka4/02: a backlog between live rows is miscounted
+
+- **Found by:** An independent, model-run test of the fixes.
+- **How it showed:** `vehicle_distance` gave 34 to 51 km for 49.8 km on a shuttle route.
+- **State:** Open. It is another trigger of [backlog-distance](bug-backlog-distance.md), whose expected failure shows the cause.
