@@ -7,11 +7,11 @@ Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the a
 ## Untried leads
 
 - **Core:** `OUT_OF_ORDER` from a deposed leader, and for the first batch after an accepted loss; `Controller.canProgress`; stale pages in `RunFileReader`; `InstanceCache.evict`; `MembershipChange.canReplace`; J7 (b) and (c); power loss on XFS, and between the two renames of the manifest; jumps of all clocks under load; a clone that reaches a restarted peer first; `cluster up --nodes 3` that reports a cluster of one node healthy; a catalog that hung in about 1 of 1,000 data-loss seeds, whose suspected fix is unconfirmed.
-- **Memory and space:** stalls of a tenant with outputs of 32 MiB after faults; 15 tenants whose idempotency keys take all marks; messages that wait for the output permit in both suspension slots; `Quarantine.createDirectory` on a full volume; `pawl verify soak` on one small volume.
+- **Memory and space:** queue reserves after repeated failovers; stalls of a tenant with outputs of 32 MiB after faults; 15 tenants whose idempotency keys take all marks; messages that wait for the output permit in both suspension slots; `Quarantine.createDirectory` on a full volume; `pawl verify soak` on one small volume.
 - **Versions:** the limits of 800 and 1,000 entries; a paged replay across a failover; a rollback between two layouts of one 0.1.0 binary; the engine of an idle instance's pending `onUpgrade`; generators that are seeded through WASI during the warm-up.
-- **Kafka and MQTT:** a source or sink beside an isolated broker; two unclean elections in a row; changed routing, or another Kafka cluster; TLS and SASL; a sink's restart of 30 s on 200 partitions; dead letters of a token with too narrow a scope; the bridge's spool after a tenant is recreated.
-- **Operator's tools:** S3 Object Lock and lifecycle rules; a late write of a manifest; `now_millis` after a restore; b222fc28's restore, which sends no renewals; `set-address` with only some nodes' files; a consumer that resumes with a deleted subscription's cursor.
-- **Checks:** the default faults still excuse a damaged replay (T1); the simulator sends no paged replay (T5); two probes escape the bound on time (T6); `VersionRetentionTest` accepts any refusal for a dropped binary.
+- **Kafka and MQTT:** a source or sink beside an isolated broker; two unclean elections in a row; changed routing, or another Kafka cluster; TLS and SASL; a sink's restart of 30 s on 200 partitions; dead letters of a token with too narrow a scope; the bridge's spool after a tenant is recreated; `bindNewStreams` in an expelled member; a reset with no copy of the checkpoint.
+- **Operator's tools:** a brief clock error past a certificate's expiry; `cluster status --wait` beside a skewed clock, or during a copy of history; S3 Object Lock and lifecycle rules; a late write of a manifest; `now_millis` after a restore; b222fc28's restore, which sends no renewals; `set-address` with only some nodes' files; a consumer that resumes with a deleted subscription's cursor.
+- **Checks:** the default faults still excuse a damaged replay (T1); the simulator sends no paged replay (T5); two probes escape the bound on time (T6); `VersionRetentionTest` accepts any refusal for a dropped binary; `PlacementTest` accepts replication3/06; the trips of `driver_fatigue` are no longer compared with a model; a reset of unknown outcome excuses an unchanged generation of an empty instance for the rest of a simulation.
 - **From the list of suspected bugs:** D18, D19, D26, J11, J12, J14 to J16, J19 to J23, J26 to J30, J37 and J38.
 
 ## Bugs
@@ -22,19 +22,19 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 |---|---|---|
 | [backlog-distance](bug-backlog-distance.md) | partly fixed | `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
 | [C6](bug-C6.md) | open, not tried | None |
-| [C8](bug-C8.md) | partly fixed | `FileFaultMatrixTest` |
+| [C8](bug-C8.md) (D12) | partly fixed | `FileFaultMatrixTest`, `LostFileTest.damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup` (fails) |
 | [C9](bug-C9.md) | open, not tried | None |
 | [clients2/10](bug-clients2-10.md) (D25) | open, not tried | `AdministrationCommandsTest.expiringTokenCreatesNoPermanentToken` (fails) |
 | [clients2/14](bug-clients2-14.md) | partly fixed | `ExamplesTest.test_bridge_spools_refused_stream_and_sends_it_in_order` |
 | [connectors3/01](bug-connectors3-01.md) | partly fixed | `RecreatedStreamTest.streamThatWasCreatedBeforeACrashGetsItsFirstRecords`, `RecreatedStreamTest.streamThatWasCreatedAfterACrashGetsItsFirstRecords` (fails) |
-| [connectors3/04](bug-connectors3-04.md) | open | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` (fails), `InputOptionsTest.rowMayContainTheNamesOfTheKeyAndAnotherColumn` (fails) |
+| [connectors3/04](bug-connectors3-04.md) | open, not tried | `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` (fails), `InputOptionsTest.rowMayContainTheNamesOfTheKeyAndAnotherColumn` (fails) |
 | [core2/02](bug-core2-02.md) | partly fixed | `RetentionClockTest.followsNeitherAnUntrustedClockNorAJumpAhead` |
 | [core2/04](bug-core2-04.md) | open, not tried | `DataLossTest.acceptedLossKeepsACatalogThatTheSurvivorHasFetched` (fails) |
-| core2/05 | open, not tried | None |
+| [core2/05](bug-core2-05.md) | open, not tried | `VersionsTest.instanceOfALostConfigurationChangeAppliesMessages` (fails) |
 | [core2/06](bug-core2-06.md) | partly fixed | `OverrideTest.staleLeadersUncommittedCommandsAreKept`, `DataLossTest.deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted` (fails) |
 | [core2/07](bug-core2-07.md) | partly fixed | `FailoverTest.clockStaysTrustedWhenTheOnlyAgreeingPeerStops`, `FailoverTest.groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode` (fails) |
-| [core2/10](bug-D23.md) (D23) | partly fixed | None |
-| core2/11 (D7) | open, not tried | None |
+| [core2/10](bug-core2-10.md) (D23) | partly fixed | `LifecycleCommandsTest.putWithOnlyAGenerationKeepsALaterMessage` (fails) |
+| [core2/11](bug-core2-11.md) (D7) | open, not tried | `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure` (fails) |
 | [core2/12](bug-core2-12.md) (J13) | open, not tried | `EnforcementTest.isolatedNodeRefusesARevokedToken` (fails) |
 | [core/03](bug-core-03.md) | open, not tried | `ForwardingAfterLossTest.resentMessageIsForwardedOnce` (fails) |
 | [D4](bug-D4.md) | open, not tried | `RestartLimitsTest.twoIntactNodesRestartBesideANodeThatIsDown` (fails) |
@@ -44,30 +44,31 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [D16](bug-D15.md) | open, argued to have no fix | None |
 | [D23](bug-D23.md) | partly fixed | `PutTest.stateConditionKeepsAMessageThatArrivedSinceTheRead`, `LifecycleCommandsTest.putWithAStateHashKeepsALaterMessage` |
 | [D24](bug-D24.md) | open, argued to have no fix | None |
-| [engine3/06](bug-engine3-06.md) | partly fixed | `QuotaDeadlockTest.timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes` |
-| [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion` |
+| [engine3/06](bug-engine3-06.md) | partly fixed | `QuotaDeadlockTest.timerThatSendsAndRepeatsWaitsAtTheBoundOfTheOutboxes`, `QuotaDeadlockTest.expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer` (fails) |
+| [engine/06](bug-engine-06.md) | partly fixed | `RolloutTest.forwardedMessagesOfOtherKeysPassThoseOfATrappingVersion`, `RolloutTest.forwardedDeadLettersOfARolloutDoNotRefuseOtherKeys` (fails) |
 | [engine/14](bug-engine-14.md) | open, argued to have no fix | `ExpiredVersionsTest.missedUpgradeSeesTheCurrentConfiguration` (fails) |
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst` (fails) |
 | [J8](bug-J8.md) | open, argued to have no fix | None |
-| [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
+| [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` (fails) |
+| [kafka4/01](bug-kafka4-01.md) | open, not tried | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` (fails) |
+| [kafka4/02](bug-kafka4-02.md) (backlog-distance) | open, not tried | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
 | [known/01](bug-known-01.md) | partly fixed | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk` (fails) |
 | [known/07](bug-known-07.md) | partly fixed | `HistoryCopyTest.historyKeepsItsInputsAndItsAgeWhenEveryReplicaMoves`, `HistoryCopyTest.followerThatLagsIntoASnapshotCopiesWhatItMissed` (fails) |
 | [known/08](bug-known-08.md) | partly fixed | `JumpFilteringClockTest.correctedJumpLeavesNoTrace`, `JumpFilteringClockTest.jumpThatIsCorrectedAfterElevenMinutesLeavesNoTrace` (fails) |
-| [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen` |
+| [known/09](bug-known-09.md) | partly fixed | `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`, `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer` (fails) |
 | [known/10](bug-known-10.md) | partly fixed | `LossDuringMoveTest.soleSurvivorAcknowledgesNothingUntilItHasASecondVoter`, `DataLossTest.soleSurvivorAcknowledgesNoCatalogChange` (fails) |
 | [known/13](bug-known-13.md) | open, argued to have no fix | `AvailabilityTest.statusNamesTheCommandThatReplacesOneOfTwoVoters`, `AvailabilityTest.groupsContinueIfOneNodeDiesAfterAnotherWasBrieflyCutOff` (fails) |
-| [leads/07](bug-leads-07.md) | partly fixed | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `CommandsTest.resetKeepsTheFirstIdFromClusterVersion3` |
-| [missed-thefts](bug-missed-thefts.md) | partly fixed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
+| [leads/07](bug-leads-07.md) | partly fixed | `DeadLettersTest.messageRunsAfterAResetButNotInANamesake`, `CommandsTest.resetKeepsTheFirstIdFromClusterVersion3`, `DeadLettersTest.messageDoesNotRunInANamesakeThatWasResetBeforeClusterVersion3` (fails) |
+| [missed-thefts](bug-missed-thefts.md) | tried and failed | `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft` (fails) |
 | [operator2/04](bug-operator2-04.md) | partly fixed | `PeerLinkTest.nodeWithReplacedSecretReceivesEpoch`, `PeerLinkTest.nodeAddedAfterRotationPresentsEpoch` (fails) |
-| operator2/06 | open, not tried | None |
+| [operator2/06](bug-operator2-06.md) | open, not tried | `AdministrationApiTest.retryMatchesAClaimOfAPayloadWithWhitespace` (fails) |
 | [operator2/09](bug-operator2-09.md) (D17) | open, not tried | `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` (fails), `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken` (fails) |
-| operator3/03 | open, not tried | None |
+| [operator3/03](bug-operator3-03.md) | open, not tried | `AvailabilityTest.nodeWithAnExpiredCertificateStillVotes` (fails) |
 | [replication3/02](bug-replication3-02.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesSurvivesARestartAfterTwoPlannedStops`, `AvailabilityTest.catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops` (fails) |
 | [replication3/06](bug-replication3-06.md) | open, not tried | `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne` (fails) |
 | [scripts3/07](bug-scripts3-07.md) | open, not tried | `ScriptTest.largeOutputWithADateFitsTheDefaultFuel` (fails) |
 | [scripts3/08](bug-scripts3-08.md) | open, not tried | `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` (fails) |
-| storage3/02 | open, not tried | None |
 | [storage3/03](bug-storage3-03.md) | open, not tried | `LostFileTest.reportsAMissingFileOfCopiedHistory` (fails) |
 | [storage3/04](bug-storage3-04.md) | open, not tried | `FullVolumeRecoveryTest.burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader` (fails) |
 | [storage3/05](bug-storage3-05.md) | open, not tried | `FullVolumeRecoveryTest.partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows` (fails) |
@@ -76,8 +77,8 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [T5](bug-T5.md) | partly fixed | `SimulationTest` |
 | [T8](bug-T8.md) | partly fixed | `SimulationTest` |
 | [user/12](bug-user-12.md) | partly fixed | `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute`, `DetectorExamplesTest.odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert` (fails) |
-| versions3/05 | open, not tried | None |
-| versions3/06 | open, not tried | None |
+| [versions3/05](bug-versions3-05.md) | open, not tried | `ReplayTest.throttledReplayBlocksNoReplayOfAnotherTenant` (fails) |
+| [versions3/06](bug-versions3-06.md) | open, not tried | `AdministrationApiTest.rollbackWithAnOlderChangeIdLeavesALaterDeployInForce` (fails) |
 | [W2](bug-D4.md) | open, not tried | `RestartLimitsTest.twoOldDisksAndAnEmptyOneDoNotContinueWithoutAnAcknowledgedChange` (fails) |
 | [W3](bug-D4.md) | open, not tried | `RestartLimitsTest.plainOverrideDoesNotContinueFromARecentCopyOfADisk` (fails) |
 | [wrong-times-in-break](bug-wrong-times-in-break.md) | open, not tried | `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt` (fails) |
@@ -114,7 +115,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients2/12](bug-clients2-12.md) | fixed | `RecreatedStreamTest.deadLetterOfOldRecordHasTheCurrentTimestamp` |
 | [clients2/13](bug-clients2-13.md) | fixed | `DeposedLeaderTest.currentEpochIsNotReportedAsLost` |
 | [clients2/15](bug-clients2-15.md) | fixed | `SinkRecoveryTest.outputsAreNotRepeatedAfterTheCursorTopicLosesItsEnd` |
-| [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
+| [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` (fails) |
 | [clients/01](bug-clients-01.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [clients/02](bug-clients-02.md) | fixed | `RoutingTest.callsDoNotTimeOutWhileShortRepliesQueueOnTheLink` |
 | [clients/03](bug-clients-03.md) | fixed | `CommandTargetTest.delayedRequestLeavesAReplacementUnchanged` |
@@ -252,9 +253,15 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [sandbox/09](bug-sandbox-09.md) | fixed | `ForwardingTest.manyRefusedQueuesShareOneRateOfRetries` |
 | [sandbox/10](bug-sandbox-10.md) | fixed | `LoadedBytesTest.aSparseImageIsChargedForTheIndexOfItsRuns` |
 | [sandbox/11](bug-sandbox-11.md) | fixed | `MemoryBoundsTest.aMessageWithLargeOutputsHoldsAPermitUntilTheyAreStored` |
+| [scripts3/01](bug-scripts3-01.md) | fixed | `DetectorExamplesTest.silenceBetweenInfrequentReportsIsABreakFrom45Minutes` |
+| [scripts3/02](bug-scripts3-02.md) | fixed | `DetectorExamplesTest.wrongTimeInsideABreakDoesNotEndIt` |
+| [scripts3/03](bug-scripts3-03.md) | fixed | `DetectorExamplesTest.normalUseAcrossATimeStepOfMonthsRaisesNoAlert` |
+| [scripts3/04](bug-scripts3-04.md) | fixed | `VehicleDistanceTest.liveRowAfterALapWithAWrongClockIsNoBacklog` |
 | [scripts3/05](bug-scripts3-05.md) | fixed | `BackupRacesTest.olderReleasesNeverGetAModuleOfClusterVersion3` |
+| [scripts3/06](bug-scripts3-06.md) | fixed | `DetectorExamplesTest.spansHaveTheirOwnLayout` |
 | [simulator/01](bug-simulator-01.md) | fixed | `SimulationTest` |
 | [storage3/01](bug-storage3-01.md) | fixed | `HistoryCopyTest.historyExpiresOnARestartedNodeWhoseClockIsSlightlyAhead` |
+| [storage3/02](bug-replication3-07.md) (replication3/07) | fixed | `SegmentExpiryTest.historyThatIsCopiedWhileTheClockIsAheadExpiresOnTime` |
 | [storage3/06](bug-storage3-06.md) | fixed | `FullVolumeTest.entriesOnAFullVolumeDelayIntakeOnlyBriefly` |
 | [storage/01](bug-storage-01.md) | fixed | `MemoryBoundsTest.followersThatCatchUpStayNearTheInstanceBudget` |
 | [storage/02](bug-storage-02.md) | fixed | `MemoryBoundsTest.followersThatCatchUpStayNearTheInstanceBudget` |
