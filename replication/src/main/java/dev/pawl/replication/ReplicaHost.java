@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * next event. State machines are created, and the listener is called, only inside {@link #endTurn}.
  */
 public final class ReplicaHost {
-  private static final long MAX_EARLY_EXPIRY_MILLIS = 600_000;
+  private static final long MAX_EARLY_EXPIRY_MILLIS = 60_000;
 
   /** The group whose followers learn each commit at once, instead of with the next message. */
   public static final int CATALOG_GROUP_ID = 0;
