@@ -4,6 +4,15 @@ Passes so far: **1** of 4.
 
 Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the areas that end in 2), and ten of the fixes (those that end in 3 or 4).
 
+## Cost in speed
+
+`pawl bench --workload fleet --keys 1000000 --rate 400000 --warm-up 15s --duration 15s`, in three alternating runs on an idle machine with 32 cores, shows none. No saturated load and no connector was measured.
+
+| Commit | Server µs per message | Acknowledgement p99, ms |
+|---|---|---|
+| b222fc28 | 11.32, 10.36, 11.35 | 34.6, 34.3, 34.8 |
+| 9390057e | 11.03, 10.06, 10.73 | 34.0, 34.4, 34.1 |
+
 ## Untried leads
 
 - **Core:** `OUT_OF_ORDER` from a deposed leader, and for the first batch after an accepted loss; `Controller.canProgress`; stale pages in `RunFileReader`; `InstanceCache.evict`; `MembershipChange.canReplace`; J7 (b) and (c); power loss on XFS, and between the two renames of the manifest; jumps of all clocks under load; a clone that reaches a restarted peer first; `cluster up --nodes 3` that reports a cluster of one node healthy; a catalog that hung in about 1 of 1,000 data-loss seeds, whose suspected fix is unconfirmed.
