@@ -1,6 +1,6 @@
 # The last round
 
-Passes so far: **1** of 4.
+Passes so far: **2** of 4.
 
 Pass 1, on 2027-01-09, had three independent, model-run tests of b222fc28 (the areas that end in 2), and ten of the fixes (those that end in 3 or 4).
 
