@@ -3,5 +3,8 @@
 - **Found by:** An independent, model-run test of the operator's tools.
 - **How it showed:** After a backup, a key was erased and an admin token revoked. The tenant was removed and restored into the same cluster. The key had its state again, and the token worked.
 - **Cause:** A restore copies the backup as it is, and applies no later erasure or revocation.
-- **State:** Open; no fix was tried. Repeat both after a restore.
-- **Test:** `BackupCommandsTest.restoreIntoTheSameClusterOmitsAnErasedKey` and `restoreIntoTheSameClusterOmitsARevokedToken`, expected to fail.
+- **Fix, for tokens:** From cluster version 3, the catalog remembers the last 1,000 revoked tokens of each tenant name, also for 4,000 removed tenants, and a restore omits them.
+- **No fix, in another cluster:** Its only input is the backup, whose bytes are the same whether or not a revocation or erasure followed.
+- **Not fixed, for keys in the same cluster:** The cluster would have to keep every erased key, or a hash that a list of plates reverses, for as long as any backup might exist. That breaks ERA-2 and ERA-3,
+  by which nothing of the key stays in the nodes' files. No code was tried.
+- **Test:** `BackupCommandsTest.restoreIntoTheSameClusterOmitsARevokedToken`. `restoreIntoTheSameClusterOmitsAnErasedKey` is expected to fail.

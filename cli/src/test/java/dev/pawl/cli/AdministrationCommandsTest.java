@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -76,14 +75,16 @@ class AdministrationCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "clients2/10", message = "tokens of the tenant")
   void expiringTokenCreatesNoPermanentToken() throws IOException {
     String[] create = {"token", "create", tenant, "--role", "admin", "--json"};
     JsonNode expiring = run(concatenate(create, "--expires-in", "1h")).parseRecord();
     assertThat(expiring.hasNonNull("expires_at_millis")).isTrue();
 
-    // A refusal and a limited lifetime are both correct.
-    run(concatenate(create, "--token", expiring.get("token").asText()));
+    String[] delegate = concatenate(create, "--token", expiring.get("token").asText());
+    assertThat(run(delegate).err()).contains("PERMISSION_DENIED", "shorter lifetime");
+    assertThat(run(concatenate(delegate, "--expires-in", "2h")).err())
+        .contains("PERMISSION_DENIED");
+    run(concatenate(delegate, "--expires-in", "10m")).assertSuccess();
 
     assertThat(run("token", "list", tenant, "--json").parseRows())
         .as("tokens of the tenant")

@@ -181,7 +181,6 @@ class BackupCommandsTest extends ClientCommandsTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "operator2/09", message = "error for the revoked token")
   void restoreIntoTheSameClusterOmitsARevokedToken() throws IOException {
     JsonNode issued = run("token", "create", tenant, "--role", "admin", "--json").parseRecord();
 

@@ -30,6 +30,7 @@ import dev.pawl.protocol.CatalogRequest.SetQuotas;
 import dev.pawl.protocol.CatalogRequest.Tenant;
 import dev.pawl.protocol.CatalogRequest.Token;
 import dev.pawl.protocol.ChangeId;
+import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
@@ -62,6 +63,7 @@ import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Request;
 import dev.pawl.protocol.Rollout;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.Subscription;
@@ -150,6 +152,28 @@ public final class Admin {
     return new Admin(client, sharedChangeId, new IdempotentChange(client, idempotencyKey, secret));
   }
 
+  /**
+   * Runs a {@code change} to a stream, unless the key of {@link #withIdempotencyKey} is in use. If
+   * the earlier change is not known to have completed, this fails with {@link
+   * ErrorCode#CHANGE_EXPIRED}.
+   *
+   * @param arguments tell the change from any other
+   * @param recordsCompletion false while a node may lack {@link
+   *     ClusterFeature#RECORDED_COMPLETIONS}
+   * @return the result of {@code change}, or null if an earlier call has completed it
+   */
+  public <R> @Nullable R applyOnce(
+      String tenant,
+      String stream,
+      byte[] arguments,
+      boolean recordsCompletion,
+      Supplier<R> change) {
+    return idempotentChange == null
+        ? change.get()
+        : idempotentChange.applySteps(
+            findStreamId(tenant, stream), arguments, recordsCompletion, change);
+  }
+
   /** Creates a tenant, or returns the existing one. */
   public Tenant createTenant(String tenant) {
     return callCatalog(new CreateTenant(tenant));
@@ -206,8 +230,15 @@ public final class Admin {
       @Nullable String tenant, Principal.Role role, @Nullable Duration lifetime) {
     Long lifetimeMillis = lifetime == null ? null : TimeUnit.MILLISECONDS.convert(lifetime);
     String secret = TokenSecrets.generateSecret(RandomIds::createLong);
-    return new IssuedToken(
-        callCatalog(new CreateToken(tenant, role, secret, lifetimeMillis)), secret);
+    Token token = callCatalog(new CreateToken(tenant, role, secret, lifetimeMillis));
+    if (sharedChangeId != null
+        && !Sha256.computeHex(secret.getBytes(UTF_8)).startsWith(token.id())) {
+      throw new PawlException(
+          ErrorCode.CHANGE_EXPIRED,
+          "an earlier request with this change id created token %s, whose secret cannot be shown again; revoke it, and use another id"
+              .formatted(token.id()));
+    }
+    return new IssuedToken(token, secret);
   }
 
   public List<Token> listTokens(@Nullable String tenant) {
@@ -745,18 +776,20 @@ public final class Admin {
         client.callWithChangeId(Frames.CATALOG_GROUP, request, changeId, /* isShared= */ true));
   }
 
-  /** Omits the version that a rollback has read, which its first attempt changes. */
+  /** Omits what a request has read or generated, which may differ in a repeat. */
   private static long hashArguments(CatalogRequest<?> request) {
-    return IdempotentChange.hashRequest(
-        new WireWriter(),
-        request instanceof RollBackModule rollBack
-            ? new RollBackModule(
-                rollBack.tenant(),
-                rollBack.stream(),
-                rollBack.module(),
-                rollBack.version(),
-                rollBack.isForced())
-            : request);
+    CatalogRequest<?> arguments = request;
+    if (request instanceof RollBackModule it) {
+      arguments =
+          new RollBackModule(it.tenant(), it.stream(), it.module(), it.version(), it.isForced());
+    } else if (request instanceof PromoteRollout it) {
+      arguments = new PromoteRollout(it.tenant(), it.stream(), it.module(), it.percent(), 0);
+    } else if (request instanceof AbortRollout it) {
+      arguments = new AbortRollout(it.tenant(), it.stream(), it.module(), it.isForced(), 0);
+    } else if (request instanceof CreateToken it) {
+      arguments = new CreateToken(it.tenant(), it.role(), "", it.lifetimeMillis());
+    }
+    return IdempotentChange.hashRequest(new WireWriter(), arguments);
   }
 
   private ChangeId beginChange() {

@@ -1,12 +1,14 @@
 package dev.pawl.client;
 
 import static dev.pawl.client.PawlClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.BeginPartitionChange;
 import dev.pawl.protocol.PartitionRequest.ClaimIdempotencyKey;
+import dev.pawl.protocol.PartitionRequest.RecordCompletion;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Request;
@@ -14,6 +16,8 @@ import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Sources;
 import dev.pawl.protocol.WireWriter;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a change to a partition at most once, however often any client repeats it within {@link
@@ -25,35 +29,69 @@ import dev.pawl.protocol.WireWriter;
  * @param secret keeps other tenants from computing the nonce, under which they could store a result
  */
 record IdempotentChange(PawlClient client, String idempotencyKey, String secret) {
+  /** Precedes every position, so a partition returns the first result or refuses the change. */
+  private static final long LOOKUP_POSITION = -1;
+
   /** {@code arguments} is {@code request} without the values that were read for it. */
   void applyChange(int streamId, int partition, Request<Done> arguments, Request<Done> request) {
-    long digest =
-        hashRequest(new WireWriter().writeString(idempotencyKey).writeString(secret), arguments);
-    long position;
-    try {
-      position = await(client.call(partition, new BeginPartitionChange())).position();
-      if (await(
-              client.call(
-                  partition,
-                  new ClaimIdempotencyKey(
-                      streamId, Sources.getEphemeralId(idempotencyKey), digest)))
-          .isRepeat()) {
-        position = 0;
+    ChangeId changeId = claimKey(streamId, partition, hashRequest(createPrefix(), arguments), 0);
+    callPartition(partition, request, changeId);
+  }
+
+  /** See {@link Admin#applyOnce}. The steps have no identity, so a repeat runs none of them. */
+  <R> @Nullable R applySteps(
+      int streamId, byte[] arguments, boolean recordsCompletion, Supplier<R> steps) {
+    int partition =
+        client.getRouting().partitioner().getPartition(streamId, idempotencyKey.getBytes(UTF_8));
+    RecordCompletion completion = new RecordCompletion(streamId);
+    long digest = hashRequest(createPrefix().writeRaw(arguments, 0, arguments.length), completion);
+    ChangeId changeId = claimKey(streamId, partition, digest, LOOKUP_POSITION);
+    if (changeId.position() == LOOKUP_POSITION) {
+      if (!recordsCompletion) {
+        throw createRepeatRefusal();
       }
+      callPartition(partition, completion, changeId);
+      return null;
+    }
+    R result = steps.get();
+    try {
+      if (recordsCompletion) {
+        callPartition(partition, completion, changeId);
+      }
+    } catch (PawlException e) {
+      // The change has succeeded. A repeat is told that it may have.
+    }
+    return result;
+  }
+
+  /** Returns the change's id, which has {@code repeatPosition} if the key was claimed before. */
+  private ChangeId claimKey(int streamId, int partition, long digest, long repeatPosition) {
+    try {
+      long position = await(client.call(partition, new BeginPartitionChange())).position();
+      var claim = new ClaimIdempotencyKey(streamId, Sources.getEphemeralId(idempotencyKey), digest);
+      boolean isRepeat = await(client.call(partition, claim)).isRepeat();
+      return new ChangeId(digest, isRepeat ? repeatPosition : position, 0, 0);
     } catch (PawlException e) {
       throw Retries.describeUnsent(e).toException();
     }
+  }
+
+  private void callPartition(int partition, Request<Done> request, ChangeId changeId) {
     try {
-      await(
-          client.callWithChangeId(
-              partition, request, new ChangeId(digest, position, 0, 0), /* isShared= */ true));
+      await(client.callWithChangeId(partition, request, changeId, /* isShared= */ true));
     } catch (PawlException e) {
-      throw e.getCode() == ErrorCode.CHANGE_EXPIRED
-          ? new PawlException(
-              e.getCode(),
-              "an earlier request with this idempotency key may have applied; read the instance, and use another key")
-          : e;
+      throw e.getCode() == ErrorCode.CHANGE_EXPIRED ? createRepeatRefusal() : e;
     }
+  }
+
+  private WireWriter createPrefix() {
+    return new WireWriter().writeString(idempotencyKey).writeString(secret);
+  }
+
+  private static PawlException createRepeatRefusal() {
+    return new PawlException(
+        ErrorCode.CHANGE_EXPIRED,
+        "an earlier request with this idempotency key may have applied, or still be running; check its effect, and use another key");
   }
 
   static long hashRequest(WireWriter prefix, Request<?> request) {

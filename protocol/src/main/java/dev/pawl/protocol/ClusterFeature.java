@@ -34,6 +34,10 @@ public enum ClusterFeature {
   HISTORY_COPIES(3),
   /** One of six voters exits from a planned stop without waiting for its demotion. */
   DELAYED_DEMOTION(3),
+  /** The catalog keeps the ids of revoked tokens. */
+  REMEMBERED_REVOCATIONS(3),
+  /** Partitions take {@link PartitionRequest.RecordCompletion}. */
+  RECORDED_COMPLETIONS(3),
   /** The group that applies a request checks the ids, layout or version that the request names. */
   TARGET_CHECKS(3);
 

@@ -494,6 +494,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record ResubmitDeadLetter(int streamId, long sequence, boolean isDiscarded)
       implements PartitionRequest<Done> {}
 
+  /** Changes nothing. Its remembered result shows that a change of many steps has completed. */
+  @Operation(roles = ADMIN, effect = CHANGE)
+  record RecordCompletion(int streamId) implements PartitionRequest<Done> {}
+
   /**
    * Erases what this partition has of a key: its instances, outputs, dead letters and log lines,
    * and the messages from and to it that wait in an outbox.

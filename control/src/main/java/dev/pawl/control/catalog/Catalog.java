@@ -12,6 +12,7 @@ import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.NodeState;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
+import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -54,6 +55,7 @@ public final class Catalog implements Definitions {
   private TreePMap<Integer, StreamRow> streams = TreePMap.empty();
   private TreePMap<String, StreamRow> streamsByPath = TreePMap.empty();
   private TreePMap<String, TokenRow> tokens = TreePMap.empty();
+  private TreePMap<String, RevocationsRow> revocations = TreePMap.empty();
   private TreePMap<String, BinaryRow> binaries = TreePMap.empty();
   private TreePMap<String, Integer> binaryReferenceCounts = TreePMap.empty();
   private TreePMap<String, SubscriptionRow> subscriptions = TreePMap.empty();
@@ -76,6 +78,7 @@ public final class Catalog implements Definitions {
     streams = base.streams;
     streamsByPath = base.streamsByPath;
     tokens = base.tokens;
+    revocations = base.revocations;
     binaries = base.binaries;
     binaryReferenceCounts = base.binaryReferenceCounts;
     subscriptions = base.subscriptions;
@@ -219,6 +222,14 @@ public final class Catalog implements Definitions {
     return tokens.get(tokenId);
   }
 
+  public Collection<RevocationsRow> getRevocations() {
+    return revocations.values();
+  }
+
+  public @Nullable RevocationsRow findRevocations(String tenant) {
+    return revocations.get(tenant);
+  }
+
   public Collection<BinaryRow> getBinaries() {
     return binaries.values();
   }
@@ -321,6 +332,7 @@ public final class Catalog implements Definitions {
             tenants.values(),
             streams.values(),
             tokens.values(),
+            revocations.values(),
             binaries.values(),
             subscriptions.values(),
             recentChanges.getRows())
@@ -341,6 +353,7 @@ public final class Catalog implements Definitions {
       case NodeRow row -> nodes = update(nodes, row.getId(), row, mutation);
       case Assignment row -> assignments = update(assignments, row.groupId(), row, mutation);
       case TokenRow row -> tokens = update(tokens, row.token().id(), row, mutation);
+      case RevocationsRow row -> revocations = update(revocations, row.tenant(), row, mutation);
       case BinaryRow row -> binaries = update(binaries, row.sha256(), row, mutation);
       case SubscriptionRow row ->
           subscriptions = update(subscriptions, row.subscription().name(), row, mutation);

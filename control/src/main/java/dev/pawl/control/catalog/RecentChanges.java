@@ -36,6 +36,12 @@ public final class RecentChanges {
     return changeId.position() < getForgottenVersion();
   }
 
+  /** Returns whether a change has added a version to a module since {@code changeId} was issued. */
+  public boolean hasLaterVersion(int moduleId, ChangeId changeId) {
+    return rowsByVersion.tailMap(changeId.position(), false).values().stream()
+        .anyMatch(row -> row.versionedModuleId() == moduleId);
+  }
+
   /**
    * Adds a change's result to the {@code transaction} that decides it, and deletes the oldest
    * results that exceed the bound.
@@ -45,7 +51,8 @@ public final class RecentChanges {
       ChangeId changeId,
       byte[] reply,
       @Nullable Failure failure,
-      long awaitedVersion) {
+      long awaitedVersion,
+      int versionedModuleId) {
     long forgottenVersion = getForgottenVersion();
     long keptBytes = sizeBytes + reply.length;
     for (ChangeRow oldest : rowsByVersion.values()) {
@@ -63,7 +70,8 @@ public final class RecentChanges {
             reply,
             failure,
             awaitedVersion,
-            forgottenVersion);
+            forgottenVersion,
+            versionedModuleId);
     transaction.put(row);
     return row;
   }

@@ -24,6 +24,7 @@ public sealed interface Row
         Row.TenantRow,
         Row.StreamRow,
         Row.TokenRow,
+        Row.RevocationsRow,
         Row.BinaryRow,
         Row.SubscriptionRow,
         Row.ReplacedDefaultsRow,
@@ -41,6 +42,7 @@ public sealed interface Row
       case TenantRow tenant -> "tenant/" + tenant.id();
       case StreamRow stream -> "stream/" + stream.definition().id();
       case TokenRow token -> "token/" + token.token().id();
+      case RevocationsRow revocations -> "revocations/" + revocations.tenant();
       case BinaryRow binary -> "binary/" + binary.sha256();
       case SubscriptionRow subscription -> "subscription/" + subscription.subscription().name();
       case ReplacedDefaultsRow _ -> "replaced-defaults";
@@ -57,7 +59,8 @@ public sealed interface Row
       case StreamRow stream -> stream.withModules(List.of()).withSubscriptions(List.of());
       case BinaryRow binary -> new BinaryRow(binary.sha256(), Bytes.EMPTY);
       case ChangeRow change ->
-          new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0);
+          new ChangeRow(change.version(), change.nonce(), Bytes.EMPTY, null, 0, 0, 0);
+      case RevocationsRow revocations -> new RevocationsRow(revocations.tenant(), 0, "");
       default -> this;
     };
   }
@@ -215,6 +218,15 @@ public sealed interface Row
 
   record TokenRow(Token token, int tenantId, String secretSha256) implements Row {}
 
+  /**
+   * The revoked tokens of every tenant that has had one name.
+   *
+   * @param tenant empty for the tokens of the whole cluster
+   * @param version the transaction of the last revocation
+   * @param tokenIds newest first, and separated by commas, which takes less memory than a list
+   */
+  record RevocationsRow(String tenant, long version, String tokenIds) implements Row {}
+
   /** A module's binary or configuration, shared by every version that has them. */
   record BinaryRow(String sha256, byte[] wasm) implements Row {}
 
@@ -234,6 +246,7 @@ public sealed interface Row
    * @param reply the encoded result, unless there is a {@code failure}
    * @param awaitedVersion the version that must be in force before the change is answered
    * @param forgottenVersion the newest change whose row was deleted, as of {@code version}
+   * @param versionedModuleId the module to which the change added a version, or 0
    */
   record ChangeRow(
       long version,
@@ -241,7 +254,8 @@ public sealed interface Row
       byte[] reply,
       @Nullable Failure failure,
       long awaitedVersion,
-      long forgottenVersion)
+      long forgottenVersion,
+      int versionedModuleId)
       implements Row {
     private static final int OVERHEAD_BYTES = 256;
 

@@ -9,6 +9,7 @@ import dev.pawl.control.catalog.Row.EnforcementRow;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.ReplacedDefaultsRow;
 import dev.pawl.control.catalog.Row.RestoresRow;
+import dev.pawl.control.catalog.Row.RevocationsRow;
 import dev.pawl.control.catalog.Row.StreamRow;
 import dev.pawl.control.catalog.Row.SubscriptionRow;
 import dev.pawl.control.catalog.Row.TenantRow;
@@ -134,7 +135,12 @@ public final class Transaction {
         case TokenRow _ -> hasDefinitions |= mutation.isDeletion();
         case TenantRow tenant -> hasDefinitions |= changesQuotas(tenant, mutation);
         case NodeRow _, Assignment _ -> hasRouting = true;
-        case CountersRow _, BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> {}
+        case CountersRow _,
+            BinaryRow _,
+            ChangeRow _,
+            DefaultQuotasRow _,
+            EnforcementRow _,
+            RevocationsRow _ -> {}
       }
     }
     put(
@@ -161,7 +167,8 @@ public final class Transaction {
       case TokenRow _ -> mutation.isDeletion();
       case SubscriptionRow _, ReplacedDefaultsRow _, RestoresRow _ -> true;
       case ClusterRow _, CountersRow _, NodeRow _, Assignment _ -> false;
-      case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _ -> false;
+      case BinaryRow _, ChangeRow _, DefaultQuotasRow _, EnforcementRow _, RevocationsRow _ ->
+          false;
     };
   }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of the committed catalog, which never goes back within a boot. Versions come
  * from the node's replica of the catalog, or else from {@link CatalogFetcher}. Only {@link
- * #getCatalog}, {@link #isTrusted} and {@link #isCurrent} are called off the control loop.
+ * #getCatalog}, {@link #isTrusted}, {@link #isIsolated} and {@link #isCurrent} are called off the
+ * control loop.
  *
  * <p>A boot starts with the stored version, of any age, and replays later ones. So the copy decides
  * nothing for a client until it is trusted, and moves no replica until it is current.
@@ -50,6 +51,7 @@ public final class CatalogCopy {
   private volatile Catalog catalog = Catalog.EMPTY;
   private volatile boolean isTrusted;
   private volatile boolean isCurrent;
+  private volatile boolean isIsolated;
   private long trustedFromVersion = Long.MAX_VALUE;
   private long currentFromVersion = Long.MAX_VALUE;
   private long minTrustedVersion;
@@ -107,6 +109,22 @@ public final class CatalogCopy {
    */
   public boolean isTrusted() {
     return isTrusted && !isRemoved();
+  }
+
+  /** Returns whether the copy may lack a revocation; see {@link IsolationDetector}. */
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  void setIsolated(boolean isIsolated) {
+    this.isIsolated = isIsolated;
+  }
+
+  public static PawlException createIsolationError() {
+    return new PawlException(
+        ErrorCode.UNAVAILABLE,
+        "this node cannot check the token, because it has reached no majority for %d ms; use another node, or the operator-token of its configuration"
+            .formatted(IsolationDetector.TIMEOUT_MILLIS));
   }
 
   /** Returns the last version from this node's replica, which is below a fetched one. */

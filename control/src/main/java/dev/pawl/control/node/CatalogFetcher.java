@@ -43,6 +43,7 @@ public final class CatalogFetcher {
   private final PeerMessenger peers;
   private final Timers timers;
   private final Set<Integer> polledIds = new HashSet<>();
+  private final IsolationDetector isolation;
   private long announcedVersion;
   private long replicatedVersion;
   private long stalledMillis;
@@ -60,6 +61,7 @@ public final class CatalogFetcher {
     this.catalogCopy = catalogCopy;
     this.peers = peers;
     this.timers = timers;
+    isolation = new IsolationDetector(nodeId);
   }
 
   public void start() {
@@ -69,6 +71,7 @@ public final class CatalogFetcher {
   /** See {@link PeerMessenger.Handler#onContact}. */
   public void onContact(int peerId, long catalogVersion) {
     catalogCopy.getLeaderLink().onContact(peerId);
+    isolation.onContact(peerId);
     announcedVersion = Math.max(announcedVersion, catalogVersion);
     if (catalogVersion > getVersion() && !isFetching && isReplicationFailing()) {
       pollPeer(peerId);
@@ -76,6 +79,8 @@ public final class CatalogFetcher {
   }
 
   private void onTick() {
+    isolation.onTick(POLL_INTERVAL_MILLIS, !catalogCopy.getLeaderLink().isSilent());
+    catalogCopy.setIsolated(isolation.isIsolated(catalogCopy.getCatalog()));
     long version = catalogCopy.getReplicaVersion();
     boolean isStalled = version < announcedVersion && version == replicatedVersion;
     stalledMillis = isStalled ? stalledMillis + POLL_INTERVAL_MILLIS : 0;

@@ -160,7 +160,8 @@ final class BackupCommands {
   private void restoreToken(SavedToken saved) {
     String tenant = saved.token().tenant();
     int tenantId = tenant == null ? Principal.ALL_TENANTS : getRestoringTenant(tenant).id();
-    if (transaction.getCatalog().findToken(saved.token().id()) == null) {
+    if (transaction.getCatalog().findToken(saved.token().id()) == null
+        && !Revocations.containsToken(catalog, saved.token())) {
       transaction.put(new TokenRow(saved.token(), tenantId, saved.secretSha256()));
     }
   }

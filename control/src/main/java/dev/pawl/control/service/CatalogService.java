@@ -132,7 +132,7 @@ public final class CatalogService {
     Principal principal = responder.getPrincipal();
     // Only an administrator changes anything, or uses up the tenant's rate of changes.
     if (changeId == null || !principal.hasRole(Principal.Role.ADMIN)) {
-      writer.answerQuery(responder, transaction -> execute(transaction, principal, request));
+      writer.answerQuery(responder, transaction -> execute(transaction, responder, request));
     } else {
       onChange(new Attempt(responder, request, changeId));
     }
@@ -157,7 +157,7 @@ public final class CatalogService {
     }
     Function<Transaction, Record> command =
         excludeNamesakes(
-            attempt, transaction -> execute(transaction, principal, attempt.request()));
+            attempt, transaction -> execute(transaction, attempt.responder(), attempt.request()));
     switch (attempt.request()) {
       case DeployModule deploy -> deployModule(attempt, deploy);
       case SetModuleConfig set -> setModuleConfig(attempt, set);
@@ -180,7 +180,8 @@ public final class CatalogService {
     }
   }
 
-  private Record execute(Transaction transaction, Principal principal, CatalogRequest<?> request) {
+  private Record execute(Transaction transaction, Responder caller, CatalogRequest<?> request) {
+    Principal principal = caller.getPrincipal();
     TenantCommands tenants = new TenantCommands(transaction, principal);
     ModuleCommands modules = new ModuleCommands(transaction, principal);
     NodeCommands nodes = new NodeCommands(transaction);
@@ -193,7 +194,8 @@ public final class CatalogService {
       case SetQuotas set -> tenants.setQuotas(set.tenant(), set.limits());
       case GetDefaultQuotas _ -> transaction.getCatalog().getDefaultQuotas();
       case SetDefaultQuotas set -> tenants.setDefaultQuotas(set.limits());
-      case CreateToken create -> tenants.createToken(create, clock.getEpochMillis());
+      case CreateToken create ->
+          tenants.createToken(create, caller.session().findTokenId(), clock.getEpochMillis());
       case RevokeToken(String tokenId) -> tenants.revokeToken(tokenId);
       case ListTokens list -> tenants.listTokens(list.tenant());
       case DeployModule _, SetModuleConfig _ ->

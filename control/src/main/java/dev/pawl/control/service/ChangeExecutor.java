@@ -8,12 +8,16 @@ import dev.pawl.control.catalog.Transaction;
 import dev.pawl.control.rpc.Responder;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.Deployment;
+import dev.pawl.protocol.CatalogRequest.ModuleChange;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
+import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.WireWriter;
 import java.util.function.Function;
 
@@ -85,7 +89,7 @@ final class ChangeExecutor {
             .getCatalog()
             .getRecentChanges()
             .remember(
-                transaction, attempt.changeId(), Bytes.EMPTY, failure.asFinal(), awaitedVersion);
+                transaction, attempt.changeId(), Bytes.EMPTY, failure.asFinal(), awaitedVersion, 0);
     writer.propose(transaction);
     answer(responder, row);
   }
@@ -96,8 +100,10 @@ final class ChangeExecutor {
     }
     Transaction transaction = new Transaction(writer.getCatalog());
     WireWriter reply = new WireWriter();
+    int versionedModuleId;
     try {
       Record result = command.apply(transaction);
+      versionedModuleId = findVersionedModuleId(attempt.request(), result);
       requireWithinBound(transaction);
       RecordCodec.write(reply, result.getClass(), result);
     } catch (PawlException e) {
@@ -109,9 +115,29 @@ final class ChangeExecutor {
         writer
             .getCatalog()
             .getRecentChanges()
-            .remember(transaction, attempt.changeId(), reply.toByteArray(), null, awaitedVersion);
+            .remember(
+                transaction,
+                attempt.changeId(),
+                reply.toByteArray(),
+                null,
+                awaitedVersion,
+                versionedModuleId);
     writer.propose(transaction);
     answer(attempt.responder(), row);
+  }
+
+  /** Returns the id of the existing module to which {@code request} adds a version, or 0. */
+  private int findVersionedModuleId(CatalogRequest<?> request, Record result) {
+    if (!(request instanceof ModuleChange target && result instanceof Deployment deployment)) {
+      return 0;
+    }
+    StreamDefinition stream = writer.getCatalog().findStream(target.tenant(), target.stream());
+    ModuleDefinition before = stream == null ? null : Namesakes.findModule(stream, target.module());
+    return before != null
+            && before.getCurrentVersion().number()
+                != deployment.module().getCurrentVersion().number()
+        ? before.id()
+        : 0;
   }
 
   private void answer(Responder responder, ChangeRow row) {

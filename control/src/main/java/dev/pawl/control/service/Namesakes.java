@@ -3,11 +3,14 @@ package dev.pawl.control.service;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.Row.TenantRow;
 import dev.pawl.protocol.CatalogRequest;
+import dev.pawl.protocol.CatalogRequest.AbortRollout;
 import dev.pawl.protocol.CatalogRequest.CreateSubscription;
 import dev.pawl.protocol.CatalogRequest.DeleteSubscription;
 import dev.pawl.protocol.CatalogRequest.DeployModule;
 import dev.pawl.protocol.CatalogRequest.Deployment;
 import dev.pawl.protocol.CatalogRequest.ModuleChange;
+import dev.pawl.protocol.CatalogRequest.PromoteRollout;
+import dev.pawl.protocol.CatalogRequest.RollBackModule;
 import dev.pawl.protocol.CatalogRequest.StreamChange;
 import dev.pawl.protocol.CatalogRequest.TenantChange;
 import dev.pawl.protocol.ChangeId;
@@ -55,6 +58,15 @@ final class Namesakes {
               changeId,
               ErrorCode.GENERATION_MISMATCH);
       default -> {}
+    }
+    if ((request instanceof RollBackModule
+            || request instanceof PromoteRollout
+            || request instanceof AbortRollout)
+        && result instanceof Deployment(ModuleDefinition module, boolean isChanged)
+        && isChanged
+        && catalog.getRecentChanges().hasLaterVersion(module.id(), changeId)) {
+      throw createRefusal(
+          ErrorCode.GENERATION_MISMATCH, "the current version of module " + module.name());
     }
   }
 

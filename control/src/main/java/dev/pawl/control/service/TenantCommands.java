@@ -22,7 +22,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,8 @@ final class TenantCommands {
     }
   }
 
-  Token createToken(CreateToken request, long nowMillis) {
+  /** {@code creatorId} is that of the caller's token, or null for {@code operator-token}. */
+  Token createToken(CreateToken request, @Nullable String creatorId, long nowMillis) {
     int tenantId = getTenantId(request.tenant());
     principal.require(Principal.Role.ADMIN, tenantId);
     makeRoomForToken(tenantId, nowMillis);
@@ -140,8 +140,30 @@ final class TenantCommands {
     if (!TokenSecrets.isWellFormed(request.secret()) || catalog.findToken(token.id()) != null) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "the secret is malformed or not random");
     }
+    if (creatorId != null) {
+      requireWithinLifetime(token, catalog.findToken(creatorId), nowMillis);
+    }
     transaction.put(new TokenRow(token, tenantId, secretSha256));
     return token;
+  }
+
+  /** Otherwise the holder of an expiring token could keep its rights for ever. */
+  private static void requireWithinLifetime(
+      Token token, @Nullable TokenRow creator, long nowMillis) {
+    if (creator == null) {
+      throw new PawlException(ErrorCode.UNAUTHENTICATED, "the token was revoked");
+    }
+    long limitMillis = getExpiryMillis(creator.token());
+    if (getExpiryMillis(token) > limitMillis) {
+      throw new PawlException(
+          ErrorCode.PERMISSION_DENIED,
+          "this token expires in %d s, so it can only create tokens with a shorter lifetime"
+              .formatted(Math.max(limitMillis - nowMillis, 0) / 1_000));
+    }
+  }
+
+  private static long getExpiryMillis(Token token) {
+    return Objects.requireNonNullElse(token.expiresAtMillis(), Long.MAX_VALUE);
   }
 
   /** At the limit, deletes the token that has been expired for the longest time. */
@@ -150,11 +172,9 @@ final class TenantCommands {
     if (tokens.size() < MAX_TOKENS_PER_TENANT) {
       return;
     }
-    ToLongFunction<TokenRow> getExpiryMillis =
-        row -> Objects.requireNonNullElse(row.token().expiresAtMillis(), Long.MAX_VALUE);
     tokens.stream()
-        .filter(row -> getExpiryMillis.applyAsLong(row) <= nowMillis)
-        .min(Comparator.comparingLong(getExpiryMillis))
+        .filter(row -> getExpiryMillis(row.token()) <= nowMillis)
+        .min(Comparator.comparingLong(row -> getExpiryMillis(row.token())))
         .ifPresentOrElse(
             transaction::delete,
             () -> Checks.requireRoom(tokens.size(), MAX_TOKENS_PER_TENANT, "tokens per tenant"));
@@ -167,6 +187,7 @@ final class TenantCommands {
       throw new PawlException(ErrorCode.NOT_FOUND, "no token has that id");
     }
     transaction.delete(token);
+    Revocations.addToken(transaction, token);
     return new Done();
   }
 

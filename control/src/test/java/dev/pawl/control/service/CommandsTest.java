@@ -66,7 +66,7 @@ class CommandsTest {
     commit(
         transaction ->
             new TenantCommands(transaction, OPERATOR)
-                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), 0));
+                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), null, 0));
     assertThat(catalog.getRevision()).isZero();
 
     deploy("acme", "s", 1, false);
@@ -261,6 +261,7 @@ class CommandsTest {
                                 Principal.Role.SEND,
                                 TokenSecrets.generateSecret(random),
                                 5_000L),
+                            null,
                             nowMillis));
     LongStream.range(0, 1_000).forEach(createToken);
 
@@ -281,7 +282,7 @@ class CommandsTest {
     commit(
         transaction ->
             new TenantCommands(transaction, OPERATOR)
-                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), 0));
+                .createToken(new CreateToken("acme", Principal.Role.SEND, SECRET), null, 0));
 
     commit(transaction -> new TenantCommands(transaction, OPERATOR).removeTenant("acme"));
 

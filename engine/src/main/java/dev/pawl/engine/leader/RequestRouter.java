@@ -39,6 +39,7 @@ import dev.pawl.protocol.PartitionRequest.ReadCut;
 import dev.pawl.protocol.PartitionRequest.ReadLogs;
 import dev.pawl.protocol.PartitionRequest.ReadOutputs;
 import dev.pawl.protocol.PartitionRequest.RebuildInstances;
+import dev.pawl.protocol.PartitionRequest.RecordCompletion;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.RestoreItems;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
@@ -194,6 +195,10 @@ final class RequestRouter {
           deadLetters.resubmitDeadLetter(call, authorize(call, request.streamId()), request);
       case EraseKey request ->
           erasures.eraseKey(call, authorize(call, request.streamId()), request);
+      case RecordCompletion request -> {
+        authorize(call, request.streamId());
+        call.replyAfterCommit(new Done());
+      }
       case CountForwarded request ->
           erasures.countForwarded(call, authorize(call, request.streamId()), request);
       case ReadLogs request -> logs.readLines(call, authorize(call, request.streamId()).id());

@@ -71,7 +71,11 @@ final class Authenticator {
 
   private void complete(CompletableFuture<Authentication> result, String sha256, boolean isFinal) {
     Authentication authentication = findAuthentication(sha256);
-    if (authentication != null) {
+    if (authentication != null
+        && !authentication.equals(Authentication.OPERATOR)
+        && catalogCopy.isIsolated()) {
+      result.completeExceptionally(CatalogCopy.createIsolationError());
+    } else if (authentication != null) {
       result.complete(authentication);
     } else if (isFinal) {
       result.completeExceptionally(

@@ -82,6 +82,11 @@ final class NodeRequestRouter {
         || request instanceof PreloadModule) {
       requirePeer(responder);
     }
+    if (catalogCopy.isIsolated()
+        && !(request instanceof Ping)
+        && responder.session().findTokenId() != null) {
+      throw CatalogCopy.createIsolationError();
+    }
     switch (request) {
       case Hello _ -> responder.fail(ErrorCode.INVALID_ARGUMENT, "the connection is already open");
       case Ping _ -> responder.reply(new Done());

@@ -12,6 +12,8 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
+import dev.pawl.protocol.ClusterFeature;
+import dev.pawl.protocol.Definitions;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
@@ -24,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -144,15 +147,15 @@ final class Api {
                 MODULE + "/instances",
                 bindAdmin(InstanceEndpoints::listInstances, PAGE_BYTES),
                 "page_token"),
-            Route.of("POST", MODULE + "/instances", bindAdmin(InstanceEndpoints::importInstances))
-                .withInputs(BODY),
+            Route.of("POST", MODULE + "/instances", bindOnce(InstanceEndpoints::importInstances))
+                .withInputs(BODY, IDEMPOTENCY_KEY),
             Route.of(
                     "PUT",
                     INSTANCE,
-                    bindAdmin(InstanceEndpoints::putInstance),
+                    bindOnce(InstanceEndpoints::putInstance),
                     "if_generation",
                     "if_state_sha256")
-                .withInputs(BODY)
+                .withInputs(BODY, IDEMPOTENCY_KEY)
                 .allowRepeatIf(hasParameter("if_generation")),
             Route.of("GET", INSTANCE, bindAdmin(InstanceEndpoints::getInstance, OBJECT_BYTES)),
             Route.of(
@@ -177,11 +180,13 @@ final class Api {
             Route.of(
                 "GET", STREAM + "/sources", bindAdmin(SourceEndpoints::listSources, PAGE_BYTES)),
             Route.of(
-                "DELETE",
-                STREAM + "/sources/{source}",
-                bindAdmin(SourceEndpoints::deleteSource),
-                "by_id"),
-            Route.of("DELETE", STREAM + "/keys/{key}", bindAdmin(InstanceEndpoints::eraseKey)),
+                    "DELETE",
+                    STREAM + "/sources/{source}",
+                    bindOnce(SourceEndpoints::deleteSource),
+                    "by_id")
+                .withInputs(IDEMPOTENCY_KEY),
+            Route.of("DELETE", STREAM + "/keys/{key}", bindOnce(InstanceEndpoints::eraseKey))
+                .withInputs(IDEMPOTENCY_KEY),
             Route.of(
                 "GET",
                 STREAM + "/logs",
@@ -205,7 +210,8 @@ final class Api {
                 TENANT + "/tokens",
                 bindAdmin(CatalogEndpoints::createToken),
                 "role",
-                "expires_in_seconds"),
+                "expires_in_seconds",
+                "change_id"),
             Route.of("DELETE", "/v1/tokens/{id}", bindAdmin(CatalogEndpoints::revokeToken))
                 .allowRepeat(),
             Route.of(
@@ -236,9 +242,15 @@ final class Api {
                     "POST",
                     MODULE + "/promote",
                     bindAdmin(CatalogEndpoints::promoteRollout),
-                    "percent")
+                    "percent",
+                    "change_id")
                 .allowRepeat(),
-            Route.of("POST", MODULE + "/abort", bindAdmin(CatalogEndpoints::abortRollout), "force")
+            Route.of(
+                    "POST",
+                    MODULE + "/abort",
+                    bindAdmin(CatalogEndpoints::abortRollout),
+                    "force",
+                    "change_id")
                 .allowRepeat(),
             Route.of(
                 "GET",
@@ -275,7 +287,8 @@ final class Api {
                 "/v1/tokens",
                 bindAdmin(CatalogEndpoints::createToken),
                 "role",
-                "expires_in_seconds"),
+                "expires_in_seconds",
+                "change_id"),
             Route.of("GET", "/v1/quotas", bindAdmin(QuotaEndpoints::getDefaultQuotas)),
             Route.of("PATCH", "/v1/quotas", bindAdmin(QuotaEndpoints::changeDefaultQuotas))
                 .withInputs(BODY)
@@ -308,13 +321,15 @@ final class Api {
             Route.of("DELETE", DEAD_LETTER, bindAdmin(DiagnosticEndpoints::discardDeadLetter))
                 .allowRepeat(),
             Route.of(
-                "POST",
-                STREAM + "/dead-letters/resubmit-all",
-                bindAdmin(DiagnosticEndpoints::resubmitAllDeadLetters)),
+                    "POST",
+                    STREAM + "/dead-letters/resubmit-all",
+                    bindOnce(DiagnosticEndpoints::resubmitAllDeadLetters))
+                .withInputs(IDEMPOTENCY_KEY),
             Route.of(
-                "POST",
-                STREAM + "/dead-letters/discard-all",
-                bindAdmin(DiagnosticEndpoints::discardAllDeadLetters)),
+                    "POST",
+                    STREAM + "/dead-letters/discard-all",
+                    bindOnce(DiagnosticEndpoints::discardAllDeadLetters))
+                .withInputs(IDEMPOTENCY_KEY),
             Route.of("GET", "/v1/nodes", bindClient(NodeEndpoints::listNodes)),
             Route.of("PUT", NODE, bindClient(NodeEndpoints::addNode))
                 .withInputs(BODY)
@@ -455,6 +470,31 @@ final class Api {
                 exchange,
                 reservedBytes,
                 () -> handler.handle(exchange, client.getAdmin(exchange))));
+  }
+
+  /** Binds a change to a stream that an {@code Idempotency-Key} keeps from running twice. */
+  private Route.Handler bindOnce(AdminHandler handler) {
+    return bindAdmin(
+        (exchange, admin) -> {
+          if (!exchange.hasHeader(SendEndpoint.IDEMPOTENCY_KEY_HEADER)) {
+            return handler.handle(exchange, admin);
+          }
+          Definitions definitions = node.findDefinitions();
+          FullHttpResponse response =
+              admin.applyOnce(
+                  exchange.getPathParameter("tenant"),
+                  exchange.getPathParameter("stream"),
+                  exchange.computeDigest(),
+                  definitions != null && definitions.isEnabled(ClusterFeature.RECORDED_COMPLETIONS),
+                  () -> {
+                    try {
+                      return handler.handle(exchange, admin);
+                    } catch (IOException e) {
+                      throw new UncheckedIOException(e);
+                    }
+                  });
+          return response == null ? Responses.createEmpty() : response;
+        });
   }
 
   /** Checks the request's token, and admits the request within its tenant's share. */

@@ -9,6 +9,7 @@ import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
 import dev.pawl.protocol.Principal;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.Utf8;
 import dev.pawl.server.config.Pools;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +31,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,7 @@ final class Exchange implements AutoCloseable {
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
   private BooleanSupplier isTokenValid = () -> false;
+  private byte @Nullable [] hashedBody;
   private long heldBodyBytes;
   private boolean isAwaitingContinue;
   private boolean isBodyRead;
@@ -184,10 +187,21 @@ final class Exchange implements AutoCloseable {
     return isAwaitingContinue || readChunk(System.nanoTime() + READ_TIMEOUT_NANOS).length > 0;
   }
 
+  /** Hashes the method, the URL and the body, which {@link #readBody} still returns afterwards. */
+  byte[] computeDigest() throws IOException {
+    hashedBody = readBody();
+    MessageDigest digest = Sha256.createDigest();
+    digest.update((getMethod() + " " + uri.uri() + "\n").getBytes(ISO_8859_1));
+    return digest.digest(hashedBody);
+  }
+
   /**
    * Reads the whole body, however slowly it comes, and reserves memory for it until {@link #close}.
    */
   byte[] readBody() throws IOException {
+    if (hashedBody != null) {
+      return hashedBody;
+    }
     reserveBody(HttpUtil.getContentLength(request, 0L));
     if (isAwaitingContinue) {
       isAwaitingContinue = false;

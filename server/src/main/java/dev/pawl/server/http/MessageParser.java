@@ -2,6 +2,10 @@ package dev.pawl.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.pawl.client.Message;
 import dev.pawl.input.Advice;
 import dev.pawl.input.ExtraFields;
 import dev.pawl.input.InputRow;
@@ -10,16 +14,19 @@ import dev.pawl.input.JsonRowReader;
 import dev.pawl.input.KeySource;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.PawlException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the body of a send, as the command line reads a file. */
 final class MessageParser {
   private static final int MAX_MESSAGES = 10_000;
+  private static final JsonFactory FACTORY = new JsonFactory();
   private static final Advice ADVICE =
       new Advice(
           "the body must be UTF-8, with no unpaired surrogate",
@@ -45,5 +52,29 @@ final class MessageParser {
       throw Problems.createInvalidArgument("the body has no message");
     }
     return messages;
+  }
+
+  /** Returns the parsed {@code rows} of a body with the whitespace of their JSON payloads. */
+  static List<Message> restoreWhitespace(byte[] body, List<InputRow> rows) throws IOException {
+    List<Message> restored = new ArrayList<>(rows.stream().map(InputRow::toMessage).toList());
+    try (JsonParser parser = FACTORY.createParser(body)) {
+      int index = -1;
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token == JsonToken.START_OBJECT) {
+          index++;
+        } else if (token == JsonToken.FIELD_NAME && parser.nextToken().isStructStart()) {
+          int start = (int) parser.currentTokenLocation().getByteOffset();
+          int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+          // A body in UTF-16 has no byte offsets.
+          if (parser.currentName().equals("payload")
+              && start >= 0
+              && end - start <= Limits.MAX_PAYLOAD_BYTES) {
+            restored.set(
+                index, Message.of(rows.get(index).key(), Arrays.copyOfRange(body, start, end)));
+          }
+        }
+      }
+    }
+    return restored;
   }
 }

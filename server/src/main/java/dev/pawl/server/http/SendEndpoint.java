@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.pawl.client.Message;
 import dev.pawl.client.PawlClient;
 import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
@@ -71,14 +72,17 @@ final class SendEndpoint {
     String stream = exchange.getPathParameter("stream");
     int streamId = client.findSendStreamId(tenant, stream);
     Producer producer = client.getProducer();
+    byte[] body = exchange.readBody();
     List<InputRow> rows =
         keyField == null
             ? readRows(
                 exchange,
+                body,
                 new KeySource.Envelope(),
                 ExtraFields.ofEnvelope(false).withExpectedStream(tenant + "/" + stream))
             : readRows(
                 exchange,
+                body,
                 new KeySource.Field(keyField),
                 sequenceField == null ? ExtraFields.NONE : ExtraFields.ofSequence(sequenceField));
     List<StreamMessage> messages = rows.stream().map(row -> createMessage(streamId, row)).toList();
@@ -94,6 +98,13 @@ final class SendEndpoint {
                     streamId,
                     idempotencyKey,
                     messages.stream().map(StreamMessage::message).toList()));
+    if (idempotencyKey != null
+        && keyField == null
+        && results.stream().allMatch(SendEndpoint::isMismatch)) {
+      // A claim that release 0.1.0 has stored covers the whitespace of JSON payloads.
+      List<Message> verbatim = MessageParser.restoreWhitespace(body, rows);
+      results = PawlClient.await(producer.sendIdempotent(streamId, idempotencyKey, verbatim));
+    }
     Target target = new Target(tenant, stream, streamId, null);
     results = results.stream().map(result -> target.confirmResult(result, client)).toList();
     exchange.respond(createResponse(results, idempotencyKey != null || haveSequences(rows)));
@@ -103,7 +114,8 @@ final class SendEndpoint {
   static void sendToStreams(Exchange exchange, TokenClient client) throws IOException {
     Producer producer = client.getProducer();
     List<InputRow> rows =
-        readRows(exchange, new KeySource.Envelope(), ExtraFields.ofEnvelope(true));
+        readRows(
+            exchange, exchange.readBody(), new KeySource.Envelope(), ExtraFields.ofEnvelope(true));
     Map<String, Target> targetsByPath = new HashMap<>();
     List<Target> targets = new ArrayList<>(rows.size());
     List<StreamMessage> messages = new ArrayList<>(rows.size());
@@ -139,13 +151,18 @@ final class SendEndpoint {
     return new StreamMessage(streamId, row.messageSequence(), row.toMessage());
   }
 
+  private static boolean isMismatch(SendResult result) {
+    return result.failure() != null && result.failure().code() == ErrorCode.SOURCE_MISMATCH;
+  }
+
   private static boolean haveSequences(List<InputRow> rows) {
     return rows.stream().allMatch(row -> row.messageSequence() != Sources.NO_SEQUENCE);
   }
 
   private static List<InputRow> readRows(
-      Exchange exchange, KeySource keySource, ExtraFields extraFields) throws IOException {
-    List<InputRow> rows = MessageParser.parseMessages(exchange.readBody(), keySource, extraFields);
+      Exchange exchange, byte[] body, KeySource keySource, ExtraFields extraFields)
+      throws IOException {
+    List<InputRow> rows = MessageParser.parseMessages(body, keySource, extraFields);
     exchange.reserveMemory(rows.size() * MESSAGE_OVERHEAD_BYTES);
     return rows;
   }

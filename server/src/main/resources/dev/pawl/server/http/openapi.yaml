@@ -79,6 +79,7 @@ paths:
       summary: Forgets what a named source has sent. Stop its producer first, since what that sends again will apply again.
       parameters:
         - { name: by_id, in: query, schema: { type: boolean, default: false }, description: "Takes the path's source as a listed id." }
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       responses:
         "204": { description: Success }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -203,12 +204,15 @@ paths:
       operationId: importInstances
       x-commands: [instance import]
       summary: Replaces the states of many instances, or creates them. The body is JSON Lines with key, state_base64 and optionally the module_version whose layout the state has.
+      parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       requestBody:
         required: true
         content:
           application/octet-stream: { schema: { type: string, format: binary } }
       responses:
         "200": { description: Success, content: { application/json: { schema: { type: object, required: [imported_count], properties: { imported_count: { type: integer, format: int64 } } } } } }
+        "204": { description: An earlier request with this Idempotency-Key has completed }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/modules/{module}/instances/{key}:
@@ -231,6 +235,7 @@ paths:
       parameters:
         - { name: if_generation, in: query, schema: { type: integer, format: int64 }, description: "Fails with GENERATION_MISMATCH if the instance was created, reset, put, rebuilt or moved to another version after this generation, or does not have the layout that its key runs." }
         - { name: if_state_sha256, in: query, schema: { type: string }, description: "Fails with GENERATION_MISMATCH unless the state has this hexadecimal SHA-256, so that no message's effect is overwritten. Needs if_generation." }
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       requestBody:
         required: true
         content:
@@ -289,6 +294,8 @@ paths:
       operationId: eraseKey
       x-commands: [key erase]
       summary: Erases a key's instances, outputs, dead letters, log lines and history. They leave the nodes' files within history-hours plus 10 minutes, or later on a node that is down, cut off, full or damaged.
+      parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       responses:
         "204": { description: Success }
         default: { $ref: "#/components/responses/Problem" }
@@ -330,7 +337,7 @@ paths:
   /v1/change-ids:
     post:
       operationId: createChangeId
-      summary: Creates an id under which a removal, deploy or rollback applies at most once.
+      summary: Creates an id under which a removal, a change of versions or the creation of a token applies at most once.
       responses:
         "200":
           description: Success
@@ -408,6 +415,7 @@ paths:
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
         - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it creates no second token, and fails with CHANGE_EXPIRED and the id of the first." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }
@@ -538,6 +546,7 @@ paths:
       description: It fails with the reason if the rollout was aborted or stopped.
       parameters:
         - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100, default: 100 }, description: "100 completes the rollout." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -552,6 +561,7 @@ paths:
       summary: Ends a rollout with a rollback to its previous version. A repeat changes nothing.
       parameters:
         - { name: force, in: query, schema: { type: boolean, default: false }, description: "Also returns the instances that have the new version's layout, with their state unchanged." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it gets the first result." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Deployment" } } } }
         default: { $ref: "#/components/responses/Problem" }
@@ -675,8 +685,11 @@ paths:
     post:
       operationId: resubmitAllDeadLetters
       summary: Resubmits all dead letters that the stream has now, and goes on after failures.
+      parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
+        "204": { description: An earlier request with this Idempotency-Key has completed }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/streams/{stream}/dead-letters/discard-all:
     parameters:
@@ -685,8 +698,11 @@ paths:
     post:
       operationId: discardAllDeadLetters
       summary: Deletes all dead letters that the stream has now, and goes on after failures.
+      parameters:
+        - { name: Idempotency-Key, in: header, schema: { type: string }, description: "The same request under the same key and token runs at most once within 10 minutes. A repeat gets status 204 if the first has completed, and CHANGE_EXPIRED otherwise." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/RemovalCounts" } } } }
+        "204": { description: An earlier request with this Idempotency-Key has completed }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tenants/{tenant}/usage:
     parameters:
@@ -718,6 +734,7 @@ paths:
       parameters:
         - { name: role, in: query, required: true, schema: { type: string, enum: [send, read, consume, admin] }, description: "What the token may do." }
         - { name: expires_in_seconds, in: query, schema: { type: integer, format: int64, minimum: 1 }, description: "Its lifetime. By default it is valid until it is revoked." }
+        - { name: change_id, in: query, schema: { type: string }, description: "From POST /v1/change-ids. A repeat of the request with it creates no second token, and fails with CHANGE_EXPIRED and the id of the first." }
       responses:
         "200": { description: Success, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         "424": { $ref: "#/components/responses/UnknownOutcome" }

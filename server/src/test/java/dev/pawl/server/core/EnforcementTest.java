@@ -35,7 +35,6 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.Partitioner;
 import dev.pawl.protocol.Principal;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -328,7 +327,6 @@ class EnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core2/12", message = "authentication with the revoked token")
   void isolatedNodeRefusesARevokedToken() {
     createCluster(3);
     int nodeId = findOtherNode(true);
@@ -342,6 +340,22 @@ class EnforcementTest {
     cluster.events.runFor(10_000);
 
     assertThat(attempt).as("authentication with the revoked token").isCompletedExceptionally();
+  }
+
+  @Test
+  void isolatedNodeAcceptsAValidTokenOnceItReachesAPeer() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    Node node = cluster.findProcess(nodeId).node;
+    cluster.isolate(List.of(nodeId));
+    cluster.events.runFor(20_000);
+    assertThat(node.authenticate(tokenRequest.secret()).exceptionNow())
+        .hasMessageContaining("reached no majority");
+
+    cluster.heal();
+    cluster.events.runFor(2_000);
+
+    assertThat(node.authenticate(tokenRequest.secret())).isCompleted();
   }
 
   private void assertChangesAreInForceOn(int nodeId) {

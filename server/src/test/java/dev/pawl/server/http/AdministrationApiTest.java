@@ -256,7 +256,6 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "J17", message = "statuses of both erasures and the read")
   void erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce() throws Exception {
     Caller admin = createTenant("repeated-erasure");
     String[] header = {"Idempotency-Key", "erasure-1"};
@@ -272,12 +271,9 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "versions3/06", message = "status of the delayed rollback")
   void rollbackWithAnOlderChangeIdLeavesALaterDeployInForce() throws Exception {
     Caller admin = createTenant("delayed-rollback");
-    String issued = admin.withPrefix("").callSuccessfully("POST", "/v1/change-ids", "");
-    String rollback =
-        "/modules/echo/rollback?change_id=" + JSON.readTree(issued).get("change_id").asText();
+    String rollback = "/modules/echo/rollback?change_id=" + createChangeId(admin);
     byte[] binary = WatCompiler.compile(ECHO_WAT.replace("\"memory\") 1", "\"memory\") 2"));
     HttpRequest deploy = admin.createRequest("PUT", "/modules/echo", binary);
     assertThat(HTTP.send(deploy, BodyHandlers.ofString()).body()).contains("\"version\":2");
@@ -288,7 +284,6 @@ class AdministrationApiTest extends HttpTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "operator2/06", message = "used for another batch")
   void retryMatchesAClaimOfAPayloadWithWhitespace() throws Exception {
     Caller admin = createTenant("upgraded-retry");
     String[] header = {"Idempotency-Key", "batch-1"};
@@ -299,6 +294,72 @@ class AdministrationApiTest extends HttpTestBase {
         admin.call("POST", "/messages", "{\"key\":\"k\",\"payload\":[1, 2]}", header);
 
     assertThat(retry.statusCode()).as(retry.body()).isEqualTo(200);
+    assertThat(retry.body()).contains("\"duplicates\":1");
+    assertThat(
+            admin
+                .call("POST", "/messages", "{\"key\":\"k\",\"payload\":[1, 3]}", header)
+                .statusCode())
+        .isEqualTo(422);
+  }
+
+  @Test
+  void putAndImportThatAreRepeatedWithTheirKeysKeepALaterState() throws Exception {
+    Caller admin = createTenant("repeated-put");
+    String path = "/modules/echo/instances";
+    String line = "{\"key\":\"k\",\"state_base64\":\"AA==\"}";
+    admin.callSuccessfully("PUT", path + "/k", "first", "Idempotency-Key", "put");
+    admin.callSuccessfully("POST", path, line, "Idempotency-Key", "import");
+    admin.callSuccessfully("PUT", path + "/k", "later");
+    String expected = admin.callSuccessfully("GET", path + "/k", "");
+
+    assertThat(admin.call("PUT", path + "/k", "first", "Idempotency-Key", "put").statusCode())
+        .isEqualTo(204);
+    assertThat(admin.call("POST", path, line, "Idempotency-Key", "import").statusCode())
+        .isEqualTo(204);
+    assertThat(admin.call("PUT", path + "/k", "other", "Idempotency-Key", "put").statusCode())
+        .isEqualTo(422);
+
+    assertThat(admin.callSuccessfully("GET", path + "/k", "")).isEqualTo(expected);
+  }
+
+  @Test
+  void repeatOfAFailedChangeReportsNoSuccess() throws Exception {
+    Caller admin = createTenant("repeated-failure");
+    String[] header = {"Idempotency-Key", "deletion"};
+    assertThat(admin.call("DELETE", "/sources/missing", "", header).statusCode()).isEqualTo(404);
+
+    assertThat(admin.call("DELETE", "/sources/missing", "", header).body())
+        .contains("CHANGE_EXPIRED");
+  }
+
+  @Test
+  void tokenCreationThatIsRepeatedWithItsChangeIdNamesTheFirstToken() throws Exception {
+    Caller admin = createTenant("repeated-token").withPrefix("");
+    String path = "/v1/tenants/repeated-token/tokens";
+    String create = path + "?role=read&change_id=" + createChangeId(admin);
+    String tokenId = JSON.readTree(admin.callSuccessfully("POST", create, "")).get("id").asText();
+    String expected = admin.callSuccessfully("GET", path, "");
+
+    assertThat(admin.call("POST", create, "").body()).contains("CHANGE_EXPIRED", tokenId);
+    assertThat(admin.callSuccessfully("GET", path, "")).isEqualTo(expected);
+  }
+
+  @Test
+  void promotionOrAbortWithAnOlderChangeIdLeavesALaterRolloutRunning() throws Exception {
+    Caller admin = createTenant("delayed-abort");
+    String query = "?change_id=" + createChangeId(admin);
+    byte[] binary = WatCompiler.compile(ECHO_WAT.replace("\"memory\") 1", "\"memory\") 2"));
+    HttpRequest deploy = admin.createRequest("PUT", "/modules/echo?percent=10", binary);
+    assertThat(HTTP.send(deploy, BodyHandlers.ofString()).body()).contains("\"version\":2");
+
+    assertThat(admin.call("POST", "/modules/echo/promote" + query, "").statusCode()).isEqualTo(409);
+    assertThat(admin.call("POST", "/modules/echo/abort" + query, "").statusCode()).isEqualTo(409);
+    admin.callSuccessfully("POST", "/modules/echo/abort?change_id=" + createChangeId(admin), "");
+  }
+
+  private static String createChangeId(Caller admin) throws Exception {
+    String issued = admin.withPrefix("").callSuccessfully("POST", "/v1/change-ids", "");
+    return JSON.readTree(issued).get("change_id").asText();
   }
 
   @Test
