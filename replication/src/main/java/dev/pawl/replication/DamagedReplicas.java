@@ -1,5 +1,7 @@
 package dev.pawl.replication;
 
+import java.util.Objects;
+
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,7 +20,7 @@ final class DamagedReplicas {
     this.groupsById = groupsById;
   }
 
-  /** The successor has lost its data, and keeps only what the host's owner had told the replica. */
+  /** The successor has lost its data. It keeps the term, and what the host's owner had set. */
   void replaceReplica(int groupId) {
     Group damaged = groupsById.get(groupId);
     context.scheduler.readClock();
@@ -28,6 +30,9 @@ final class DamagedReplicas {
     }
     epochsByGroupId.putIfAbsent(groupId, HistoryEpochs.getEpochOfTerm(damaged.getTerm()));
     host.joinGroup(groupId, damaged.log.getHardState().joinVersion());
+    if (damaged.recovery.isNormal()) {
+      Objects.requireNonNull(groupsById.get(groupId)).recovery.succeedNormalReplica(damaged.getTerm(), damaged.log.getLastPosition());
+    }
     SettledMembership settled = damaged.recovery.getSettledMembership();
     if (settled != null) {
       host.confirmMembership(groupId, settled);

@@ -122,7 +122,7 @@ final class Election {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
     // The vote of a learner only says that its log is no newer, for which it needs no poll.
     Electorate electorate = request.electorate();
-    boolean mayVote = !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate);
+    boolean mayVote = !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
     boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
@@ -238,7 +238,7 @@ final class Election {
             || group.quorumRules.mayLearnerCampaign(electorate))
         && !electorate.incomingVoters().isEmpty()
         && electorate.version() >= group.log.getHardState().joinVersion()
-        && group.recovery.mayVote(electorate)
+        && group.recovery.mayVote(electorate, group.log.getLastPosition())
         && group.log.isTermDurable()
         && host.walSyncer.getPendingNanos() < host.electionTimeoutNanos / 2;
   }
@@ -252,7 +252,7 @@ final class Election {
       preVoteBallot = new Ballot(group);
     }
     preVoteBallot.removeVote(host.nodeId);
-    preVoteBallot.addVote(host.nodeId, group.bootId, group.recovery.getVoterState());
+    addOwnVote(preVoteBallot);
     requestVotes(VotePhase.PRE_VOTE, preVoteBallot.getElectorate());
   }
 
@@ -274,7 +274,7 @@ final class Election {
   /** Returns whether the election is won. */
   private boolean countVotes(Ballot current) {
     if (group.log.isTermDurable()) {
-      current.addVote(host.nodeId, group.bootId, group.recovery.getVoterState());
+      addOwnVote(current);
     }
     if (current.isWon()) {
       return true;
@@ -287,6 +287,10 @@ final class Election {
     return false;
   }
 
+  private void addOwnVote(Ballot current) {
+    current.addVote(host.nodeId, group.bootId, group.recovery.getVoterState(group.log.getLastPosition()));
+  }
+
   private void requestVotes(VotePhase phase, Electorate electorate) {
     VoteRequest request = new VoteRequest(phase, group.log.getLastPosition(), electorate);
     for (int nodeId : group.quorumRules.getAskedNodeIds(electorate)) {
@@ -297,7 +301,7 @@ final class Election {
   }
 
   private void respond(Envelope envelope, VoteRequest request, boolean isGranted) {
-    VoterState state = group.recovery.getVoterState();
+    VoterState state = group.recovery.getVoterState(request.last());
     group.reply(envelope, new VoteResponse(request.phase(), envelope.term(), isGranted, state));
   }
 

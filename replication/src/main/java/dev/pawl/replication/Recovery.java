@@ -45,6 +45,9 @@ final class Recovery {
   private boolean isRoundDue;
   private boolean isDiskOld;
 
+  /** See {@link #succeedNormalReplica}. */
+  private @Nullable LogPosition predecessorLastPosition;
+
   /** The epoch of the override under which the poll's answers were collected, or 0. */
   private long overrideEpoch;
 
@@ -60,9 +63,34 @@ final class Recovery {
   }
 
   VoterState getVoterState() {
+    return createVoterState(isNormal);
+  }
+
+  /** Returns the state of a vote for a candidate whose log ends at {@code candidateLast}. */
+  VoterState getVoterState(LogPosition candidateLast) {
+    return createVoterState(isNormalVoterFor(candidateLast));
+  }
+
+  /**
+   * Takes the term of the normal replica that this empty one replaces in the same process. It then
+   * needs no poll, and is a normal voter for each candidate that its predecessor could have voted
+   * for: such a log has every entry that was committed with the predecessor.
+   */
+  void succeedNormalReplica(long term, LogPosition lastPosition) {
+    predecessorLastPosition = lastPosition;
+    group.adoptTerm(term);
+    group.election.onPollCompleted();
+  }
+
+  private boolean isNormalVoterFor(LogPosition candidateLast) {
+    return isNormal
+        || (predecessorLastPosition != null && !candidateLast.isBefore(predecessorLastPosition));
+  }
+
+  private VoterState createVoterState(boolean isNormalVoter) {
     HardState hardState = log.getHardState();
     return new VoterState(
-        isNormal,
+        isNormalVoter,
         hardState.hasLostData(),
         log.getLastIndex() == 0,
         !hardState.initialVoters().isEmpty(),
@@ -126,8 +154,8 @@ final class Recovery {
   }
 
   /** Returns whether this replica may vote in {@code electorate}; if not, it starts to poll it. */
-  boolean mayVote(Electorate electorate) {
-    return isNormal || requirePoll(electorate);
+  boolean mayVote(Electorate electorate, LogPosition candidateLast) {
+    return isNormalVoterFor(candidateLast) || requirePoll(electorate);
   }
 
   /** Accepts a target that the current term's leader set after it learned of this boot. */
@@ -177,7 +205,7 @@ final class Recovery {
     }
     List.copyOf(pendingPolls).forEach(this::tryCompletePoll);
     if (target != null
-        && completedPolls.contains(target.electorate())
+        && (predecessorLastPosition != null || completedPolls.contains(target.electorate()))
         && matchIndex >= target.lastIndex()) {
       log.clearLostDataFlag();
       isNormal = !log.isFlaggedOnDisk();

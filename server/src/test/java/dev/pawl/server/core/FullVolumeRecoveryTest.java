@@ -49,7 +49,6 @@ class FullVolumeRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage3/05", message = "partition leader without the killed node")
   void partitionSurvivesItsLeaderWhileAFullFollowerReplacesItsRows() {
     TestCluster cluster = TestCluster.createHealthy(3, 1);
     int followerId = removeTenantBesideFullFollower(cluster);
