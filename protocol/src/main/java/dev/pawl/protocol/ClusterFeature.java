@@ -32,6 +32,8 @@ public enum ClusterFeature {
 
   /** A new replica copies the history that precedes its snapshot. */
   HISTORY_COPIES(3),
+  /** Followers report their free space, by which leaders pace their intake. */
+  FREE_SPACE_REPORTS(3),
   /** One of six voters exits from a planned stop without waiting for its demotion. */
   DELAYED_DEMOTION(3),
   /** The catalog keeps the ids of revoked tokens. */

@@ -1,8 +1,7 @@
 package dev.pawl.replication;
 
-import java.util.Objects;
-
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Replaces each replica whose stored data is damaged by an empty one, which peers then rebuild. */
@@ -31,7 +30,9 @@ final class DamagedReplicas {
     epochsByGroupId.putIfAbsent(groupId, HistoryEpochs.getEpochOfTerm(damaged.getTerm()));
     host.joinGroup(groupId, damaged.log.getHardState().joinVersion());
     if (damaged.recovery.isNormal()) {
-      Objects.requireNonNull(groupsById.get(groupId)).recovery.succeedNormalReplica(damaged.getTerm(), damaged.log.getLastPosition());
+      Objects.requireNonNull(groupsById.get(groupId))
+          .recovery
+          .succeedNormalReplica(damaged.getTerm(), damaged.log.getLastPosition());
     }
     SettledMembership settled = damaged.recovery.getSettledMembership();
     if (settled != null) {

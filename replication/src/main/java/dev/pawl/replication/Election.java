@@ -122,7 +122,8 @@ final class Election {
     boolean isCurrentTerm = envelope.term() >= group.getTerm();
     // The vote of a learner only says that its log is no newer, for which it needs no poll.
     Electorate electorate = request.electorate();
-    boolean mayVote = !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
+    boolean mayVote =
+        !electorate.isReplica(host.nodeId) || group.recovery.mayVote(electorate, request.last());
     boolean isEligible = isCurrentTerm && mayVote && isAcceptableLog(request, envelope.term());
     if (request.phase() == VotePhase.PRE_VOTE) {
       onPreVoteRequest(envelope, request, isEligible);
@@ -288,7 +289,8 @@ final class Election {
   }
 
   private void addOwnVote(Ballot current) {
-    current.addVote(host.nodeId, group.bootId, group.recovery.getVoterState(group.log.getLastPosition()));
+    current.addVote(
+        host.nodeId, group.bootId, group.recovery.getVoterState(group.log.getLastPosition()));
   }
 
   private void requestVotes(VotePhase phase, Electorate electorate) {

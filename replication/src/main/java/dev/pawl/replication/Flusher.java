@@ -2,6 +2,7 @@ package dev.pawl.replication;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.WriteBatch;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,9 @@ final class Flusher {
   /** Counts a leader's entry toward the node's intake. A small entry may create large states. */
   void onProposed(StateMachine stateMachine, int entryBytes) {
     long addedRowBytes = stateMachine.getUncollectedBytes() - lastUncollectedBytes;
-    host.storage.addIntakeBytes(Math.max(entryBytes, addedRowBytes), host.getNowNanos());
+    long followerFreeBytes = Objects.requireNonNull(group.getLeader()).getMinFollowerFreeBytes();
+    host.storage.addIntakeBytes(
+        Math.max(entryBytes, addedRowBytes), followerFreeBytes, host.getNowNanos());
     reserveSpace(stateMachine);
   }
 

@@ -72,6 +72,17 @@ final class Follower {
       send(new VolumeStatus(isFull, isExhausted, group.store.getSizeBytes(), tenantLimitBytes));
     }
     hasReportedLow = isLow;
+    reportFreeSpace();
+  }
+
+  /** All groups of a host have their heartbeat at one time, and share the report. */
+  private void reportFreeSpace() {
+    Peer peer = group.host.peers.get(leaderId);
+    if (group.host.isFreeSpaceReportEnabled
+        && peer.freeSpaceReportNanos != group.host.getNowNanos()) {
+      peer.freeSpaceReportNanos = group.host.getNowNanos();
+      send(new Message.FreeSpaceReport(group.host.storage.getReportedFreeBytes()));
+    }
   }
 
   void onAppend(Envelope envelope, Append append) {

@@ -115,6 +115,7 @@ final class FrameReader {
       case FrameWriter.VOLUME_STATUS ->
           new VolumeStatus(
               fields.readBoolean(), fields.readBoolean(), readNonNegative(), readNonNegative());
+      case FrameWriter.FREE_SPACE_REPORT -> new Message.FreeSpaceReport(readNonNegative());
       case FrameWriter.KEEP_ALIVE_RESPONSE -> new KeepAliveResponse();
       case FrameWriter.FETCH_REQUEST -> readFetchRequest();
       case FrameWriter.FETCH_RESPONSE ->

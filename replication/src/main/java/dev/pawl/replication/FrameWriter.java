@@ -55,6 +55,7 @@ final class FrameWriter {
   static final int VOLUME_STATUS = 14;
   static final int HISTORY_REQUEST = 15;
   static final int HISTORY_RESPONSE = 16;
+  static final int FREE_SPACE_REPORT = 17;
 
   private static final int HEADER_BYTES = 25;
 
@@ -151,6 +152,8 @@ final class FrameWriter {
               .writeBoolean(status.isExhausted())
               .writeVarint(status.storeBytes())
               .writeVarint(status.tenantLimitBytes());
+      case Message.FreeSpaceReport report ->
+          fields.writeByte(FREE_SPACE_REPORT).writeVarint(report.freeBytes());
       case KeepAliveResponse _ -> fields.writeByte(KEEP_ALIVE_RESPONSE);
       case FetchRequest request -> {
         fields.writeByte(FETCH_REQUEST);

@@ -50,7 +50,7 @@ final class Group {
   final Election election;
   private final SnapshotReceiver snapshotReceiver;
   private final FetchService fetchService = new FetchService(this);
-  private final HistoryCopy historyCopy = new HistoryCopy(this);
+  private HistoryCopy historyCopy = new HistoryCopy(this);
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable Applier applier;
@@ -183,6 +183,8 @@ final class Group {
       case PollResponse response when response.round() == RebuildPoll.ROUND ->
           rebuildPoll.onPollResponse(envelope.senderId(), response);
       case PollResponse response -> recovery.onPollResponse(envelope, response);
+      case Message.FreeSpaceReport report ->
+          host.peers.get(envelope.senderId()).freeBytes = report.freeBytes();
       case FetchRequest request -> fetchService.onRequest(envelope, request);
       case Message.HistoryRequest request -> fetchService.onHistoryRequest(envelope, request);
       case Message.HistoryResponse response ->
@@ -372,6 +374,8 @@ final class Group {
     isRunning = false;
     follower = null;
     closeApplier();
+    historyCopy.finish();
+    historyCopy = new HistoryCopy(this);
     reportEvent(ReplicaEvent.SNAPSHOT_INSTALLED, "installs a snapshot from node " + leaderId);
     sink.commit(() -> load(true, onInstalled));
   }

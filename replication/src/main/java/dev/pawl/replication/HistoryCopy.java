@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the history that precedes a replica's first snapshot from the other replicas, newest chunk
+ * Copies the history that a replica's snapshots have skipped from the other replicas, newest chunk
  * first. It asks them in turn until it has a chunk with all inputs.
  */
 final class HistoryCopy {

@@ -45,6 +45,8 @@ final class HostContext {
   /** False while the cluster may have a node that does not understand requests for history. */
   boolean isHistoryCopyEnabled;
 
+  boolean isFreeSpaceReportEnabled;
+
   boolean isDelayedDemotionEnabled;
 
   /** The one copy in progress, which bounds their memory and bandwidth. */

@@ -105,6 +105,17 @@ final class Leader {
     return tenantLimitBytes;
   }
 
+  /** Returns the least free space among the followers that receive new entries. */
+  long getMinFollowerFreeBytes() {
+    long freeBytes = Long.MAX_VALUE;
+    for (Replicator replicator : replicatorsByNodeId.values()) {
+      if (replicator.isStreaming()) {
+        freeBytes = Math.min(freeBytes, host.peers.get(replicator.nodeId).freeBytes);
+      }
+    }
+    return freeBytes;
+  }
+
   boolean hasSpace() {
     return hasQuorumWithSpace && host.storage.hasFreeSpace();
   }

@@ -16,9 +16,11 @@ sealed interface Message {
         || this instanceof HistoryRequest);
   }
 
-  /** Returns whether this only keeps an idle group's timeouts from expiring. */
+  /** Returns whether this is part of an idle group's heartbeats, which need no turn. */
   default boolean isKeepAlive() {
-    return this instanceof KeepAlive || this instanceof KeepAliveResponse;
+    return this instanceof KeepAlive
+        || this instanceof KeepAliveResponse
+        || this instanceof FreeSpaceReport;
   }
 
   /** Returns whether this is sent on behalf of a membership older than {@code version}. */
@@ -117,6 +119,9 @@ sealed interface Message {
    */
   record VolumeStatus(boolean isFull, boolean isExhausted, long storeBytes, long tenantLimitBytes)
       implements Message {}
+
+  /** A host sends this to each node that it follows, once per heartbeat interval. */
+  record FreeSpaceReport(long freeBytes) implements Message {}
 
   /** Asks for one or more commands with their inputs, newest first. */
   record FetchRequest(List<LogPosition> positions) implements Message {}

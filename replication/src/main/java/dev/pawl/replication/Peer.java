@@ -11,6 +11,12 @@ final class Peer {
   /** The node's {@link WalSyncer#getDelayNanos} as of its last frame. */
   long syncDelayNanos;
 
+  /** The value of the node's last {@link Message.FreeSpaceReport}. */
+  long freeBytes = Long.MAX_VALUE;
+
+  /** The {@link Scheduler} time of the last such report to the node. */
+  long freeSpaceReportNanos;
+
   /** How long the node's last frame waited in {@link DeferredFrames}. */
   long frameAgeNanos;
 

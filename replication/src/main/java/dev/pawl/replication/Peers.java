@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
@@ -189,10 +190,18 @@ final class Peers {
         && isClose(get(nodeId).clockOffsetMillis, clock.getEpochMillis() - nowMillis);
   }
 
-  boolean isLocalClockAheadByAtMost(int nodeId, long maxMillis) {
+  /** Returns the current time on the wall clock of the peer {@code nodeId}, unless it is silent. */
+  OptionalLong findEpochMillis(int nodeId) {
     long nowMillis = getMonotonicMillis();
     return hasRecentClock(nodeId, nowMillis)
-        && clock.getEpochMillis() - nowMillis - get(nodeId).clockOffsetMillis <= maxMillis;
+        ? OptionalLong.of(nowMillis + get(nodeId).clockOffsetMillis)
+        : OptionalLong.empty();
+  }
+
+  boolean isClockCloseOrAhead(int nodeId) {
+    long nowMillis = getMonotonicMillis();
+    return hasRecentClock(nodeId, nowMillis)
+        && clock.getEpochMillis() - nowMillis - get(nodeId).clockOffsetMillis <= maxClockSkewMillis;
   }
 
   private boolean isClose(long offsetMillis, long otherOffsetMillis) {

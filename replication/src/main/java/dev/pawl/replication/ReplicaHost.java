@@ -19,8 +19,6 @@ import java.util.random.RandomGenerator;
  * next event. State machines are created, and the listener is called, only inside {@link #endTurn}.
  */
 public final class ReplicaHost {
-  private static final long MAX_EARLY_EXPIRY_MILLIS = 60_000;
-
   /** The group whose followers learn each commit at once, instead of with the next message. */
   public static final int CATALOG_GROUP_ID = 0;
 
@@ -212,6 +210,11 @@ public final class ReplicaHost {
     context.isHistoryCopyEnabled = isEnabled;
   }
 
+  /** Sets whether followers report their free space to their leaders, which is off by default. */
+  public void setFreeSpaceReportEnabled(boolean isEnabled) {
+    context.isFreeSpaceReportEnabled = isEnabled;
+  }
+
   /**
    * Begins a planned stop, which lasts until the process exits: the replicas hand over their
    * leaderships, and their leaders demote them. Idempotent.
@@ -338,19 +341,26 @@ public final class ReplicaHost {
     scheduler.endTurn();
   }
 
+  /** A follower may hear only from its leader, which leads only with the clock of a quorum. */
   private void checkClock() {
-    if (!groupsById.isEmpty() && groupsById.values().stream().noneMatch(this::isClockConfirmed)) {
-      context.storage.reportClockDisagreement();
+    if (groupsById.isEmpty() || groupsById.values().stream().anyMatch(this::isClockConfirmed)) {
+      return;
     }
+    groupsById.values().stream()
+        .filter(this::hasRemoteLeader)
+        .flatMapToLong(group -> context.peers.findEpochMillis(group.getLeaderId()).stream())
+        .min()
+        .ifPresentOrElse(
+            context.storage::reportLeaderTime, context.storage::reportClockDisagreement);
   }
 
-  /** A follower may hear only from its leader, which leads only with the clock of a quorum. */
   private boolean isClockConfirmed(Group group) {
-    int leaderId = group.getLeaderId();
     return context.peers.isClockTrusted(context.nodeId, group.log.getMembership())
-        || (leaderId != Replica.NO_NODE
-            && leaderId != context.nodeId
-            && context.peers.isLocalClockAheadByAtMost(leaderId, MAX_EARLY_EXPIRY_MILLIS));
+        || (hasRemoteLeader(group) && context.peers.isClockCloseOrAhead(group.getLeaderId()));
+  }
+
+  private boolean hasRemoteLeader(Group group) {
+    return group.getLeaderId() != Replica.NO_NODE && group.getLeaderId() != context.nodeId;
   }
 
   private void processActiveGroups(int applyBudgetBytes) {

@@ -56,6 +56,7 @@ class FrameTest {
           new KeepAlive(16),
           new KeepAliveResponse(),
           new VolumeStatus(true, false, 18, Long.MAX_VALUE),
+          new Message.FreeSpaceReport(1L << 40),
           new TimeoutNow(),
           new FetchRequest(List.of(POSITION)),
           new FetchResponse(new FetchRequest(List.of(POSITION)), List.of(new byte[] {7, 8})),

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,7 +106,6 @@ class HistoryCopyTest {
   }
 
   @Test
-  @ExpectedFailure(value = "known/07", message = "entry that the follower missed")
   void followerThatLagsIntoASnapshotCopiesWhatItMissed() {
     TestCluster cluster = createCluster();
     cluster.commitCommands(30);

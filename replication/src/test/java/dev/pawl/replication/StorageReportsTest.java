@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a host does so that its storage keeps space for removals, and expires no recent history. */
 class StorageReportsTest {
@@ -62,20 +62,29 @@ class StorageReportsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartedFollowerExpiresHistoryOnlyIfItsClockAgreesWithAQuorum(boolean isClockWrong) {
+  @CsvSource({
+    "120, 0, true",
+    "120, 120, true",
+    "120, 172800, true",
+    "20, 0, false",
+    "20, 30, false",
+    "20, 120, false",
+    "20, 172800, false"
+  })
+  void restartedFollowerExpiresHistoryByTheTimeOfAQuorum(
+      int downSeconds, int skewSeconds, boolean isExpired) {
     TestCluster cluster = TestCluster.startGroup(3, 3);
     TestNode follower = cluster.getNode(3);
     follower.kill();
     follower.disk.setConfig(
         new StorageConfig(Duration.ofMinutes(1), 4 << 20, 256 << 10, Duration.ofMinutes(5)));
-    cluster.runFor(120_000);
+    cluster.runFor(downSeconds * 1_000L);
 
-    follower.setClockSkewMillis(isClockWrong ? 120_000 : 0);
+    follower.setClockSkewMillis(skewSeconds * 1_000L);
     follower.start();
     cluster.runFor(30_000);
 
     Path segment = SimulatedDisk.DIRECTORY.resolve("data/wal/0000000000.wal");
-    assertThat(follower.disk.listFiles(segment)).hasSize(isClockWrong ? 1 : 0);
+    assertThat(follower.disk.listFiles(segment)).hasSize(isExpired ? 0 : 1);
   }
 }

@@ -90,6 +90,11 @@ final class TestNode implements Clock, ReplicaListener {
     getHost().openGroup(groupId);
   }
 
+  /** Has the storage treat a group as damaged, so that an empty replica replaces it. */
+  void reportDamage(int groupId) {
+    execute(() -> storage.openLog(groupId).reportMissingEntries(1, 1));
+  }
+
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
     scheduleTurn(0);

@@ -75,8 +75,8 @@ public interface GroupLog {
   void readHistory(long fromIndex, HistoryVisitor visitor, Runnable onDone);
 
   /**
-   * Passes the oldest entry of a history that began with a snapshot, or null if no older entry
-   * would extend it: it is complete, has a gap, or has begun to expire.
+   * Passes the entry that follows the newest gap that a snapshot has left in the history, or null
+   * if there is no gap or that entry has expired.
    */
   void findHistoryStart(Consumer<@Nullable LogEntry> callback);
 

@@ -63,8 +63,13 @@ final class LoopStorage implements Storage {
   }
 
   @Override
-  public void addIntakeBytes(long sizeBytes, long nowNanos) {
-    node.getIntakeRateLimit().addBytes(sizeBytes, nowNanos);
+  public long getReportedFreeBytes() {
+    return node.getIntakeRateLimit().getReportedFreeBytes();
+  }
+
+  @Override
+  public void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
+    node.getIntakeRateLimit().addBytes(sizeBytes, followerFreeBytes, nowNanos);
   }
 
   @Override
@@ -75,6 +80,11 @@ final class LoopStorage implements Storage {
   @Override
   public void reportClockDisagreement() {
     node.reportClockDisagreement();
+  }
+
+  @Override
+  public void reportLeaderTime(long leaderMillis) {
+    node.reportLeaderTime(leaderMillis);
   }
 
   @Override

@@ -183,8 +183,8 @@ public final class NodeStorage implements Closeable {
    * it every few seconds while all of the node's replicas are normal. It never blocks.
    */
   public void expireQuarantinedData() {
-    long nowMillis = context.clock().getEpochMillis();
-    if (wal.getExpiryClock().isWallClockConfirmed()) {
+    if (wal.getExpiryClock().isTimeConfirmed()) {
+      long nowMillis = wal.getExpiryClock().getEpochMillis();
       directoryThread.execute(() -> quarantine.expireDirectories(nowMillis, quarantineAge));
     }
   }
@@ -237,6 +237,10 @@ public final class NodeStorage implements Closeable {
 
   void reportClockDisagreement() {
     wal.getExpiryClock().reportDisagreement();
+  }
+
+  void reportLeaderTime(long leaderMillis) {
+    wal.getExpiryClock().reportLeaderTime(leaderMillis);
   }
 
   boolean isSpaceExhausted() {

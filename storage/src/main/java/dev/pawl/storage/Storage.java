@@ -36,8 +36,15 @@ public interface Storage {
   /** Returns whether the volume has so little room that the rest must be kept for deletions. */
   boolean isSpaceExhausted();
 
-  /** Counts {@code sizeBytes} that a leader has added to its log or its rows. */
-  void addIntakeBytes(long sizeBytes, long nowNanos);
+  /** Returns the free space by which the leaders on other nodes pace their intake. */
+  long getReportedFreeBytes();
+
+  /**
+   * Counts {@code sizeBytes} that a leader has added to its log or its rows.
+   *
+   * @param followerFreeBytes the least {@link #getReportedFreeBytes} of that leader's followers
+   */
+  void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos);
 
   /** Returns whether intake must wait briefly, because it fills the volume too fast. */
   boolean isIntakeRateExceeded(long nowNanos);
@@ -46,6 +53,9 @@ public interface Storage {
    * Call it every few seconds while no quorum confirms the wall clock, so no data expires by it.
    */
   void reportClockDisagreement();
+
+  /** Like {@link #reportClockDisagreement}, but data expires by a leader's time instead. */
+  void reportLeaderTime(long leaderMillis);
 
   /** Returns what a tenant may store in one group, which is limited only while space is low. */
   default long getTenantLimitBytes() {

@@ -41,7 +41,7 @@ class FullVolumeTest {
     node.getDisk().setFreeBytes(0);
     node.runFor(SECOND);
     for (int count = 0; count < 100; count++) {
-      node.getStorage().addIntakeBytes(100, /* nowNanos= */ 0);
+      node.getStorage().addIntakeBytes(100, Long.MAX_VALUE, /* nowNanos= */ 0);
     }
 
     assertThat(node.getStorage().isIntakeRateExceeded(SECOND.toNanos())).isTrue();

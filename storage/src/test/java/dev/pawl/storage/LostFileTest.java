@@ -115,8 +115,27 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage3/03", message = "damaged files")
   void reportsAMissingFileOfCopiedHistory() throws IOException {
+    List<Path> files = importThreeChunks();
+
+    node.kill();
+    deleteFile(files.get(1));
+    HistoryCollector history = node.visitHistory(3, 4, 0);
+
+    assertThat(node.getDamagedFileCount()).as("damaged files").isEqualTo(1);
+    assertThat(history.damage).isNotNull();
+  }
+
+  @Test
+  void scrubberReportsAFlippedBitInCopiedHistoryOnce() {
+    node.getDisk().flipBit(importThreeChunks().getFirst(), 100);
+
+    node.runFor(Duration.ofMinutes(3));
+
+    assertThat(node.getDamagedFileCount()).isEqualTo(1);
+  }
+
+  private List<Path> importThreeChunks() {
     SimulatedNode source = new SimulatedNode(2);
     List<LogEntry> entries = source.appendEntries(3, 1, 4, PAYLOAD_BYTES);
     source.syncLogs();
@@ -134,13 +153,7 @@ class LostFileTest {
     assertThat(node.readHistory(3, 4)).hasSize(4);
     List<Path> files = node.listFiles("data/wal", ".history");
     assertThat(files).hasSize(3);
-
-    node.kill();
-    deleteFile(files.get(1));
-    HistoryCollector history = node.visitHistory(3, 4, 0);
-
-    assertThat(node.getDamagedFileCount()).as("damaged files").isEqualTo(1);
-    assertThat(history.damage).isNotNull();
+    return files;
   }
 
   @Test

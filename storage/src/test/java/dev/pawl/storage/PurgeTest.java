@@ -76,6 +76,25 @@ class PurgeTest {
   }
 
   @Test
+  void entriesOfACatchUpExpireByTheOriginalDeadlineIfManySegmentsPrecedeAPowerLoss() {
+    node.runFor(HISTORY_AGE.dividedBy(2));
+    for (int count = 0; count < 100; count++) {
+      appendReleased(1, SECRET.repeat(1_000));
+    }
+    node.runFor(Duration.ofSeconds(1));
+    node.getDisk().setExtraLatencyNanos(Duration.ofMillis(20).toNanos());
+    WriteBatch batch = new WriteBatch();
+    batch.delete(SECRET.getBytes(UTF_8));
+    batch.requestPurge(0);
+    node.writeDurably(1, batch);
+    restart();
+
+    node.runFor(HISTORY_AGE.dividedBy(2).plus(PURGE_DELAY).minusSeconds(10));
+
+    assertThat(searchFiles()).isEmpty();
+  }
+
+  @Test
   void replicaThatMovedAwayDuringAnOutageLeavesNothing() {
     appendReleased(1, SECRET);
     putRow(1, SECRET, SECRET);

@@ -74,6 +74,22 @@ class SegmentExpiryTest {
   }
 
   @Test
+  void leaderWhoseClockIsBrieflyAheadDeletesNoHistory() {
+    node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
+    node.setClockOffset(Duration.ofDays(3));
+    node.getLog(1).release(200);
+
+    for (int second = 0; second < 120; second++) {
+      node.runFor(Duration.ofSeconds(1));
+      // The confirmation delay of CONFIG is 3 s.
+      Duration lag = Duration.ofDays(second % 11 < 3 ? 1 : 3);
+      node.getStorage().reportLeaderTime(node.getEpochMillis() - lag.toMillis());
+    }
+
+    assertThat(node.readHistory(1, 200)).hasSize(200);
+  }
+
+  @Test
   void clockThatIsAheadDeletesNoCopiedHistoryWhileThePeersDisagree() {
     node.getDisk().setConfig(CONFIG.withHistory(Duration.ofDays(1), CONFIG.historyBytes()));
     LogEntry successor = TestNode.createEntry(2, 1, 10);

@@ -79,6 +79,7 @@ public final class Reconciler {
    * @param isInitialBoot see {@link IdentityStore#isInitialBoot}
    */
   public void onCatalog(Catalog catalog, boolean isCurrent, boolean isInitialBoot) {
+    host.setFreeSpaceReportEnabled(catalog.isEnabled(ClusterFeature.FREE_SPACE_REPORTS));
     host.setHistoryCopyEnabled(catalog.isEnabled(ClusterFeature.HISTORY_COPIES));
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
     if (!hasOpenedRecovered) {

@@ -135,7 +135,11 @@ final class RolloutMonitor {
 
   private void stopIfUnhealthy(MonitoredRollout rollout) {
     String reason = rollout.health.findStopReason();
-    if (reason == null || rollout.isStopping || !isRunning(rollout) || !writer.hasCapacity()) {
+    if (reason == null
+        || rollout.isStopping
+        || !isRunning(rollout)
+        || !writer.hasCapacity()
+        || !writer.isClockTrusted()) {
       return;
     }
     rollout.isStopping = true;
@@ -143,7 +147,9 @@ final class RolloutMonitor {
         rollout.module.streamId(),
         _ -> timers.schedule(RETRY_DELAY_MILLIS, () -> rollout.isStopping = false),
         () -> {
-          if (isRunning(rollout)) {
+          if (!writer.isClockTrusted()) {
+            rollout.isStopping = false;
+          } else if (isRunning(rollout)) {
             writer.update(transaction -> stopRollout(transaction, rollout, reason));
           }
         });

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.storage.StorageConfig;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,6 @@ class FullVolumeRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage3/04", message = "a send of the small tenant")
   void burstLeavesRoomOnFollowersWithSmallerVolumesThanTheLeader() {
     checkBurst(List.of(1, 2));
   }

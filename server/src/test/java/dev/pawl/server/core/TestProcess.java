@@ -38,6 +38,7 @@ final class TestProcess implements NodeEnvironment {
   private final int loopCount;
   private boolean isRunning = true;
   private long backgroundEndNanos;
+  private long clockSkewMillis;
 
   TestProcess(TestCluster cluster, NodeSpec spec, int loopCount, SimulatedDisk disk) {
     this.cluster = cluster;
@@ -74,7 +75,21 @@ final class TestProcess implements NodeEnvironment {
 
   @Override
   public Clock getClock() {
-    return cluster.events;
+    return new Clock() {
+      @Override
+      public long getMonotonicNanos() {
+        return cluster.events.getMonotonicNanos();
+      }
+
+      @Override
+      public long getEpochMillis() {
+        return cluster.events.getEpochMillis() + clockSkewMillis;
+      }
+    };
+  }
+
+  void setClockSkewMillis(long skewMillis) {
+    clockSkewMillis = skewMillis;
   }
 
   @Override

@@ -4,9 +4,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Limits what a node's leaders add in a second to a fraction of its free space. A leader learns of
- * the other nodes' writes and volumes only after some heartbeats, in which an unlimited burst could
- * take the space that flushes and removals need. Thread-safe.
+ * Limits what a node's leaders add in a second to a fraction of its own and their followers' free
+ * space. A leader learns of the other nodes' writes and volumes only after some heartbeats, in
+ * which an unlimited burst could take the space that flushes and removals need. Thread-safe.
  */
 public final class IntakeRateLimit {
   /** The time in which the highest rate would add as many bytes as are free. */
@@ -27,9 +27,17 @@ public final class IntakeRateLimit {
     return dueNanos.get() > nowNanos + BURST_NANOS;
   }
 
-  public void addBytes(long sizeBytes, long nowNanos) {
-    double fraction =
-        Math.min(1, sizeBytes / (double) Math.max(1, volume.getFreeBytesAfterFlushes()));
+  /**
+   * Returns at least the reserve. Below that, the groups that need this volume refuse messages, and
+   * their removals must not delay their leaders' other groups.
+   */
+  public long getReportedFreeBytes() {
+    return Math.max(volume.getReserveBytes(), volume.getFreeBytesAfterFlushes());
+  }
+
+  public void addBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
+    long freeBytes = Math.min(followerFreeBytes, volume.getFreeBytesAfterFlushes());
+    double fraction = Math.min(1, sizeBytes / (double) Math.max(1, freeBytes));
     long durationNanos = (long) (fraction * FILL_NANOS);
     // Removals commit on a full volume too, and must not delay intake once it has space again.
     dueNanos.updateAndGet(

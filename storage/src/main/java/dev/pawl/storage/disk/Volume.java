@@ -86,7 +86,7 @@ public final class Volume {
     return freeBytes - unflushedBytes.get();
   }
 
-  private long getReserveBytes() {
+  long getReserveBytes() {
     return Math.min(MAX_RESERVE_BYTES, totalBytes / 16);
   }
 }

@@ -37,6 +37,7 @@ final class GroupCommitter {
   private final List<Completion> uncommittedCompletions = new ArrayList<>();
   private final WalIndex index;
   private final Segments segments;
+  private final BackdateMarkers backdateMarkers;
   private final LogWindow window;
   private final SegmentWriter writer;
   private final SparePool spares;
@@ -68,6 +69,7 @@ final class GroupCommitter {
     this.clock = context.clock();
     this.index = recovery.tail().index();
     this.segments = recovery.segments();
+    this.backdateMarkers = recovery.backdateMarkers();
     this.window = window;
     this.writer = writer;
     this.spares = spares;
@@ -86,11 +88,13 @@ final class GroupCommitter {
 
   /**
    * Lets the records so far expire with those of {@code erasedMillis}. A replica that has caught up
-   * may have written an erased key's entries long after that time. Any thread may call it.
+   * may have written an erased key's entries long after that time. Any thread may call it, and it
+   * blocks.
    */
   void onErasure(long erasedMillis) {
     long maxWriteMillis = erasedMillis + maxSegmentSpan.toMillis();
     if (maxWriteMillis < clock.getEpochMillis()) {
+      backdateMarkers.addMarker(segments.getActiveNumber(), maxWriteMillis);
       backdateMillis.accumulateAndGet(maxWriteMillis, Math::min);
       submissions.raise();
     }

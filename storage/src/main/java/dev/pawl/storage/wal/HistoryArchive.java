@@ -9,21 +9,24 @@ import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.ExpiryClock;
 import dev.pawl.storage.disk.FileHandle;
+import dev.pawl.storage.disk.FileOperations;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.Scrubber;
 import dev.pawl.storage.disk.StorageContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,14 @@ import org.jspecify.annotations.Nullable;
 final class HistoryArchive {
   private static final System.Logger LOGGER = System.getLogger(HistoryArchive.class.getName());
   private static final String PARTIAL_SUFFIX = ".history-partial";
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d+-){6}\\d+\\.history");
+
+  /**
+   * An empty file that exists only while its chunk must, so a missing chunk is not taken for
+   * expired.
+   */
+  private static final String MARKER_SUFFIX = ".retained";
+
+  private static final Pattern FILE_NAME = Pattern.compile("(\\d+-){6}\\d+\\.(history|retained)");
   private static final Pattern SEPARATOR = Pattern.compile("\\D+");
   private static final int MIN_CHUNKS_PER_HISTORY_AGE = 100;
 
@@ -50,6 +60,21 @@ final class HistoryArchive {
   record Key(int groupId, int generation, long successorIndex, long successorTerm) {}
 
   record ChunkFile(Key key, long firstIndex, long firstTerm, long writeMillis, long sizeBytes) {}
+
+  /**
+   * The files that extend one group's entries in the WAL.
+   *
+   * @param gapSuccessorIndexes the entries whose predecessors are unknown, newest first
+   */
+  record GroupFiles(
+      NavigableMap<Long, ChunkFile> filesByFirstIndex, List<Long> gapSuccessorIndexes) {
+    @Nullable ChunkFile findFile(long index) {
+      Map.Entry<Long, ChunkFile> floor = filesByFirstIndex.floorEntry(index);
+      return floor != null && index < floor.getValue().key().successorIndex()
+          ? floor.getValue()
+          : null;
+    }
+  }
 
   private final Path directory;
   private final FileSystem files;
@@ -62,6 +87,7 @@ final class HistoryArchive {
       new PriorityQueue<>(
           Comparator.comparingLong(ChunkFile::writeMillis)
               .thenComparingLong(ChunkFile::firstIndex));
+  private final Set<ChunkFile> damagedFiles = new HashSet<>();
   private long sizeBytes;
 
   HistoryArchive(
@@ -85,15 +111,22 @@ final class HistoryArchive {
         files.delete(directory.resolve(name));
       } else if (FILE_NAME.matcher(name).matches()) {
         long[] fields = SEPARATOR.splitAsStream(name).mapToLong(Long::parseLong).toArray();
-        FileSystem.Attributes attributes = files.findAttributes(directory.resolve(name));
+        Path path = directory.resolve(name.replace(MARKER_SUFFIX, ".history"));
+        FileSystem.Attributes attributes = files.findAttributes(path);
         Key key = new Key((int) fields[0], (int) fields[1], fields[2], fields[3]);
-        addFile(
+        ChunkFile file =
             new ChunkFile(
                 key,
                 fields[4],
                 fields[5],
                 fields[6],
-                attributes == null ? 0 : attributes.sizeBytes()));
+                attributes == null ? 0 : attributes.sizeBytes());
+        if (attributes == null) {
+          addFile(file);
+          markDamagedIfRetained(file, new DamagedDataException(path + " is missing"));
+        } else if (!name.endsWith(MARKER_SUFFIX)) {
+          addFile(file);
+        }
       }
     }
   }
@@ -111,29 +144,80 @@ final class HistoryArchive {
   }
 
   /**
-   * Returns the consecutive files that precede the group's first entry in the WAL, by first index.
+   * Follows the files that precede each range of the group's entries in the WAL, until they reach
+   * an entry of an older range.
    */
-  synchronized NavigableMap<Long, ChunkFile> findFiles(GroupIndex group) {
-    NavigableMap<Long, ChunkFile> chain = new TreeMap<>();
+  synchronized GroupFiles findFiles(GroupIndex group) {
+    GroupFiles result = new GroupFiles(new TreeMap<>(), new ArrayList<>());
     LogState state = group.getState();
-    long index = state.getFirstIndex();
-    ChunkFile file = state.hasOrdinal(index) ? findFile(group, index, state.getTerm(index)) : null;
-    while (file != null) {
-      chain.put(file.firstIndex(), file);
-      file = findFile(group, file.firstIndex(), file.firstTerm());
+    long oldestIndex = Long.MAX_VALUE;
+    for (long startIndex : state.getRangeStartIndexes()) {
+      long index = startIndex;
+      boolean isJoined = false;
+      ChunkFile file = findFile(group, index, state.getTerm(index));
+      while (file != null && !isJoined) {
+        index = file.firstIndex();
+        if (index < oldestIndex) {
+          result.filesByFirstIndex.put(index, file);
+        }
+        isJoined = state.hasEntry(index, file.firstTerm());
+        file = findFile(group, index, file.firstTerm());
+      }
+      if (index <= oldestIndex) {
+        oldestIndex = index;
+        if (!isJoined) {
+          result.gapSuccessorIndexes.add(index);
+        }
+      }
     }
-    return chain;
+    return result;
   }
 
   /** Returns the entries, oldest first, or none if the file has expired meanwhile. */
   List<LogEntry> readEntries(ChunkFile file) throws IOException {
-    Path path = getPath(file, ".history");
-    byte[] bytes;
-    try (FileHandle handle = files.open(path, FileSystem.Access.READ)) {
-      bytes = handle.readBytes(0, Integer.MAX_VALUE);
-    } catch (NoSuchFileException _) {
+    try {
+      return decodeEntries(
+          file, FileOperations.readFile(files, getPath(file, ".history"), Integer.MAX_VALUE));
+    } catch (DamagedDataException damage) {
+      if (markDamagedIfRetained(file, damage)) {
+        throw damage;
+      }
       return List.of();
     }
+  }
+
+  /** The scrubber's pass over these files. */
+  void verifyFiles(Scrubber scrubber) throws IOException {
+    for (ChunkFile file : getIntactFiles()) {
+      if (!scrubber.isRunning()) {
+        return;
+      }
+      try {
+        decodeEntries(
+            file, scrubber.readBytes(getPath(file, ".history"), 0, (int) file.sizeBytes()));
+      } catch (DamagedDataException damage) {
+        markDamagedIfRetained(file, damage);
+      }
+    }
+  }
+
+  private synchronized List<ChunkFile> getIntactFiles() {
+    return filesByAge.stream().filter(file -> !damagedFiles.contains(file)).toList();
+  }
+
+  /** Returns false if {@code file} has expired. */
+  private synchronized boolean markDamagedIfRetained(ChunkFile file, DamagedDataException damage) {
+    boolean isRetained = file.equals(filesByKey.get(file.key()));
+    if (isRetained && damagedFiles.add(file)) {
+      context
+          .damageCounter()
+          .record(damage, "A file of copied history is damaged; only replays depend on it");
+    }
+    return isRetained;
+  }
+
+  private List<LogEntry> decodeEntries(ChunkFile file, byte[] bytes) throws DamagedDataException {
+    Path path = getPath(file, ".history");
     int end = bytes.length - Integer.BYTES;
     if (end <= 0 || Bytes.getInt(bytes, end) != SegmentFormat.computeChecksum(bytes, 0, end)) {
       throw new DamagedDataException(path + " has a wrong checksum");
@@ -182,14 +266,23 @@ final class HistoryArchive {
       files.delete(partialPath);
       return false;
     }
-    addFile(file);
     files.syncDirectory(directory);
+    try {
+      files.createFile(getPath(file, MARKER_SUFFIX));
+    } catch (IOException error) {
+      LOGGER.log(
+          System.Logger.Level.WARNING, "Cannot create " + getPath(file, MARKER_SUFFIX), error);
+    }
+    files.syncDirectory(directory);
+    addFile(file);
     return true;
   }
 
   /** Only the reclaimer calls it. */
   void removeExpiredFiles() throws IOException {
     for (ChunkFile file = pollExpiredFile(); file != null; file = pollExpiredFile()) {
+      files.delete(getPath(file, MARKER_SUFFIX));
+      files.syncDirectory(directory);
       files.delete(getPath(file, ".history"));
       context.volume().refresh();
     }
@@ -201,6 +294,7 @@ final class HistoryArchive {
       return null;
     }
     filesByKey.remove(oldest.key(), oldest);
+    damagedFiles.remove(oldest);
     sizeBytes -= oldest.sizeBytes();
     return filesByAge.remove();
   }

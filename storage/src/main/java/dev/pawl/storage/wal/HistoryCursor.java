@@ -5,8 +5,7 @@ import dev.pawl.storage.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,11 @@ final class HistoryCursor {
   private final GroupIndex group;
   private final EntryCursor walCursor;
   private final HistoryArchive archive;
-  private @Nullable NavigableMap<Long, HistoryArchive.ChunkFile> filesByFirstIndex;
+
+  /** From this index on, the WAL has no gap. */
+  private final long lastRangeStartIndex;
+
+  private HistoryArchive.@Nullable GroupFiles groupFiles;
   private HistoryArchive.@Nullable ChunkFile loadedFile;
   private List<LogEntry> loadedEntries = List.of();
 
@@ -27,22 +30,38 @@ final class HistoryCursor {
     this.group = group;
     this.archive = archive;
     walCursor = new EntryCursor(group, reader);
+    lastRangeStartIndex = group.getState().getRangeStartIndexes().stream().findFirst().orElse(0L);
   }
 
   /** Returns the entry at {@code index}, or null if it is not retained. */
   @Nullable LogEntry find(long index) throws IOException {
-    if (index >= group.getState().getFirstIndex()) {
-      LogEntry entry = walCursor.find(index);
-      if (entry != null) {
-        writeMillis = archive.getSegmentMillis(walCursor.getSegmentNumber());
-      }
-      return entry;
+    if (index >= lastRangeStartIndex) {
+      return findInWal(index);
     }
-    Map.Entry<Long, HistoryArchive.ChunkFile> floor = getFiles().floorEntry(index);
-    if (floor == null) {
-      return null;
+    HistoryArchive.ChunkFile file = getFiles().findFile(index);
+    if (file == null) {
+      // The WAL's entry may not have committed, so a scan must not continue into it.
+      return getFiles().gapSuccessorIndexes().contains(index + 1) ? null : findInWal(index);
     }
-    HistoryArchive.ChunkFile file = floor.getValue();
+    LogEntry copied = findInFile(file, index);
+    if (copied != null
+        && copied.type() == LogEntry.COMMAND_WITHOUT_INPUTS
+        && group.getState().hasEntry(index, copied.term())) {
+      return Objects.requireNonNullElse(findInWal(index), copied);
+    }
+    return copied;
+  }
+
+  private @Nullable LogEntry findInWal(long index) throws IOException {
+    LogEntry entry = walCursor.find(index);
+    if (entry != null) {
+      writeMillis = archive.getSegmentMillis(walCursor.getSegmentNumber());
+    }
+    return entry;
+  }
+
+  private @Nullable LogEntry findInFile(HistoryArchive.ChunkFile file, long index)
+      throws IOException {
     if (!file.equals(loadedFile)) {
       loadedEntries = archive.readEntries(file);
       loadedFile = file;
@@ -51,10 +70,10 @@ final class HistoryCursor {
     return loadedEntries.isEmpty() ? null : loadedEntries.get((int) (index - file.firstIndex()));
   }
 
-  /** Returns null if the group's first entry in the WAL has expired. */
+  /** Returns the entry after the newest gap, or null if there is no gap or it has expired. */
   @Nullable LogEntry findOldest() throws IOException {
-    LogEntry first = find(group.getState().getFirstIndex());
-    return first == null || getFiles().isEmpty() ? first : find(getFiles().firstKey());
+    List<Long> indexes = getFiles().gapSuccessorIndexes();
+    return indexes.isEmpty() || indexes.getFirst() == 1 ? null : find(indexes.getFirst());
   }
 
   /** A chunk expires with its oldest entry, so it holds only entries of about the same age. */
@@ -77,10 +96,10 @@ final class HistoryCursor {
     return new HistoryChunk(entries, oldestMillis);
   }
 
-  private NavigableMap<Long, HistoryArchive.ChunkFile> getFiles() {
-    if (filesByFirstIndex == null) {
-      filesByFirstIndex = archive.findFiles(group);
+  private HistoryArchive.GroupFiles getFiles() {
+    if (groupFiles == null) {
+      groupFiles = archive.findFiles(group);
     }
-    return filesByFirstIndex;
+    return groupFiles;
   }
 }

@@ -114,13 +114,23 @@ final class LogState {
         && !runs.get(findRun(index)).isGap();
   }
 
-  /** Returns the oldest index of the log and its history, or 0; its segment may be gone. */
-  long getFirstIndex() {
-    return runs.isEmpty() ? 0 : runs.getFirst().firstIndex;
+  /**
+   * Returns the first index of each range of consecutive entries, newest first; its segment may be
+   * gone.
+   */
+  List<Long> getRangeStartIndexes() {
+    List<Long> indexes = new ArrayList<>();
+    for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
+      if (!runs.get(runIndex).isGap() && (runIndex == 0 || runs.get(runIndex - 1).isGap())) {
+        indexes.add(runs.get(runIndex).firstIndex);
+      }
+    }
+    return indexes;
   }
 
-  boolean hasGap() {
-    return runs.stream().anyMatch(Run::isGap);
+  /** Returns whether the log or its history has that entry; its segment may be gone. */
+  boolean hasEntry(long index, long term) {
+    return hasOrdinal(index) && getTerm(index) == term;
   }
 
   long getTerm(long index) {

@@ -17,6 +17,7 @@ final class SegmentReclaimer {
   private final WalDirectory directory;
   private final Segments segments;
   private final FirstSegmentMarker marker;
+  private final BackdateMarkers backdateMarkers;
   private final FutureSegments futureSegments;
   private final HistoryArchive archive;
   private final SparePool spares;
@@ -37,6 +38,7 @@ final class SegmentReclaimer {
       WalDirectory directory,
       Segments segments,
       FirstSegmentMarker marker,
+      BackdateMarkers backdateMarkers,
       HistoryArchive archive,
       SparePool spares,
       SegmentTrimmer trimmer,
@@ -46,6 +48,7 @@ final class SegmentReclaimer {
     this.directory = directory;
     this.segments = segments;
     this.marker = marker;
+    this.backdateMarkers = backdateMarkers;
     futureSegments = new FutureSegments(segments, config.historyAge(), context.clock());
     this.archive = archive;
     this.spares = spares;
@@ -128,6 +131,7 @@ final class SegmentReclaimer {
         directory.sync();
       }
     }
+    backdateMarkers.deleteMarkersBefore(firstNumber);
   }
 
   private long findFirstAfterFreeing(long bytes) {

@@ -80,6 +80,7 @@ public final class Wal implements Closeable {
             directory,
             segments,
             recovery.marker(),
+            recovery.backdateMarkers(),
             archive,
             spares,
             trimmer,
@@ -200,7 +201,12 @@ public final class Wal implements Closeable {
   }
 
   public void start(LongSupplier durableStoreSequence) {
-    scrubber.start(new SegmentVerifier(directory, segments, writer::getDurablePosition));
+    SegmentVerifier verifier = new SegmentVerifier(directory, segments, writer::getDurablePosition);
+    scrubber.start(
+        _ -> {
+          verifier.verifyFiles(scrubber);
+          archive.verifyFiles(scrubber);
+        });
     preparer.requestSegment(tail.header().segmentNumber() + 1);
     writerThread.execute(
         () -> tasks.run(() -> committer.runUntilStopped(tasks, durableStoreSequence)));

@@ -197,7 +197,7 @@ final class WalLog implements GroupLog {
 
   @Override
   public void findHistoryStart(Consumer<@Nullable LogEntry> callback) {
-    if (deleted || state.getFirstIndex() <= 1 || state.hasGap()) {
+    if (deleted || state.getRangeStartIndexes().stream().allMatch(index -> index == 1)) {
       wal.execute(() -> callback.accept(null));
     } else {
       queryHistory(

@@ -33,6 +33,7 @@ record WalRecovery(
     long tailWriteMillis,
     Segments segments,
     FirstSegmentMarker marker,
+    BackdateMarkers backdateMarkers,
     List<long[]> startOrdinals) {
   static WalRecovery recover(WalDirectory directory, DamageCounter damageCounter)
       throws IOException {
@@ -40,14 +41,17 @@ record WalRecovery(
     SegmentScanner.Result tail = scanActiveSegment(directory, numbers, damageCounter);
     long activeNumber = tail.header().segmentNumber();
     long logStart = tail.index().getLogStartSegment();
+    BackdateMarkers backdateMarkers = new BackdateMarkers(directory);
     long tailWriteMillis =
-        Objects.requireNonNull(
-                directory.files().findAttributes(directory.getSegmentPath(activeNumber)))
-            .modifiedMillis();
+        backdateMarkers.limitWriteMillis(
+            activeNumber,
+            Objects.requireNonNull(
+                    directory.files().findAttributes(directory.getSegmentPath(activeNumber)))
+                .modifiedMillis());
     FirstSegmentMarker marker = new FirstSegmentMarker(directory);
     Segments segments =
         new Segments(findFirstNumber(numbers, marker, tail.index()), logStart, damageCounter);
-    addSealedSegments(directory, segments, numbers, activeNumber);
+    addSealedSegments(directory, segments, backdateMarkers, numbers, activeNumber);
     if (tail.damage() != null) {
       segments.markDamaged(activeNumber, tail.damage());
     }
@@ -64,7 +68,12 @@ record WalRecovery(
       }
     }
     return new WalRecovery(
-        tail, tailWriteMillis, segments, marker, new ArrayList<>(newestFirst.reversed()));
+        tail,
+        tailWriteMillis,
+        segments,
+        marker,
+        backdateMarkers,
+        new ArrayList<>(newestFirst.reversed()));
   }
 
   /** Deletes unused files, and makes durable the frames that were kept. */
@@ -100,14 +109,20 @@ record WalRecovery(
 
   /** A missing segment is marked as damaged, and expires with the next one that exists. */
   private static void addSealedSegments(
-      WalDirectory directory, Segments segments, List<Long> numbers, long activeNumber)
+      WalDirectory directory,
+      Segments segments,
+      BackdateMarkers backdateMarkers,
+      List<Long> numbers,
+      long activeNumber)
       throws IOException {
     for (long number = segments.getFirstNumber(); number < activeNumber; number++) {
       int index = Collections.binarySearch(numbers, number);
       boolean isMissing = index < 0;
       Path path = directory.getSegmentPath(isMissing ? numbers.get(-index - 1) : number);
       FileSystem.Attributes file = Objects.requireNonNull(directory.files().findAttributes(path));
-      segments.sealActive(isMissing ? 0 : file.sizeBytes(), file.modifiedMillis());
+      segments.sealActive(
+          isMissing ? 0 : file.sizeBytes(),
+          backdateMarkers.limitWriteMillis(number, file.modifiedMillis()));
       if (isMissing) {
         segments.markDamaged(
             number, new DamagedDataException(directory.getSegmentPath(number) + " is missing"));

@@ -192,8 +192,13 @@ final class DurabilityMonitor {
     }
 
     @Override
-    public void addIntakeBytes(long sizeBytes, long nowNanos) {
-      storage.addIntakeBytes(sizeBytes, nowNanos);
+    public long getReportedFreeBytes() {
+      return storage.getReportedFreeBytes();
+    }
+
+    @Override
+    public void addIntakeBytes(long sizeBytes, long followerFreeBytes, long nowNanos) {
+      storage.addIntakeBytes(sizeBytes, followerFreeBytes, nowNanos);
     }
 
     @Override
@@ -204,6 +209,11 @@ final class DurabilityMonitor {
     @Override
     public void reportClockDisagreement() {
       storage.reportClockDisagreement();
+    }
+
+    @Override
+    public void reportLeaderTime(long leaderMillis) {
+      storage.reportLeaderTime(leaderMillis);
     }
 
     @Override
