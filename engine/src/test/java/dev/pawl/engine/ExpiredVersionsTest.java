@@ -1,5 +1,7 @@
 package dev.pawl.engine;
 
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
+import dev.pawl.protocol.PartitionRequest.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,6 +126,17 @@ class ExpiredVersionsTest {
     fixture.send(1, "k", "$version");
 
     assertThat(fixture.getInstance("k").generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void replayOfAnEmptyInstanceHasEveryMessageSinceItsReset() {
+    fixture.call(new ChangeInstance(1, "m", "k", Change.RESET, null));
+    module.deployBinary("log ignored", false);
+    for (int sequence = 0; sequence < 5; sequence++) {
+      fixture.send(1, "k", "$version");
+    }
+
+    assertThat(fixture.call(new ReplayInstance(1, "m", "k")).stepCount()).isEqualTo(5);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.pawl.engine.leader;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.pawl.protocol.ErrorCode;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.control.catalog.VersionRetention;
@@ -65,15 +69,23 @@ class VersionRetentionTest {
   private static ModuleDefinition deployOrRecompile(
       ModuleDefinition module, int number, String sha256) {
     VersionRules.Code code = new VersionRules.Code(sha256, 1, 0, 0, true);
-    try {
-      return append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
-    } catch (PawlException e) {
-      assertThat(module.versions())
-          .filteredOn(version -> version.sha256().equals(sha256))
-          .isNotEmpty()
-          .allMatch(Version::isExpired);
+    Set<Integer> layouts =
+        module.versions().stream()
+            .filter(version -> version.sha256().equals(sha256))
+            .map(Version::layout)
+            .collect(Collectors.toSet());
+    boolean hasLayoutExpired =
+        !layouts.isEmpty()
+            && module.versions().stream()
+                .filter(version -> layouts.contains(version.layout()))
+                .allMatch(Version::isExpired);
+    if (hasLayoutExpired) {
+      assertThatThrownBy(() -> VersionRules.createDeploy(module.versions(), number, code, 0))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT)
+          .hasMessageContaining("which no instance or retained version has any more");
       return deployOrRecompile(module, number, "recompiled-" + number);
     }
+    return append(module, VersionRules.createDeploy(module.versions(), number, code, 0));
   }
 
   /** Lists an instance's steps, each with whether the code that it would run there exists. */

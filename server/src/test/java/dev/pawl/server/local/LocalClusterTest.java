@@ -130,6 +130,7 @@ class LocalClusterTest {
     }
     // Node 2 must form a quorum after the damage to its WAL, and after that to its manifests.
     healCluster();
+    assertThat(cluster.getLogFile(2)).content().containsPattern("\\.wal .*is damaged");
     cluster.kill(1);
     load.waitForProgress();
     healCluster();
@@ -142,7 +143,7 @@ class LocalClusterTest {
     assertThat(cluster.getLogFile(2)).content().contains("Moved damaged data");
     assertThat(
             Polling.waitUntil(
-                Duration.ofMinutes(1), () -> Files.notExists(directory.resolve("damaged-1"))))
+                Duration.ofMinutes(1), () -> directory.toFile().list((_, name) -> name.startsWith("damaged-")).length == 0))
         .isTrue();
     cluster.kill(1);
     load.waitForProgress();

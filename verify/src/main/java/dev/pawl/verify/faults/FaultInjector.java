@@ -1,5 +1,6 @@
 package dev.pawl.verify.faults;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,8 @@ final class FaultInjector {
   private static final Duration OWNER_PAUSE_TIME = Duration.ofSeconds(20);
 
   private interface Damage {
-    void apply(FileDamage files) throws IOException;
+    /** Returns the damaged file. */
+    Path apply(FileDamage files) throws IOException;
   }
 
   private final LocalCluster cluster;
@@ -39,6 +41,7 @@ final class FaultInjector {
   private final RandomGenerator random;
   private final Consumer<String> progress;
   private final AtomicInteger faultCount = new AtomicInteger();
+  private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
 
   FaultInjector(
       LocalCluster cluster, Workload workload, RandomGenerator random, Consumer<String> progress) {
@@ -52,6 +55,12 @@ final class FaultInjector {
   /** Thread-safe. */
   int getFaultCount() {
     return faultCount.get();
+  }
+
+  /** Returns whether {@code message} names a file that was damaged and not wiped. Thread-safe. */
+  boolean namesDamagedFile(String message) {
+    return damagedFiles.stream()
+        .anyMatch(file -> message.contains(cluster.getDirectory().relativize(file).toString()));
   }
 
   /** Injects at least one fault, and returns when every replica is normal again. */
@@ -146,6 +155,7 @@ final class FaultInjector {
   private void wipeDisk(int nodeId) throws IOException {
     cluster.kill(nodeId);
     cluster.wipe(nodeId);
+ damagedFiles.removeIf(file -> file.startsWith(cluster.getDataDirectory(nodeId)));
     startAndWait(nodeId);
   }
 
@@ -159,7 +169,7 @@ final class FaultInjector {
     var files = new FileDamage(cluster.getDataDirectory(nodeId), random);
     sleepUpTo(1_000);
     cluster.kill(nodeId);
-    damage.apply(files);
+    damagedFiles.add(damage.apply(files));
     cluster.start(nodeId);
 
     cluster.waitUntilReady(this::requireAllRunning);

@@ -1,5 +1,6 @@
 package dev.pawl.verify.faults;
 
+import java.util.function.Predicate;
 import static dev.pawl.verify.faults.Workload.MODULE;
 import static dev.pawl.verify.faults.Workload.STREAM;
 
@@ -117,7 +118,8 @@ final class FaultRun {
       runTasks(tasks);
       reader.readToEnd();
       boolean hasMovedReplicas = !firstReplicaIds.equals(fetchReplicaIdsByGroup(workload));
-      checkInstances(workload, getExcusedReplayCodes(cluster, hasMovedReplicas));
+      // The faults and budgets of an existing cluster are unknown.
+      checkInstances(workload, cluster == null || mayLoseHistory(cluster, hasMovedReplicas), injector == null ? _ -> true : injector::namesDamagedFile);
       if (violations.getCount() == 0) {
         workload.client().getAdmin().removeTenant(workload.tenant());
       }
@@ -166,24 +168,11 @@ final class FaultRun {
     }
   }
 
-  /**
-   * Returns the codes with which a replay may fail. A replica that was rebuilt or moved has no
-   * earlier history, and damaged history is not repaired. Kills and pauses alone lose none.
-   *
-   * @param cluster null for an existing cluster, whose faults and budgets are unknown
-   */
-  private Set<ErrorCode> getExcusedReplayCodes(
-      @Nullable LocalCluster cluster, boolean hasMovedReplicas) throws IOException {
-    if (cluster == null || options.faults().stream().anyMatch(Fault::damagesFiles)) {
-      return Set.of(ErrorCode.HISTORY_EXPIRED, ErrorCode.HISTORY_DAMAGED);
-    }
-    boolean mayLoseHistory =
-        hasMovedReplicas
-            || options.faults().stream().anyMatch(Fault::replacesDisk)
-            || hasFilledHistoryBudget(cluster);
-    return mayLoseHistory && !options.faults().isEmpty()
-        ? Set.of(ErrorCode.HISTORY_EXPIRED)
-        : Set.of();
+  /** A replica that was rebuilt or moved may lack earlier history. Kills and pauses lose none. */
+  private boolean mayLoseHistory(LocalCluster cluster, boolean hasMovedReplicas) throws IOException {
+    return !options.faults().isEmpty() && (hasMovedReplicas
+            || options.faults().stream().anyMatch(fault -> fault.replacesDisk() || fault.damagesFiles())
+            || hasFilledHistoryBudget(cluster));
   }
 
   /** A WAL that has reached its budget stays within a segment of it, which is at most a tenth. */
@@ -206,7 +195,7 @@ final class FaultRun {
         .toList();
   }
 
-  private void checkInstances(Workload workload, Set<ErrorCode> excusedCodes) {
+  private void checkInstances(Workload workload, boolean mayLoseHistory, Predicate<String> namesDamagedFile) {
     Admin admin = workload.client().getAdmin();
     String tenant = workload.tenant();
     Map<String, GuestState> statesByKey = new HashMap<>();
@@ -224,13 +213,13 @@ final class FaultRun {
       try {
         replay = admin.replayInstance(tenant, STREAM, MODULE, key);
       } catch (PawlException e) {
-        if (excusedCodes.contains(e.getCode())) {
+        if ((e.getCode() == ErrorCode.HISTORY_EXPIRED && mayLoseHistory) || (e.getCode() == ErrorCode.HISTORY_DAMAGED && namesDamagedFile.test(e.toFailure().message()))) {
           continue;
         }
         throw e;
       }
       replayedStepCount += replay.stepCount();
-      if (replay.skippedCount() > 0 && !excusedCodes.contains(ErrorCode.HISTORY_EXPIRED)) {
+      if (replay.skippedCount() > 0 && !mayLoseHistory) {
         violations.add(
             Guarantee.P2,
             "%s: a replay skipped %d callbacks for lack of inputs"

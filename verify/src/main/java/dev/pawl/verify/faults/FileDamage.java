@@ -29,8 +29,8 @@ final class FileDamage {
     earlierSegment = Files.readAllBytes(listSegments().getLast());
   }
 
-  /** Replaces the end of the last writes with random bytes. */
-  void tearWalTail() throws IOException {
+  /** Replaces the end of the last writes with random bytes, and returns the segment. */
+  Path tearWalTail() throws IOException {
     Path file = listSegments().getLast();
     byte[] content = Files.readAllBytes(file);
     Range written = findWrittenRange(content);
@@ -39,19 +39,21 @@ final class FileDamage {
       content[offset] = (byte) random.nextInt();
     }
     Files.write(file, content);
+    return file;
   }
 
-  /** Flips bits among the last writes, or in the segment before them. */
-  void flipWalBits() throws IOException {
+  /** Flips bits among the last writes, or in the segment before them, and returns the segment. */
+  Path flipWalBits() throws IOException {
     List<Path> segments = listSegments();
     boolean isNewest = segments.size() == 1 || random.nextBoolean();
     Path file = segments.get(segments.size() - (isNewest ? 1 : 2));
     byte[] content = Files.readAllBytes(file);
     flipBits(file, content, isNewest ? findWrittenRange(content) : new Range(0, content.length));
+ return file;
   }
 
-  /** Flips bits in one of the state store's runs, or in its manifest. */
-  void flipStateBits() throws IOException {
+  /** Flips bits in one of the state store's runs, or in its manifest, and returns the file. */
+  Path flipStateBits() throws IOException {
     List<Path> files =
         listFiles(nodeDirectory.resolve("data/state"), ".*\\.run|MANIFEST").stream()
             .filter(file -> file.toFile().length() > 0)
@@ -59,6 +61,7 @@ final class FileDamage {
     Path file = files.get(random.nextInt(files.size()));
     byte[] content = Files.readAllBytes(file);
     flipBits(file, content, new Range(0, content.length));
+ return file;
   }
 
   private void flipBits(Path file, byte[] content, Range range) throws IOException {

@@ -24,6 +24,10 @@ final class ClockFaults {
   static void skipMarkRetention(Environment environment, Cluster cluster) {
     long millis =
         (long) (Sources.MARK_RETENTION_MILLIS * environment.getRandom().nextDouble(0.9, 1.5));
+    skipTime(environment, cluster, millis);
+  }
+
+  static void skipTime(Environment environment, Cluster cluster, long millis) {
     environment.addTrace("skip " + millis + " ms");
     environment.skipWallTime(millis);
     for (Machine machine : cluster.getMachines()) {

@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
 import java.util.ArrayList;
@@ -12,12 +14,15 @@ final class Cluster {
   private final Network network;
   private final DurabilityMonitor durability;
   private final CommitMonitor commits = new CommitMonitor();
+  private final ProbeTimes probeTimes;
+  private final Map<Integer, Integer> changeCountsByGroup = new HashMap<>();
   private final List<Machine> machines = new ArrayList<>();
 
   Cluster(Environment environment, Scenario scenario) {
     this.scenario = scenario;
     this.network = new Network(environment, scenario);
     this.durability = new DurabilityMonitor(environment);
+    this.probeTimes = new ProbeTimes(environment);
     for (int id = 1; id <= scenario.nodeCount(); id++) {
       Machine machine = new Machine(environment, this, id);
       machine.getDisk().setConfig(scenario.storage());
@@ -35,6 +40,19 @@ final class Cluster {
 
   DurabilityMonitor getDurability() {
     return durability;
+  }
+
+  ProbeTimes getProbeTimes() {
+    return probeTimes;
+  }
+
+  /** Counts an administrative change that a client sends to {@code groupId}. */
+  void addChange(int groupId) {
+    changeCountsByGroup.merge(groupId, 1, Integer::sum);
+  }
+
+  int getChangeCount(int groupId) {
+    return changeCountsByGroup.getOrDefault(groupId, 0);
   }
 
   CommitMonitor getCommits() {

@@ -30,6 +30,7 @@ final class DataLossProbe {
   private final Environment environment;
   private final Client client;
   private final DataLossHistory history;
+  private final ProbeTimes times;
   private final StreamDefinition stream;
   private final long createdAtNanos;
   private final String key;
@@ -55,6 +56,7 @@ final class DataLossProbe {
     this.stream = stream;
     this.createdAtNanos = createdAtNanos;
     this.key = key;
+    times = cluster.getProbeTimes();
     client = new Client(environment, cluster);
     partition = partitioner.getPartition(stream.id(), key.getBytes(StandardCharsets.UTF_8));
   }
@@ -89,6 +91,7 @@ final class DataLossProbe {
     Message message =
         new Message(stream.id(), sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
     sentIds.add(messageId);
+    times.addMessage(messageId);
     client.send(
         partition,
         requestId -> Message.encodeSend(requestId, epoch, List.of(message)),
@@ -204,6 +207,7 @@ final class DataLossProbe {
     List<Long> messageIds = new ArrayList<>();
     for (Output output : page.outputs()) {
       history.checkOutput(output);
+      times.addOutput(output);
       long messageId = GuestOutput.decode(output.payload()).messageId();
       boolean isOwnKey = output.key().equals(key);
       Invariant.NOTHING_REUSED_AFTER_LOSS.require(

@@ -81,6 +81,7 @@ final class DataLossRun {
     for (DataLossProbe probe : workload.getProbes()) {
       waiter.waitUntil(probe::isFinished, () -> "not read to the end: " + probe);
     }
+    cluster.getProbeTimes().checkTimes();
   }
 
   private void waitForAcknowledgement() {

@@ -91,8 +91,20 @@ final class Environment {
         .reduce(0, Math::max);
   }
 
+  /** Returns the lowest time that a callback within {@code interval} may record. */
+  long getMinRecordedMillis(Interval interval) {
+    return toEpochMillis(interval.startNanos())
+        - Scenario.MAX_CLOCK_ERROR_MILLIS
+        - getMaxClockLagMillis(interval.startNanos(), interval.endNanos());
+  }
+
+  /** Returns the highest time that a callback up to {@code timeNanos} may record. */
+  long getMaxRecordedMillis(long timeNanos) {
+    return toEpochMillis(timeNanos) + Scenario.MAX_CLOCK_ERROR_MILLIS + getMaxRecordedLeadMillis(timeNanos);
+  }
+
   /** Returns how far a corrected jump had put all clocks behind at some time in an interval. */
-  long getMaxClockLagMillis(long startNanos, long endNanos) {
+  private long getMaxClockLagMillis(long startNanos, long endNanos) {
     return correctedClockErrors.stream()
         .filter(error -> error.startNanos() <= endNanos && error.endNanos() >= startNanos)
         .mapToLong(error -> -error.millis())

@@ -147,10 +147,7 @@ final class HistoryChecker {
           new Interval(
               durability.getFirstAppendNanos(content.random()),
               Objects.requireNonNull(knownAtNanos.get(delivery.output().sequence())));
-      long maxTimeMillis =
-          environment.toEpochMillis(interval.startNanos())
-              + Scenario.MAX_CLOCK_ERROR_MILLIS
-              + environment.getMaxRecordedLeadMillis(interval.startNanos());
+      long maxTimeMillis = environment.getMaxRecordedMillis(interval.startNanos());
       long minTimeMillis =
           Math.max(
               getMinClockMillis(content, interval.startNanos()),
@@ -175,9 +172,7 @@ final class HistoryChecker {
       return 0;
     }
     long createdAtNanos = history.getMessage(content.messageId()).createdAtNanos;
-    return environment.toEpochMillis(createdAtNanos)
-        - Scenario.MAX_CLOCK_ERROR_MILLIS
-        - environment.getMaxClockLagMillis(createdAtNanos, appendNanos);
+    return environment.getMinRecordedMillis(new Interval(createdAtNanos, appendNanos));
   }
 
   /** Repeats the callback of the first delivery, and returns how many outputs it has. */

@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import java.util.function.BinaryOperator;
+import java.util.TreeMap;
 import dev.pawl.verify.simulation.History.Clear;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.ArrayDeque;
@@ -21,14 +23,24 @@ import java.util.stream.Collectors;
 final class InstanceChecker {
   private static final int CONTEXT_STEP_COUNT = 3;
 
-  /** The first {@code stepCount} steps and the set operations are linearized. */
-  private record Position(int stepCount, boolean isCleared, BitSet reads, BitSet clears) {}
+  /**
+   * The first {@code stepCount} steps and the set operations are linearized.
+   *
+   * @param isKept whether the instance exists although it is empty: a reset starts a lifetime,
+   *     which the callbacks that leave the instance empty continue
+   */
+  private record Position(int stepCount, boolean isCleared, boolean isKept, BitSet reads, BitSet clears) {}
 
   private final InstanceId instance;
   private final List<Step> steps;
   private final List<Read> reads;
   private final List<Clear> clears;
-  private Position furthest = new Position(0, false, new BitSet(), new BitSet());
+  private final Position initial = new Position(0, false, false, new BitSet(), new BitSet());
+
+  /** The steps that leave the instance empty, and whose generation the next step continues. */
+  private final BitSet keepingSteps = new BitSet();
+
+  private Position furthest = initial;
 
   InstanceChecker(InstanceId instance, List<Step> steps, List<Read> reads, List<Clear> clears) {
     this.instance = instance;
@@ -45,11 +57,15 @@ final class InstanceChecker {
           : withoutReads.createViolation(Invariant.P2_STATE_EQUALS_REPLAY);
     }
     checkGenerations();
+    furthest = initial;
+    if (!keepingSteps.isEmpty() && !findLinearization()) {
+      throw createViolation(Invariant.P3_GENERATIONS_FENCE);
+    }
   }
 
   private boolean findLinearization() {
     Set<Position> visited = new HashSet<>();
-    Deque<Position> stack = new ArrayDeque<>(List.of(furthest));
+    Deque<Position> stack = new ArrayDeque<>(List.of(initial));
     while (!stack.isEmpty()) {
       Position position = takeReads(stack.pop());
       if (!visited.add(position)) {
@@ -65,14 +81,16 @@ final class InstanceChecker {
       for (int index : listNextClears(position, horizonNanos)) {
         BitSet taken = (BitSet) position.clears().clone();
         taken.set(index);
-        stack.push(new Position(position.stepCount(), true, position.reads(), taken));
+        stack.push(new Position(position.stepCount(), true, keepsInstance(index, position), position.reads(), taken));
       }
       if (position.stepCount() < steps.size()) {
         Step step = steps.get(position.stepCount());
+        boolean isKept = position.isKept() && step.stateHash() == 0;
         if (step.interval().startNanos() <= horizonNanos
-            && step.getContent().stateHash() == getStateHash(position)) {
+            && step.getContent().stateHash() == getStateHash(position)
+            && (isKept || !keepingSteps.get(position.stepCount()))) {
           stack.push(
-              new Position(position.stepCount() + 1, false, position.reads(), position.clears()));
+              new Position(position.stepCount() + 1, false, isKept, position.reads(), position.clears()));
         }
       }
     }
@@ -82,32 +100,42 @@ final class InstanceChecker {
   /**
    * Returns the indexes of the clears to try next. Trying every subset is exponential, so it omits
    * those that cannot enable another order: an empty instance needs no clear with an unknown
-   * outcome, and of the unconditional clears, the one that ends first can replace any other.
+   * outcome except to keep it, and of the unconditional clears of one kind, the one that ends first can replace any other.
    */
   private List<Integer> listNextClears(Position position, long horizonNanos) {
     boolean isEmpty = getStateHash(position) == 0;
     List<Integer> indexes = new ArrayList<>();
-    List<Integer> unconditionalIndexes = new ArrayList<>();
+    Map<Boolean, Integer> unconditionalIndexesByKind = new TreeMap<>();
+    BinaryOperator<Integer> firstEnding =
+        BinaryOperator.minBy(Comparator.comparingLong(index -> clears.get(index).interval().endNanos()));
     for (int index = 0; index < clears.size(); index++) {
       Clear clear = clears.get(index);
       boolean isOptional = clear.interval().endNanos() == Environment.NEVER;
+      boolean hasEffect = !isEmpty || (keepsInstance(index, position) && !position.isKept());
       if (!position.clears().get(index)
           && clear.interval().startNanos() <= horizonNanos
-          && !(isEmpty && isOptional)
+          && (hasEffect || !isOptional)
           && isConditionMet(clear, position)) {
-        (clear.condition() == null ? unconditionalIndexes : indexes).add(index);
+        if (clear.condition() == null) {
+          unconditionalIndexesByKind.merge(keepsInstance(index, position), index, firstEnding);
+        } else {
+          indexes.add(index);
+        }
       }
     }
-    unconditionalIndexes.stream()
-        .min(Comparator.comparingLong(index -> clears.get(index).interval().endNanos()))
-        .ifPresent(indexes::add);
+    indexes.addAll(unconditionalIndexesByKind.values());
     return indexes;
+  }
+
+  /** A reset differs from a delete only before one of the {@link #keepingSteps}. */
+  private boolean keepsInstance(int clearIndex, Position position) {
+    return clears.get(clearIndex).keepsInstance() && position.stepCount() < keepingSteps.length();
   }
 
   /** Reads are in order of their end, so taking one can admit only those after it. */
   private Position takeReads(Position start) {
     BitSet taken = (BitSet) start.reads().clone();
-    Position position = new Position(start.stepCount(), start.isCleared(), taken, start.clears());
+    Position position = new Position(start.stepCount(), start.isCleared(), start.isKept(), taken, start.clears());
     long stateHash = getStateHash(position);
     Map<Integer, Long> timers = stateHash == 0 ? Map.of() : getLastStep(position).timers();
     for (int index = taken.nextClearBit(0); index < reads.size(); index++) {
@@ -166,28 +194,14 @@ final class InstanceChecker {
     return steps.get(position.stepCount() - 1);
   }
 
-  /** A reset starts a lifetime, which the callbacks that leave the instance empty continue. */
-  private boolean mayHaveKeptResetInstance(int stepIndex) {
-    for (int index = stepIndex;
-        index >= 0 && steps.get(index).isCreation() && steps.get(index).stateHash() == 0;
-        index--) {
-      for (Clear clear : clears) {
-        if (clear.keepsInstance()
-            && !steps.get(index).interval().precedes(clear.interval())
-            && (index == 0 || !clear.interval().precedes(steps.get(index - 1).interval()))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   private void checkGenerations() {
     for (int index = 1; index < steps.size(); index++) {
       Step previous = steps.get(index - 1);
       Step step = steps.get(index);
+      boolean mayBeKept = previous.isCreation() && previous.stateHash() == 0;
+      keepingSteps.set(index - 1, mayBeKept && step.getGeneration() == previous.getGeneration());
       boolean isNewLifetime =
-          (step.isCreation() && !mayHaveKeptResetInstance(index - 1))
+          (step.isCreation() && !mayBeKept)
               || step.getContent().version() != previous.getContent().version();
       Invariant.P3_GENERATIONS_FENCE.require(
           step.getGeneration() >= previous.getGeneration() + (isNewLifetime ? 1 : 0),

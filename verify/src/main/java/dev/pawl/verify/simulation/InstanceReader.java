@@ -105,14 +105,12 @@ final class InstanceReader {
   private void replayInstance(InstanceId id) {
     ReplayInstance request = new ReplayInstance(id.streamId(), id.module(), id.key());
     long startNanos = environment.getNowNanos();
-    client.call(
-        workload.topology.getPartition(id),
-        request,
+new ReplayCall(environment, client, workload.topology.getPartition(id),
         replay -> {
           requireMatch(id, replay);
           addStateRead(id, startNanos, replay.storedState());
         },
-        failure -> isFinalReplayFailure(workload.cluster, request, failure));
+        failure -> isFinalReplayFailure(workload.cluster, request, failure)).startReplay(request);
   }
 
   static void requireMatch(InstanceId id, Replay replay) {

@@ -27,6 +27,8 @@ public enum Invariant {
   P6_FORWARDED_ONCE,
   /** An outbox stays within a bound that follows from its tenant's quota. */
   OUTBOXES_ARE_BOUNDED,
+  /** A tenant's backlog over all partitions stays within twice its quota. */
+  QUOTAS_ARE_BOUNDED,
   /** A key's sequence applies once, and one that did not apply is never called a duplicate. */
   SEQUENCES_APPLY_ONCE,
   /** An acknowledged message's input is on two disks, so it survives the loss of any one. */

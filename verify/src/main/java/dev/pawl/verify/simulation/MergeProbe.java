@@ -215,10 +215,8 @@ final class MergeProbe {
 
   private void checkReplay(InstanceId id) {
     ReplayInstance request = new ReplayInstance(streamId, id.module(), id.key());
-    client.call(
-        workload.topology.getPartition(id),
-        request,
+new ReplayCall(environment, client, workload.topology.getPartition(id),
         replay -> InstanceReader.requireMatch(id, replay),
-        failure -> InstanceReader.isFinalReplayFailure(workload.cluster, request, failure));
+        failure -> InstanceReader.isFinalReplayFailure(workload.cluster, request, failure)).startReplay(request);
   }
 }

@@ -72,6 +72,9 @@ final class OutputConsumer {
   }
 
   private void onPage(ReadOutputs request, long startNanos, OutputPage page) {
+    page.outputs().stream()
+        .filter(output -> output.stream().equals(TenantChurn.NAME))
+        .forEach(workload.cluster.getProbeTimes()::addOutput);
     List<Output> outputs =
         page.outputs().stream()
             .filter(output -> !output.stream().equals(TenantChurn.NAME))

@@ -93,6 +93,10 @@ final class PipelineRun {
     createStreams();
     new OutboxMonitor(environment, cluster, streamIdsByName.values(), getMaxOutboxBytes())
         .checkRepeatedly();
+    BacklogProbe backlog = hasRestore ? null : new BacklogProbe(environment, cluster, waiter);
+    if (backlog != null) {
+      backlog.startSending();
+    }
     ErasureProbe erasures =
         !hasRestore && environment.drawBoolean(0.5)
             ? new ErasureProbe(environment, cluster, operator, waiter)
@@ -136,6 +140,9 @@ final class PipelineRun {
       rebuilds.checkState(message.getInstanceName(), puts.readFinalState(message, waiter));
     }
     history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
+    if (backlog != null) {
+ backlog.checkTotal();
+}
     if (erasures != null) {
       erasures.stopAndCheck();
     }

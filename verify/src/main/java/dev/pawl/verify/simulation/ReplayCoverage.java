@@ -72,9 +72,7 @@ final class ReplayCoverage {
   }
 
   private void replayInstance(int partition, ReplayInstance request) {
-    client.call(
-        partition,
-        request,
+new ReplayCall(environment, client, partition,
         replay -> {
           InstanceReader.requireMatch(
               new InstanceId(request.streamId(), request.module(), request.key()), replay);
@@ -90,7 +88,7 @@ final class ReplayCoverage {
           } else {
             client.scheduleRetry(() -> replayInstance(partition, request));
           }
-        });
+        }).startReplay(request);
   }
 
   private static boolean startsAtFirstIndex(List<LogEntry> history) {

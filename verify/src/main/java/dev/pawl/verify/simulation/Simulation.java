@@ -189,6 +189,7 @@ public final class Simulation {
     }
     demandProgress(workload, administrator);
     new HistoryChecker(workload).checkHistory();
+    cluster.getProbeTimes().checkTimes();
     ClockFaults.overtakeRecordedTime(environment);
     environment.runFor(scenario.replication().flushIntervalMillis());
     workload
@@ -199,6 +200,7 @@ public final class Simulation {
         .topology
         .getPartitions()
         .forEach(partition -> checkReplays(workload.topology, partition));
+    new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
   }
 
   private void checkReplays(Topology topology, int partition) {

@@ -58,6 +58,10 @@ final class TenantChurn {
   private final List<String> secrets = new ArrayList<>();
   private @Nullable StreamDefinition lastSeenStream;
   private @Nullable Caller tenantCaller;
+
+  /** Negative, so that it names no message of the {@link History}. */
+  private long lastMessageId;
+
   private int activeCount;
   private int startedDeployCount;
   private int endedDeployCount;
@@ -300,7 +304,8 @@ final class TenantChurn {
     String key = workload.topology.drawKey(environment);
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(random.nextLong());
-    GuestInput input = GuestInput.draw(environment, 0, workload.scenario);
+    GuestInput input = GuestInput.draw(environment, --lastMessageId, workload.scenario);
+ workload.cluster.getProbeTimes().addMessage(lastMessageId);
     Message message =
         new Message(streamId, sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
     client.callUntilSuccess(

@@ -1,5 +1,7 @@
 package dev.pawl.verify.simulation;
 
+import dev.pawl.protocol.ChangeId;
+import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.client.Call;
 import dev.pawl.client.CallEnvironment;
 import dev.pawl.protocol.ErrorCode;
@@ -25,6 +27,9 @@ final class UnreliableCalls implements CallEnvironment {
   private static final long MAX_DELAY_MILLIS = 6_000;
   private static final long MAX_CLOSE_DELAY_MILLIS = 200;
 
+  /** A group remembers more results than this, even if all are failures with long messages. */
+  private static final int MIN_REMEMBERED_CHANGE_COUNT = ChangeResults.MAX_COUNT / 4;
+
   private final Environment environment;
   private final Cluster cluster;
   private final Client client;
@@ -39,6 +44,9 @@ final class UnreliableCalls implements CallEnvironment {
 
   <R extends Record> void call(
       Request<R> request, long timeoutMillis, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    if (request.isChange()) {
+ cluster.addChange(groupId);
+}
     // A future would swallow a violation, so the callbacks run as events of their own.
     var _ =
         new Call<>(this, request)
@@ -109,6 +117,7 @@ final class UnreliableCalls implements CallEnvironment {
 
           @Override
           public void onFailure(Failure failure) {
+            checkExpiry(failure);
             // Any other refusal is about one copy, of which a connection delivers no second.
             if (failure.isFinal() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
               duplicateSometimes(encoder);
@@ -116,6 +125,16 @@ final class UnreliableCalls implements CallEnvironment {
             handler.onFailure(failure);
           }
         });
+  }
+
+  private void checkExpiry(Failure failure) {
+    Invariant.NO_UNEXPECTED_ERROR.require(
+        !failure.message().equals(ChangeId.createExpiredFailure().message())
+            || cluster.getChangeCount(groupId) > MIN_REMEMBERED_CHANGE_COUNT,
+        "group %d answered %s after only %d changes",
+        groupId,
+        failure,
+        cluster.getChangeCount(groupId));
   }
 
   private void duplicateSometimes(LongFunction<byte[]> encoder) {

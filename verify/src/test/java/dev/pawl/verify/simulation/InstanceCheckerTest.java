@@ -91,6 +91,32 @@ class InstanceCheckerTest {
     assertThat(findViolation()).isEqualTo(Invariant.P3_GENERATIONS_FENCE);
   }
 
+  @Test
+  void letsAnUnansweredResetKeepAnEmptyInstanceOnlyOnce() {
+    clears.add(new Clear(new Interval(0, Environment.NEVER), null, /* keepsInstance= */ true));
+    addStep(1, 2, 0, 0, 1);
+    addStep(3, 4, 0, 0, 1);
+    addStep(5, 6, 0, 11, 1);
+    addStep(7, 8, 11, 0, 1);
+    addStep(9, 10, 0, 0, 2);
+    assertThat(findViolation()).isNull();
+
+    addStep(11, 12, 0, 22, 2);
+    assertThat(findViolation()).isEqualTo(Invariant.P3_GENERATIONS_FENCE);
+  }
+
+  @Test
+  void rejectsAnEmptyInstanceThatIsKeptAfterADelete() {
+    addStep(0, 1, 0, 11, 1);
+    clears.add(new Clear(new Interval(2, 3), null, /* keepsInstance= */ true));
+    addStep(6, 7, 0, 0, 2);
+    addStep(8, 9, 0, 22, 2);
+    assertThat(findViolation()).isNull();
+
+    clears.add(new Clear(new Interval(4, 5), null));
+    assertThat(findViolation()).isEqualTo(Invariant.P3_GENERATIONS_FENCE);
+  }
+
   private void addStep(long start, long end, long hashBefore, long hashAfter, long generation) {
     GuestOutput content =
         new GuestOutput(0, hashBefore, 0, 1, 0, GuestOutput.Kind.MESSAGE, 0, 1, 0);

@@ -1,0 +1,56 @@
+package dev.pawl.verify.simulation;
+
+import dev.pawl.protocol.PartitionRequest.GetSourceEpoch;
+import dev.pawl.protocol.Sources;
+
+/**
+ * Keeps an ephemeral source active for longer than the retention of its mark, so that it expires
+ * unless each message renews the mark. The other sources of a run restart within seconds.
+ */
+final class SourceRenewalProbe {
+  private static final int PARTITION = 1;
+  private static final int MESSAGE_COUNT = 4;
+  private static final long IDLE_MILLIS = Sources.MARK_RETENTION_MILLIS * 6 / 10;
+
+  /** Lets the leader look for expired marks before the next message. */
+  private static final long EXPIRY_DELAY_MILLIS = 500;
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final DataLossRun.Waiter waiter;
+  private final Client client;
+  private final ProbeStream stream;
+
+  SourceRenewalProbe(Environment environment, Cluster cluster, DataLossRun.Waiter waiter) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.waiter = waiter;
+    client = new Client(environment, cluster);
+    stream = new ProbeStream(client, waiter, "renewing");
+  }
+
+  void checkRenewal() {
+    long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
+    long epoch = stream.callAndWait(PARTITION, new GetSourceEpoch()).elapsedMillis();
+    for (int sequence = 0; sequence < MESSAGE_COUNT; sequence++) {
+      if (sequence > 0) {
+        ClockFaults.skipTime(environment, cluster, IDLE_MILLIS);
+        environment.runFor(EXPIRY_DELAY_MILLIS);
+      }
+      Message message = stream.createMessage(PARTITION, sourceId, sequence, GuestInput.Action.IGNORE);
+      sendUntilAcknowledged(message, epoch);
+      waiter.waitUntil(message::isAcknowledged, () -> "pending: " + message);
+    }
+  }
+
+  private void sendUntilAcknowledged(Message message, long epoch) {
+    stream.sendMessage(
+        message,
+        epoch,
+        () -> message.acknowledgedAtNanos = environment.getNowNanos(),
+        failure -> {
+          Client.requireExpected("an active source's " + message, failure);
+          client.scheduleRetry(() -> sendUntilAcknowledged(message, epoch));
+        });
+  }
+}
