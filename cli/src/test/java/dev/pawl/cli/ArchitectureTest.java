@@ -55,7 +55,7 @@ class ArchitectureTest {
           backup           | protocol client
           connectors       | protocol client server.local
           server.core      | protocol sandbox storage replication engine control
-          server.config    | protocol client engine
+          server.config    | protocol client
           server.loop      | protocol
           server.transport | protocol replication server.config server.core
           """)

@@ -15,7 +15,6 @@ import dev.pawl.sandbox.GuestRuntime;
 import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.CertificateValidity;
-import dev.pawl.server.config.HeapPlan;
 import dev.pawl.server.config.NodeConfig;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
@@ -92,8 +91,8 @@ public final class NodeServer implements AutoCloseable {
     this.config = config;
     this.clock = clock;
     retainedEpochs = new RetainedEpochs(config.dataDirectory(), config.clusterSecrets());
-    heapPlan = config.resources().getHeapPlan();
-    pools = Pools.divideHeap(heapPlan, openFiles);
+    heapPlan = HeapPlan.of(config.resources());
+    pools = heapPlan.createPools(openFiles);
     certificate = config.tls() == null ? null : CertificateValidity.read(config.tls());
     // The catalog's long turns, such as a deployment's, must not delay a partition.
     loopGroups =
@@ -259,7 +258,7 @@ public final class NodeServer implements AutoCloseable {
     ReplicationConfig replication =
         ReplicationConfig.DEFAULT.withMemoryBounds(
             resources.isSmallHeap() ? 1 << 20 : ReplicationConfig.DEFAULT.windowBytes(),
-            resources.getHeapPlan().getEntryCacheBytes());
+            HeapPlan.of(resources).getEntryCacheBytes());
     ControlConfig control =
         new ControlConfig(
             TimeUnit.SECONDS.toMillis(config.replaceAfterSeconds()),

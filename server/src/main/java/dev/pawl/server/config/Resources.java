@@ -134,9 +134,6 @@ public record Resources(
     return Math.clamp(coreCount / 3, 1, 8);
   }
 
-  public HeapPlan getHeapPlan() {
-    return new HeapPlan(getHeapBytes(memoryBytes), loopCount, instanceMemoryBytes);
-  }
 
   /** Returns whether replication's windows and cache must be smaller than their defaults. */
   public boolean isSmallHeap() {
@@ -212,7 +209,7 @@ public record Resources(
     return 1 + Math.clamp(coreCount - 1, 1, MAX_DEFAULT_PARTITION_LOOP_COUNT);
   }
 
-  private static long getHeapBytes(long memoryBytes) {
+  public static long getHeapBytes(long memoryBytes) {
     return memoryBytes * 2 / 3;
   }
 

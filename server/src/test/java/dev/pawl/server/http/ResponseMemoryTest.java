@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Pool;
-import dev.pawl.server.config.HeapPlan;
+import dev.pawl.server.HeapPlan;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -17,7 +17,7 @@ class ResponseMemoryTest {
   private long freeBytes;
 
   static Pools createSmallPools() {
-    return Pools.divideHeap(new HeapPlan(682 << 20, 2, 85 << 20), OpenFiles.readLimit());
+    return new HeapPlan(682 << 20, 2, 85 << 20).createPools(OpenFiles.readLimit());
   }
 
   @Test

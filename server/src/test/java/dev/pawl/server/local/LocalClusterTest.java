@@ -46,7 +46,8 @@ class LocalClusterTest {
   }
 
   @AfterAll
-  static void deleteCluster() {
+  static void deleteCluster() throws IOException {
+    cluster.startAll();
     ProcessHandle process = cluster.findProcess(1).orElseThrow();
     client.close();
     cluster.close();

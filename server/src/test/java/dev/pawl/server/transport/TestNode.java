@@ -9,7 +9,7 @@ import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Principal;
 import dev.pawl.server.config.Address;
-import dev.pawl.server.config.HeapPlan;
+import dev.pawl.server.HeapPlan;
 import dev.pawl.server.config.OpenFiles;
 import dev.pawl.server.config.Pools;
 import dev.pawl.server.config.TlsFiles;
@@ -37,7 +37,7 @@ final class TestNode implements FrameHandler, AutoCloseable {
   final BlockingQueue<ClientFrame> clientFrames = new LinkedBlockingQueue<>();
   final BlockingQueue<ClusterEpoch> presentedEpochs = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
-  final Pools pools = Pools.divideHeap(new HeapPlan(3L << 30, 2, 1 << 30), OpenFiles.readLimit());
+  final Pools pools = new HeapPlan(3L << 30, 2, 1 << 30).createPools(OpenFiles.readLimit());
   final Address address;
   final Transport transport;
   volatile long clusterId;

@@ -1,5 +1,9 @@
-package dev.pawl.server.config;
+package dev.pawl.server;
 
+import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.Resources;
+import dev.pawl.server.config.OpenFiles;
+import dev.pawl.server.config.Pools;
 import static dev.pawl.server.config.Resources.MIB;
 
 import dev.pawl.engine.EngineConfig;
@@ -35,6 +39,47 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
 
   private static final long HEAP_BYTES_PER_PERMIT = 8192 * MIB;
   private static final long LARGE_HEAP_BYTES = 4096 * MIB;
+
+  private static final int MAX_CATALOG_CALLS = 256;
+
+  /** A connection's TLS buffers, and one read from its socket. */
+  private static final long CONNECTION_BYTES = 128 << 10;
+
+  /** An event stream's positions, requests and socket buffers, while it holds no output. */
+  private static final long HTTP_STREAM_BYTES = 64 << 10;
+
+  private static final int MAX_HTTP_STREAMS = 8192;
+
+  static HeapPlan of(Resources resources) {
+    return new HeapPlan(Resources.getHeapBytes(resources.memoryBytes()), resources.loopCount(), resources.instanceMemoryBytes());
+  }
+
+  public Pools createPools(OpenFiles files) {
+    long maxRequestCount = files.getMaxHttpRequestCount();
+    long streamCount =
+        Math.clamp(
+            heapBytes / 8 / HTTP_STREAM_BYTES,
+            1,
+            Math.min(MAX_HTTP_STREAMS, maxRequestCount * 2 / 3));
+    return new Pools(
+        new Pool(
+            "connections",
+            Math.min(Math.max(heapBytes / 4 / CONNECTION_BYTES, 1024), files.getMaxClientCount())),
+        new Pool("frame_bytes", getClientPoolBytes()),
+        new Pool("call_bytes", getClientPoolBytes()),
+        new Pool("catalog_calls", MAX_CATALOG_CALLS),
+        new Pool("reply_bytes", getClientPoolBytes()),
+        new Pool("module_bytes", getModuleBytes()),
+        // A tenant with its share of streams has requests left for sends and commits.
+        new Pool(
+            "http_requests",
+            Math.min(Math.max(streamCount * 3 / 2, Pools.MIN_HTTP_REQUESTS), maxRequestCount)),
+        new Pool("http_body_bytes", getHttpBodyBytes()),
+        new Pool("http_streams", streamCount),
+        new Pool("http_output_bytes", getHttpOutputBytes()),
+        new Pool("http_head_bytes", getHttpHeadBytes()),
+        new Pool("http_response_bytes", getHttpResponseBytes()));
+  }
 
   /** Returns the size of each of the pools for clients' frames, calls and replies. */
   long getClientPoolBytes() {

@@ -1,5 +1,8 @@
-package dev.pawl.server.config;
+package dev.pawl.server;
 
+import dev.pawl.server.config.Resources;
+import dev.pawl.server.config.OpenFiles;
+import dev.pawl.server.config.Pools;
 import static dev.pawl.server.config.Resources.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,7 +60,7 @@ class HeapPlanTest {
 
   /** Adds up the capacities that a node's components get from {@code plan}. */
   private static long sumBudgets(HeapPlan plan) {
-    Pools pools = Pools.divideHeap(plan, OpenFiles.readLimit());
+    Pools pools = plan.createPools(OpenFiles.readLimit());
     EngineConfig engine = plan.createEngineConfig(pools.modules()::getCapacity);
     NodeMemory memory = engine.memory();
     memory.addReplicas(1);
