@@ -1,11 +1,11 @@
 package dev.pawl.engine;
 
-import dev.pawl.protocol.PartitionRequest.ChangeInstance;
-import dev.pawl.protocol.PartitionRequest.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.Change;
+import dev.pawl.protocol.PartitionRequest.ChangeInstance;
 import dev.pawl.protocol.PartitionRequest.Rebuilt;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.testing.ExpectedFailure;

@@ -1,9 +1,5 @@
 package dev.pawl.server;
 
-import dev.pawl.protocol.Pool;
-import dev.pawl.server.config.Resources;
-import dev.pawl.server.config.OpenFiles;
-import dev.pawl.server.config.Pools;
 import static dev.pawl.server.config.Resources.MIB;
 
 import dev.pawl.engine.EngineConfig;
@@ -12,6 +8,10 @@ import dev.pawl.engine.state.MemoryBudget;
 import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Limits;
+import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.OpenFiles;
+import dev.pawl.server.config.Pools;
+import dev.pawl.server.config.Resources;
 import java.util.function.LongSupplier;
 
 /**
@@ -51,7 +51,10 @@ public record HeapPlan(long heapBytes, int loopCount, long maxInstanceBytes) {
   private static final int MAX_HTTP_STREAMS = 8192;
 
   static HeapPlan of(Resources resources) {
-    return new HeapPlan(Resources.getHeapBytes(resources.memoryBytes()), resources.loopCount(), resources.instanceMemoryBytes());
+    return new HeapPlan(
+        Resources.getHeapBytes(resources.memoryBytes()),
+        resources.loopCount(),
+        resources.instanceMemoryBytes());
   }
 
   public Pools createPools(OpenFiles files) {

@@ -1,10 +1,13 @@
 package dev.pawl.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.ConsumerOptions;
 import dev.pawl.client.Message;
 import dev.pawl.client.OutputConsumer;
+import dev.pawl.client.PawlClient;
+import dev.pawl.client.Producer;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.Quotas;
 import java.io.IOException;
@@ -43,6 +46,12 @@ final class FormatFixture {
   /** The key that gets a message, and then a trapping one, in both phases. */
   static final String SHARED_KEY = "shared";
 
+  /** A module of {@link #OTHER_TENANT}, since cluster version 3. */
+  static final String SCRIPT_MODULE = "script";
+
+  /** The key of {@link #SCRIPT_MODULE} whose instance is reset, and then stays empty. */
+  static final String EMPTY_KEY = "empty";
+
   /** The file with the secret of a token that may only read {@link #TENANT}. */
   static final String TOKEN_FILE = "read-token.txt";
 
@@ -60,6 +69,19 @@ final class FormatFixture {
   /** Returns the batch that was sent under the idempotency key {@code phase}. */
   static List<Message> createBatch(String phase) {
     return List.of(createMessage(phase + "-batch", phase));
+  }
+
+  static void sendToScript(PawlClient client, String key, String payload) {
+    int streamId = client.findStream(OTHER_TENANT, STREAM).id();
+    try (Producer producer = client.createProducer()) {
+      assertThat(
+              producer
+                  .sendIdempotent(streamId, key + payload, List.of(createMessage(key, payload)))
+                  .join()
+                  .getFirst()
+                  .isAcknowledged())
+          .isTrue();
+    }
   }
 
   /** Reads a consumer that has {@link ConsumerOptions#stopsAtEnd} to its end. */

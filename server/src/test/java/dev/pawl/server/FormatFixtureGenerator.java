@@ -1,13 +1,17 @@
 package dev.pawl.server;
 
+import static dev.pawl.server.FormatFixture.EMPTY_KEY;
 import static dev.pawl.server.FormatFixture.FLUSHED;
 import static dev.pawl.server.FormatFixture.LOGGED;
 import static dev.pawl.server.FormatFixture.MODULE;
+import static dev.pawl.server.FormatFixture.OTHER_TENANT;
+import static dev.pawl.server.FormatFixture.SCRIPT_MODULE;
 import static dev.pawl.server.FormatFixture.SHARED_KEY;
 import static dev.pawl.server.FormatFixture.STREAM;
 import static dev.pawl.server.FormatFixture.SUBSCRIPTION;
 import static dev.pawl.server.FormatFixture.TENANT;
 import static dev.pawl.server.FormatFixture.createMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.Admin;
@@ -20,6 +24,7 @@ import dev.pawl.client.Producer;
 import dev.pawl.client.SendResult;
 import dev.pawl.protocol.NodeRequest.InitCluster;
 import dev.pawl.protocol.NodeSpec;
+import dev.pawl.protocol.PartitionRequest.Change;
 import dev.pawl.protocol.Principal;
 import dev.pawl.sandbox.InvalidModuleException;
 import dev.pawl.sandbox.WatCompiler;
@@ -43,6 +48,13 @@ class FormatFixtureGenerator {
 
   /** Longer than the store's commit delay, and shorter than the interval between flushes. */
   private static final Duration STORE_COMMIT_TIME = Duration.ofSeconds(4);
+
+  private static final String SCRIPT =
+      """
+      export function onMessage(message, { state }) {
+        if (message.text()) state.text = (state.text ?? "") + message.text();
+      }
+      """;
 
   /**
    * Appends a payload to the state, emits it and sets timer 7, or traps if it is empty. The timer
@@ -100,6 +112,7 @@ class FormatFixtureGenerator {
         directory.resolve(FormatFixture.TOKEN_FILE),
         admin.createToken(TENANT, Principal.Role.CONSUME).secret());
     deployVersion(admin, 1);
+    admin.deployModule(OTHER_TENANT, STREAM, SCRIPT_MODULE, SCRIPT.getBytes(UTF_8), false);
     int streamId = client.findStream(TENANT, STREAM).id();
     admin.createSubscription(streamId, SUBSCRIPTION, false);
 
@@ -116,6 +129,16 @@ class FormatFixtureGenerator {
 
     deployVersion(admin, 2);
     sendMessages(client, streamId, LOGGED);
+    sendScriptMessages(client);
+  }
+
+  private static void sendScriptMessages(PawlClient client) {
+    FormatFixture.sendToScript(client, SHARED_KEY, "first");
+    FormatFixture.sendToScript(client, EMPTY_KEY, "first");
+    client
+        .getAdmin()
+        .changeInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, EMPTY_KEY, Change.RESET, null);
+    FormatFixture.sendToScript(client, EMPTY_KEY, "");
   }
 
   private static void deployVersion(Admin admin, int version) throws InvalidModuleException {

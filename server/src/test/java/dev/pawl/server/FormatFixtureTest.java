@@ -1,8 +1,11 @@
 package dev.pawl.server;
 
+import static dev.pawl.server.FormatFixture.EMPTY_KEY;
 import static dev.pawl.server.FormatFixture.FLUSHED;
 import static dev.pawl.server.FormatFixture.LOGGED;
 import static dev.pawl.server.FormatFixture.MODULE;
+import static dev.pawl.server.FormatFixture.OTHER_TENANT;
+import static dev.pawl.server.FormatFixture.SCRIPT_MODULE;
 import static dev.pawl.server.FormatFixture.SHARED_KEY;
 import static dev.pawl.server.FormatFixture.STREAM;
 import static dev.pawl.server.FormatFixture.TENANT;
@@ -30,6 +33,7 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.Output;
 import dev.pawl.protocol.PartitionRequest.Instance;
+import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.SourceMark;
 import dev.pawl.protocol.PartitionRequest.Timer;
 import dev.pawl.protocol.PawlException;
@@ -46,7 +50,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the stored data directory of each supported format, and reads all of it as a client. */
 @Timeout(300)
@@ -75,9 +79,10 @@ class FormatFixtureTest {
   private int streamId;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void readsEverythingThatWasStored(int formatVersion) throws IOException {
-    FormatFixture.extractArchive(formatVersion, directory);
+  @CsvSource({"format-1.zip, 1, false", "format-2.zip, 2, false", "cluster-version-3.zip, 2, true"})
+  void readsEverythingThatWasStored(String archive, int formatVersion, boolean hasScript)
+      throws IOException {
+    FormatFixture.extractArchive(archive, directory);
     checkOnlyFirstPhaseIsFlushed();
     try (FixtureNode node = new FixtureNode(directory);
         PawlClient operator = node.connect(FixtureNode.OPERATOR_TOKEN)) {
@@ -90,6 +95,9 @@ class FormatFixtureTest {
       checkInstances();
       checkOutputs();
       checkDeadLetters(formatVersion);
+      if (hasScript) {
+        checkScriptInstances();
+      }
       checkTimersFire(node);
       checkModuleVersions();
     }
@@ -158,6 +166,15 @@ class FormatFixtureTest {
               .containsExactly(new Timer(7, FormatFixture.TIMER_DEADLINE_MILLIS));
         });
     assertThat(statesByKey).isEqualTo(STATES_BY_KEY);
+  }
+
+  private void checkScriptInstances() {
+    assertThat(admin.describeStream(OTHER_TENANT, STREAM).needsSecondScriptEngine()).isTrue();
+    assertThat(admin.getInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, EMPTY_KEY).state()).isEmpty();
+    FormatFixture.sendToScript(client, SHARED_KEY, "+second");
+    Replay replay = admin.replayInstance(OTHER_TENANT, STREAM, SCRIPT_MODULE, SHARED_KEY);
+    assertThat(replay).extracting(Replay::isMatch, Replay::stepCount).containsExactly(true, 2L);
+    assertThat(replay.storedState()).asString(UTF_8).isEqualTo("{\"text\":\"first+second\"}");
   }
 
   private void checkOutputs() {

@@ -1,8 +1,5 @@
 package dev.pawl.server;
 
-import dev.pawl.server.config.Resources;
-import dev.pawl.server.config.OpenFiles;
-import dev.pawl.server.config.Pools;
 import static dev.pawl.server.config.Resources.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,8 @@ import dev.pawl.engine.leader.LoopServices;
 import dev.pawl.engine.state.NodeMemory;
 import dev.pawl.engine.state.QueueBudget;
 import dev.pawl.protocol.Pool;
+import dev.pawl.server.config.OpenFiles;
+import dev.pawl.server.config.Pools;
 import dev.pawl.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 

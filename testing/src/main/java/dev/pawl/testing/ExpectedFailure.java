@@ -26,4 +26,7 @@ public @interface ExpectedFailure {
    * the body does not count as the bug. By default, any message matches.
    */
   String message() default "";
+
+  /** Whether the bug shows only in some runs, so that a body that returns is only reported. */
+  boolean dependsOnTiming() default false;
 }

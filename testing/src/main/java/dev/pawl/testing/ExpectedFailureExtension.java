@@ -27,6 +27,10 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
           method.getName(), expected.value(), error.getMessage());
       return;
     }
+    if (expected.dependsOnTiming()) {
+      System.out.printf("%s did not show bug %s in this run%n", method.getName(), expected.value());
+      return;
+    }
     throw new AssertionError(
         "%s passed; if bug %s is fixed, remove @ExpectedFailure"
             .formatted(method.getName(), expected.value()));

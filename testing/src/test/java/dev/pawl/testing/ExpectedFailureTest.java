@@ -18,7 +18,7 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 class ExpectedFailureTest {
   @ParameterizedTest
-  @ValueSource(strings = {"failAssertion", "failWithExpectedMessage"})
+  @ValueSource(strings = {"failAssertion", "failWithExpectedMessage", "returnWithTimingDependence"})
   void passesIfTheBodyFailsAnAssertion(String methodName) {
     TestExecutionSummary summary = runFixture(methodName);
     assertThat(summary.getFailures()).isEmpty();
@@ -87,6 +87,10 @@ class ExpectedFailureTest {
     @Test
     @ExpectedFailure("area/01")
     void returnNormally() {}
+
+    @Test
+    @ExpectedFailure(value = "area/01", dependsOnTiming = true)
+    void returnWithTimingDependence() {}
 
     @Test
     @ExpectedFailure("area/01")

@@ -134,7 +134,6 @@ public record Resources(
     return Math.clamp(coreCount / 3, 1, 8);
   }
 
-
   /** Returns whether replication's windows and cache must be smaller than their defaults. */
   public boolean isSmallHeap() {
     return getHeapBytes(memoryBytes) < SMALL_HEAP_BYTES;

@@ -1,19 +1,18 @@
 package dev.pawl.engine.leader;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.pawl.protocol.ErrorCode;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.control.catalog.VersionRetention;
 import dev.pawl.control.catalog.VersionRules;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition;
 import dev.pawl.protocol.ModuleDefinition.Version;
-import dev.pawl.protocol.PawlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Checks the catalog's choice of versions against the engine's plan, so it needs both modules. */

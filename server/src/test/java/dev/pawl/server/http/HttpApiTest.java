@@ -9,6 +9,7 @@ import dev.pawl.client.OutputConsumer;
 import dev.pawl.client.PawlClient;
 import dev.pawl.protocol.Output;
 import dev.pawl.sandbox.WatCompiler;
+import dev.pawl.testing.ExpectedFailure;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
@@ -119,6 +120,20 @@ class HttpApiTest extends HttpTestBase {
         .contains("\"applied\":0,\"duplicates\":20");
     assertProblem(caller.call("POST", "/messages", createBatch(1), header), 422, "SOURCE_MISMATCH");
     assertThat(readEventFields(caller, "data", "")).hasSize(20);
+  }
+
+  @Test
+  @ExpectedFailure(value = "D16", message = "outputs after the repeat")
+  void aBatchThatIsRepeatedWithoutAnIdempotencyKeyAppliesOnce() throws Exception {
+    Caller caller = createTenant("repeated-batch");
+    caller.callSuccessfully("POST", "/messages", MESSAGE);
+
+    caller.callSuccessfully("POST", "/messages", MESSAGE);
+
+    assertThat(readEventFields(caller, "data", ""))
+        .isNotEmpty()
+        .as("outputs after the repeat")
+        .hasSize(1);
   }
 
   @Test

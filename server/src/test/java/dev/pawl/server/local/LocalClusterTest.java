@@ -144,7 +144,9 @@ class LocalClusterTest {
     assertThat(cluster.getLogFile(2)).content().contains("Moved damaged data");
     assertThat(
             Polling.waitUntil(
-                Duration.ofMinutes(1), () -> directory.toFile().list((_, name) -> name.startsWith("damaged-")).length == 0))
+                Duration.ofMinutes(1),
+                () ->
+                    directory.toFile().list((_, name) -> name.startsWith("damaged-")).length == 0))
         .isTrue();
     cluster.kill(1);
     load.waitForProgress();

@@ -1,6 +1,5 @@
 package dev.pawl.verify.faults;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.pawl.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -155,7 +155,7 @@ final class FaultInjector {
   private void wipeDisk(int nodeId) throws IOException {
     cluster.kill(nodeId);
     cluster.wipe(nodeId);
- damagedFiles.removeIf(file -> file.startsWith(cluster.getDataDirectory(nodeId)));
+    damagedFiles.removeIf(file -> file.startsWith(cluster.getDataDirectory(nodeId)));
     startAndWait(nodeId);
   }
 

@@ -1,6 +1,5 @@
 package dev.pawl.verify.faults;
 
-import java.util.function.Predicate;
 import static dev.pawl.verify.faults.Workload.MODULE;
 import static dev.pawl.verify.faults.Workload.STREAM;
 
@@ -37,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +119,10 @@ final class FaultRun {
       reader.readToEnd();
       boolean hasMovedReplicas = !firstReplicaIds.equals(fetchReplicaIdsByGroup(workload));
       // The faults and budgets of an existing cluster are unknown.
-      checkInstances(workload, cluster == null || mayLoseHistory(cluster, hasMovedReplicas), injector == null ? _ -> true : injector::namesDamagedFile);
+      checkInstances(
+          workload,
+          cluster == null || mayLoseHistory(cluster, hasMovedReplicas),
+          injector == null ? _ -> true : injector::namesDamagedFile);
       if (violations.getCount() == 0) {
         workload.client().getAdmin().removeTenant(workload.tenant());
       }
@@ -169,9 +172,12 @@ final class FaultRun {
   }
 
   /** A replica that was rebuilt or moved may lack earlier history. Kills and pauses lose none. */
-  private boolean mayLoseHistory(LocalCluster cluster, boolean hasMovedReplicas) throws IOException {
-    return !options.faults().isEmpty() && (hasMovedReplicas
-            || options.faults().stream().anyMatch(fault -> fault.replacesDisk() || fault.damagesFiles())
+  private boolean mayLoseHistory(LocalCluster cluster, boolean hasMovedReplicas)
+      throws IOException {
+    return !options.faults().isEmpty()
+        && (hasMovedReplicas
+            || options.faults().stream()
+                .anyMatch(fault -> fault.replacesDisk() || fault.damagesFiles())
             || hasFilledHistoryBudget(cluster));
   }
 
@@ -195,7 +201,8 @@ final class FaultRun {
         .toList();
   }
 
-  private void checkInstances(Workload workload, boolean mayLoseHistory, Predicate<String> namesDamagedFile) {
+  private void checkInstances(
+      Workload workload, boolean mayLoseHistory, Predicate<String> namesDamagedFile) {
     Admin admin = workload.client().getAdmin();
     String tenant = workload.tenant();
     Map<String, GuestState> statesByKey = new HashMap<>();
@@ -213,7 +220,9 @@ final class FaultRun {
       try {
         replay = admin.replayInstance(tenant, STREAM, MODULE, key);
       } catch (PawlException e) {
-        if ((e.getCode() == ErrorCode.HISTORY_EXPIRED && mayLoseHistory) || (e.getCode() == ErrorCode.HISTORY_DAMAGED && namesDamagedFile.test(e.toFailure().message()))) {
+        if ((e.getCode() == ErrorCode.HISTORY_EXPIRED && mayLoseHistory)
+            || (e.getCode() == ErrorCode.HISTORY_DAMAGED
+                && namesDamagedFile.test(e.toFailure().message()))) {
           continue;
         }
         throw e;

@@ -49,7 +49,7 @@ final class FileDamage {
     Path file = segments.get(segments.size() - (isNewest ? 1 : 2));
     byte[] content = Files.readAllBytes(file);
     flipBits(file, content, isNewest ? findWrittenRange(content) : new Range(0, content.length));
- return file;
+    return file;
   }
 
   /** Flips bits in one of the state store's runs, or in its manifest, and returns the file. */
@@ -61,7 +61,7 @@ final class FileDamage {
     Path file = files.get(random.nextInt(files.size()));
     byte[] content = Files.readAllBytes(file);
     flipBits(file, content, new Range(0, content.length));
- return file;
+    return file;
   }
 
   private void flipBits(Path file, byte[] content, Range range) throws IOException {

@@ -1,11 +1,11 @@
 package dev.pawl.verify.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.pawl.replication.ReplicaStatus;
 import dev.pawl.replication.Role;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The machines of one run and the network between them. Node ids start at 1. */

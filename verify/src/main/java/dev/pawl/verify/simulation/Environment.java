@@ -100,7 +100,9 @@ final class Environment {
 
   /** Returns the highest time that a callback up to {@code timeNanos} may record. */
   long getMaxRecordedMillis(long timeNanos) {
-    return toEpochMillis(timeNanos) + Scenario.MAX_CLOCK_ERROR_MILLIS + getMaxRecordedLeadMillis(timeNanos);
+    return toEpochMillis(timeNanos)
+        + Scenario.MAX_CLOCK_ERROR_MILLIS
+        + getMaxRecordedLeadMillis(timeNanos);
   }
 
   /** Returns how far a corrected jump had put all clocks behind at some time in an interval. */

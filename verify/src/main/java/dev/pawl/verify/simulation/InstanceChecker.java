@@ -1,7 +1,5 @@
 package dev.pawl.verify.simulation;
 
-import java.util.function.BinaryOperator;
-import java.util.TreeMap;
 import dev.pawl.verify.simulation.History.Clear;
 import dev.pawl.verify.simulation.History.Read;
 import java.util.ArrayDeque;
@@ -13,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -29,7 +29,8 @@ final class InstanceChecker {
    * @param isKept whether the instance exists although it is empty: a reset starts a lifetime,
    *     which the callbacks that leave the instance empty continue
    */
-  private record Position(int stepCount, boolean isCleared, boolean isKept, BitSet reads, BitSet clears) {}
+  private record Position(
+      int stepCount, boolean isCleared, boolean isKept, BitSet reads, BitSet clears) {}
 
   private final InstanceId instance;
   private final List<Step> steps;
@@ -81,7 +82,13 @@ final class InstanceChecker {
       for (int index : listNextClears(position, horizonNanos)) {
         BitSet taken = (BitSet) position.clears().clone();
         taken.set(index);
-        stack.push(new Position(position.stepCount(), true, keepsInstance(index, position), position.reads(), taken));
+        stack.push(
+            new Position(
+                position.stepCount(),
+                true,
+                keepsInstance(index, position),
+                position.reads(),
+                taken));
       }
       if (position.stepCount() < steps.size()) {
         Step step = steps.get(position.stepCount());
@@ -90,7 +97,8 @@ final class InstanceChecker {
             && step.getContent().stateHash() == getStateHash(position)
             && (isKept || !keepingSteps.get(position.stepCount()))) {
           stack.push(
-              new Position(position.stepCount() + 1, false, isKept, position.reads(), position.clears()));
+              new Position(
+                  position.stepCount() + 1, false, isKept, position.reads(), position.clears()));
         }
       }
     }
@@ -100,14 +108,16 @@ final class InstanceChecker {
   /**
    * Returns the indexes of the clears to try next. Trying every subset is exponential, so it omits
    * those that cannot enable another order: an empty instance needs no clear with an unknown
-   * outcome except to keep it, and of the unconditional clears of one kind, the one that ends first can replace any other.
+   * outcome except to keep it, and of the unconditional clears of one kind, the one that ends first
+   * can replace any other.
    */
   private List<Integer> listNextClears(Position position, long horizonNanos) {
     boolean isEmpty = getStateHash(position) == 0;
     List<Integer> indexes = new ArrayList<>();
     Map<Boolean, Integer> unconditionalIndexesByKind = new TreeMap<>();
     BinaryOperator<Integer> firstEnding =
-        BinaryOperator.minBy(Comparator.comparingLong(index -> clears.get(index).interval().endNanos()));
+        BinaryOperator.minBy(
+            Comparator.comparingLong(index -> clears.get(index).interval().endNanos()));
     for (int index = 0; index < clears.size(); index++) {
       Clear clear = clears.get(index);
       boolean isOptional = clear.interval().endNanos() == Environment.NEVER;
@@ -135,7 +145,8 @@ final class InstanceChecker {
   /** Reads are in order of their end, so taking one can admit only those after it. */
   private Position takeReads(Position start) {
     BitSet taken = (BitSet) start.reads().clone();
-    Position position = new Position(start.stepCount(), start.isCleared(), start.isKept(), taken, start.clears());
+    Position position =
+        new Position(start.stepCount(), start.isCleared(), start.isKept(), taken, start.clears());
     long stateHash = getStateHash(position);
     Map<Integer, Long> timers = stateHash == 0 ? Map.of() : getLastStep(position).timers();
     for (int index = taken.nextClearBit(0); index < reads.size(); index++) {

@@ -105,12 +105,16 @@ final class InstanceReader {
   private void replayInstance(InstanceId id) {
     ReplayInstance request = new ReplayInstance(id.streamId(), id.module(), id.key());
     long startNanos = environment.getNowNanos();
-new ReplayCall(environment, client, workload.topology.getPartition(id),
-        replay -> {
-          requireMatch(id, replay);
-          addStateRead(id, startNanos, replay.storedState());
-        },
-        failure -> isFinalReplayFailure(workload.cluster, request, failure)).startReplay(request);
+    new ReplayCall(
+            environment,
+            client,
+            workload.topology.getPartition(id),
+            replay -> {
+              requireMatch(id, replay);
+              addStateRead(id, startNanos, replay.storedState());
+            },
+            failure -> isFinalReplayFailure(workload.cluster, request, failure))
+        .startReplay(request);
   }
 
   static void requireMatch(InstanceId id, Replay replay) {

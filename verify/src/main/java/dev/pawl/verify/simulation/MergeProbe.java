@@ -215,8 +215,12 @@ final class MergeProbe {
 
   private void checkReplay(InstanceId id) {
     ReplayInstance request = new ReplayInstance(streamId, id.module(), id.key());
-new ReplayCall(environment, client, workload.topology.getPartition(id),
-        replay -> InstanceReader.requireMatch(id, replay),
-        failure -> InstanceReader.isFinalReplayFailure(workload.cluster, request, failure)).startReplay(request);
+    new ReplayCall(
+            environment,
+            client,
+            workload.topology.getPartition(id),
+            replay -> InstanceReader.requireMatch(id, replay),
+            failure -> InstanceReader.isFinalReplayFailure(workload.cluster, request, failure))
+        .startReplay(request);
   }
 }

@@ -141,8 +141,8 @@ final class PipelineRun {
     }
     history.listInstances().stream().limit(6).forEach(message -> checkReplay(message, partitioner));
     if (backlog != null) {
- backlog.checkTotal();
-}
+      backlog.checkTotal();
+    }
     if (erasures != null) {
       erasures.stopAndCheck();
     }

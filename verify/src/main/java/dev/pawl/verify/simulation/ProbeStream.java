@@ -29,7 +29,8 @@ final class ProbeStream {
     this.waiter = waiter;
     byte[] wasm = new GuestVersion(1, GuestVersion.Upgrade.CONVERTS, false).getWasm();
     client.callAndWait(Frames.CATALOG_GROUP, new CreateTenant(name), waiter);
-    client.callAndWait(Frames.CATALOG_GROUP, new DeployModule(name, name, name, wasm, false), waiter);
+    client.callAndWait(
+        Frames.CATALOG_GROUP, new DeployModule(name, name, name, wasm, false), waiter);
     id = client.callAndWait(Frames.CATALOG_GROUP, new DescribeStream(name, name), waiter).id();
     partitioner = client.callAndWait(Frames.NO_GROUP, new GetRouting(), waiter).partitioner();
   }
@@ -51,7 +52,14 @@ final class ProbeStream {
             .findFirst()
             .orElseThrow();
     long previousSequence = sequence == 0 ? Sources.NO_SEQUENCE : sequence - 1;
-    return new Message(id, sourceId, partition, previousSequence, sequence, key, new GuestInput(1, action, 64, 0, 1));
+    return new Message(
+        id,
+        sourceId,
+        partition,
+        previousSequence,
+        sequence,
+        key,
+        new GuestInput(1, action, 64, 0, 1));
   }
 
   /** Makes one attempt. */

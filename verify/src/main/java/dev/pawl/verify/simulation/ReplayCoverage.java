@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayCoverage {
   private static final long TIMEOUT_MILLIS = 60_000;
+  private static final int PAGED_REPLAY_COUNT = 6;
+
+  /** Exceeds the time after which a leader ends a page of a replay. */
+  private static final long DISK_HANG_MILLIS = 300;
 
   /** Distinguishes a lack of inputs from an empty history, which has the same error code. */
   private static final String MISSING_INPUTS_TEXT = "no reachable replica";
@@ -71,24 +75,42 @@ final class ReplayCoverage {
     }
   }
 
+  /** Hangs the disks under some replays, which are otherwise too short for a second page. */
+  void checkPagedReplays(Topology topology) {
+    for (int count = 0; count < PAGED_REPLAY_COUNT; count++) {
+      InstanceId id = topology.drawInstance(environment);
+      pendingCount++;
+      replayInstance(
+          topology.getPartition(id), new ReplayInstance(id.streamId(), id.module(), id.key()));
+    }
+    cluster.getMachines().forEach(machine -> machine.getDisk().setHung(true));
+    environment.runFor(DISK_HANG_MILLIS);
+    cluster.getMachines().forEach(machine -> machine.getDisk().setHung(false));
+    waitForPendingOperations("a paged replay");
+  }
+
   private void replayInstance(int partition, ReplayInstance request) {
-new ReplayCall(environment, client, partition,
-        replay -> {
-          InstanceReader.requireMatch(
-              new InstanceId(request.streamId(), request.module(), request.key()), replay);
-          finalFailure = null;
-          hasGap = replay.skippedCount() > 0;
-          pendingCount--;
-        },
-        failure -> {
-          if (InstanceReader.isFinalReplayFailure(cluster, request, failure)) {
-            finalFailure = failure;
-            hasGap = failure.message().contains(MISSING_INPUTS_TEXT);
-            pendingCount--;
-          } else {
-            client.scheduleRetry(() -> replayInstance(partition, request));
-          }
-        }).startReplay(request);
+    new ReplayCall(
+            environment,
+            client,
+            partition,
+            replay -> {
+              InstanceReader.requireMatch(
+                  new InstanceId(request.streamId(), request.module(), request.key()), replay);
+              finalFailure = null;
+              hasGap = replay.skippedCount() > 0;
+              pendingCount--;
+            },
+            failure -> {
+              if (InstanceReader.isFinalReplayFailure(cluster, request, failure)) {
+                finalFailure = failure;
+                hasGap = failure.message().contains(MISSING_INPUTS_TEXT);
+                pendingCount--;
+              } else {
+                client.scheduleRetry(() -> replayInstance(partition, request));
+              }
+            })
+        .startReplay(request);
   }
 
   private static boolean startsAtFirstIndex(List<LogEntry> history) {

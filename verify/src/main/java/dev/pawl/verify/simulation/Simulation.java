@@ -200,6 +200,8 @@ public final class Simulation {
         .topology
         .getPartitions()
         .forEach(partition -> checkReplays(workload.topology, partition));
+    new ReplayCoverage(environment, cluster, workload.topology.partitioner())
+        .checkPagedReplays(workload.topology);
     new SourceRenewalProbe(environment, cluster, this::waitUntil).checkRenewal();
   }
 

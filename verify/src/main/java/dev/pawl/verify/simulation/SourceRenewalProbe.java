@@ -9,11 +9,13 @@ import dev.pawl.protocol.Sources;
  */
 final class SourceRenewalProbe {
   private static final int PARTITION = 1;
-  private static final int MESSAGE_COUNT = 4;
-  private static final long IDLE_MILLIS = Sources.MARK_RETENTION_MILLIS * 6 / 10;
+  private static final int MESSAGE_COUNT = 3;
+  private static final long IDLE_MILLIS = Sources.MARK_RETENTION_MILLIS * 9 / 10;
 
-  /** Lets the leader look for expired marks before the next message. */
-  private static final long EXPIRY_DELAY_MILLIS = 500;
+  /** A leader looks for expired marks in one of 30 checks, and each skip causes one check. */
+  private static final int SKIP_COUNT = 40;
+
+  private static final long SKIP_INTERVAL_MILLIS = 100;
 
   private final Environment environment;
   private final Cluster cluster;
@@ -33,11 +35,12 @@ final class SourceRenewalProbe {
     long sourceId = Sources.getEphemeralId(environment.getRandom().nextLong());
     long epoch = stream.callAndWait(PARTITION, new GetSourceEpoch()).elapsedMillis();
     for (int sequence = 0; sequence < MESSAGE_COUNT; sequence++) {
-      if (sequence > 0) {
-        ClockFaults.skipTime(environment, cluster, IDLE_MILLIS);
-        environment.runFor(EXPIRY_DELAY_MILLIS);
+      for (int count = 0; sequence > 0 && count < SKIP_COUNT; count++) {
+        ClockFaults.skipTime(environment, cluster, IDLE_MILLIS / SKIP_COUNT);
+        environment.runFor(SKIP_INTERVAL_MILLIS);
       }
-      Message message = stream.createMessage(PARTITION, sourceId, sequence, GuestInput.Action.IGNORE);
+      Message message =
+          stream.createMessage(PARTITION, sourceId, sequence, GuestInput.Action.IGNORE);
       sendUntilAcknowledged(message, epoch);
       waiter.waitUntil(message::isAcknowledged, () -> "pending: " + message);
     }

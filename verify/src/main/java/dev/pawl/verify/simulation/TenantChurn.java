@@ -305,7 +305,7 @@ final class TenantChurn {
     int partition = workload.topology.getPartition(streamId, key);
     long sourceId = Sources.getEphemeralId(random.nextLong());
     GuestInput input = GuestInput.draw(environment, --lastMessageId, workload.scenario);
- workload.cluster.getProbeTimes().addMessage(lastMessageId);
+    workload.cluster.getProbeTimes().addMessage(lastMessageId);
     Message message =
         new Message(streamId, sourceId, partition, Sources.NO_SEQUENCE, 0, key, input);
     client.callUntilSuccess(

@@ -1,9 +1,9 @@
 package dev.pawl.verify.simulation;
 
-import dev.pawl.protocol.ChangeId;
-import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.client.Call;
 import dev.pawl.client.CallEnvironment;
+import dev.pawl.engine.state.ChangeResults;
+import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
@@ -45,8 +45,8 @@ final class UnreliableCalls implements CallEnvironment {
   <R extends Record> void call(
       Request<R> request, long timeoutMillis, Consumer<R> onReply, Consumer<Failure> onFailure) {
     if (request.isChange()) {
- cluster.addChange(groupId);
-}
+      cluster.addChange(groupId);
+    }
     // A future would swallow a violation, so the callbacks run as events of their own.
     var _ =
         new Call<>(this, request)

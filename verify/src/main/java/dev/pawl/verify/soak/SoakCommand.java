@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
           + " applied once, or if that tenant's p99 more than doubles."
     })
 public final class SoakCommand implements Callable<Integer> {
-  private static final double MAX_P99_RATIO = 2;
+  static final double MAX_P99_RATIO = 2;
 
   @Spec private @Nullable CommandSpec spec;
 

@@ -3,22 +3,36 @@ package dev.pawl.verify.soak;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.server.local.LocalCluster;
+import dev.pawl.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SoakTest {
-  @Test
-  @Timeout(600)
-  void hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage(@TempDir Path directory)
-      throws Exception {
-    try (LocalCluster cluster = SoakCommand.startCluster(directory)) {
-      SoakRun.Result result = new SoakRun(cluster).run(1, 14, Duration.ofSeconds(16));
+  private static SoakRun.Result result;
 
-      assertThat(result.violations()).isEmpty();
-      assertThat(result.refusalCounts()).isNotEmpty();
+  @BeforeAll
+  @Timeout(600)
+  static void runSoak(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = SoakCommand.startCluster(directory)) {
+      result = new SoakRun(cluster).run(1, 14, Duration.ofSeconds(16));
     }
+  }
+
+  @Test
+  void hostileTenantsEndNoNodeAndCostAnHonestOneNoMessage() {
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.refusalCounts()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(value = "X6", message = "p99 of the honest tenant", dependsOnTiming = true)
+  void hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne() {
+    assertThat(result.latency().p99Millis())
+        .as("p99 of the honest tenant in ms")
+        .isLessThanOrEqualTo(SoakCommand.MAX_P99_RATIO * result.quietLatency().p99Millis());
   }
 }

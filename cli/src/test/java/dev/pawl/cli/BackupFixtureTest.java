@@ -1,0 +1,53 @@
+package dev.pawl.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.protocol.Bytes;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Restores what {@link BackupFixtureGenerator} wrote. The fixture is never regenerated. */
+class BackupFixtureTest extends ClientCommandsTestBase {
+  /** Follows a manifest's magic and checksum. */
+  private static final int VERSION_OFFSET = 8 + 64;
+
+  @Test
+  void restoresFormat2() throws Exception {
+    String token;
+    try (FileSystem zip =
+            FileSystems.newFileSystem(
+                Path.of(getClass().getResource("backup-format-2.zip").toURI()));
+        Stream<Path> paths = Files.walk(zip.getPath("backups"))) {
+      token = Files.readString(zip.getPath("read-token.txt"));
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(path.toString()));
+      }
+    }
+    Path manifest = directory.resolve("backups/manifests").toFile().listFiles()[0].toPath();
+    assertThat(Bytes.getInt(Files.readAllBytes(manifest), VERSION_OFFSET)).isEqualTo(2);
+    stream = "fixture/gps";
+    module = "fixture/gps/appender";
+
+    run("backup", "restore", "--target=" + directory.resolve("backups")).assertSuccess();
+
+    assertThat(run("tenant", "quota", "fixture", "--json").parseColumn("timer_count"))
+        .containsExactly("123456");
+    assertThat(run("instance", "list", module, "--token", token, "--json").parseRows()).hasSize(38);
+    assertThat(getState("trapped")).isEqualTo("second");
+    assertThat(run("outputs", stream, "--json").parseRows()).hasSize(75);
+    assertThat(run("dead-letter", "list", stream, "--json").parseColumn("key"))
+        .containsExactly("trapped");
+
+    module = "fixture/gps/counter";
+    JsonNode instance = run("instance", "get", module, "bus-0", "--json").parseRecord();
+    assertThat(decodeField(instance, "state_base64")).isEqualTo("{\"count\":20}");
+    assertThat(instance.required("timers").toString()).containsAnyOf("4102444800000", "2100-01-01");
+    assertThat(sendCsv(0, 75).parseColumn("applied_count")).containsExactly("1");
+    assertThat(getState("bus-0")).isEqualTo("{\"count\":30}");
+  }
+}
