@@ -8,3 +8,7 @@
 excuses them, because its faults are unknown. `FaultRunTest.replaysWholeHistoriesAfterAllNodesAreKilled` requires replayed steps.
 
 **Planted bug.** `InstanceHistory` ignores every entry. With `--faults kill-one`, the earlier check reports no violation, and this one fails.
+
+**Damage.** Any damaging fault, and so the default run, still excused every `HISTORY_DAMAGED`. Now the error must name a file that the run damaged, on a node that
+it has not wiped since. With a planted bug in which every replay reports damage, all three cases of `FaultRunTest.findsNoViolationWithDamagedFiles` fail.
+A disk fault still excuses missing history.

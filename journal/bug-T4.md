@@ -9,4 +9,6 @@
 **Planted bug.** Clients may fill an outbox to the whole quota, and forwarded messages to four shares. Of pipeline seeds 1 to 30, the earlier check fails none, and this one 7.
 Neither notices three shares in place of two in those seeds.
 
-**Not done.** The total over partitions is not checked against twice the quota: the partitions' samples are from different moments, so their sum proves nothing.
+**The total.** Samples from different moments prove nothing while outputs are consumed. So in pipeline runs, `BacklogProbe` fills another tenant's backlog in one
+partition after another, and consumes nothing. `QUOTAS_ARE_BOUNDED` bounds the final sum at twice the quota, and one output for each partition. With a planted
+bug that lends each partition the whole quota, the earlier checks fail none of pipeline seeds 1 to 16, and these 6.

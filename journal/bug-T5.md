@@ -12,4 +12,8 @@ voter holds. An empty history needs a voter whose log no longer starts at index 
 | Every replay reports damage | Pipeline, 1 to 6 | 0 | 4 |
 | `InstanceHistory` ignores every entry | Default, 1 to 12 | 0 | 1 |
 
+**Pages.** No simulated replay had a replay id. Now three in four do, and all use the client library's retries, with late and repeated attempts. Few replays last
+for a second page, so a default run ends with six during which all disks hang for 300 ms. With a planted bug that skips a callback after each page, the
+earlier simulator fails none of seeds 1 to 12, and this one 5 of seeds 1 to 6.
+
 **Not done.** If the storage deleted history early, the logs would still excuse the replay. Only the storage's own tests check its budgets.

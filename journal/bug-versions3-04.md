@@ -4,4 +4,4 @@
 - **How it showed:** Five messages that stored nothing were missing from the replay.
 - **Cause:** As for versions3/01: a replay starts at the last generation.
 - **Fix:** As for versions3/01.
-- **Test:** `ExpiredVersionsTest.messageKeepsTheGenerationOfAnEmptyInstance`.
+- **Test:** `ExpiredVersionsTest.replayOfAnEmptyInstanceHasEveryMessageSinceItsReset`.
