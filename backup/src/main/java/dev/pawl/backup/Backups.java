@@ -1,15 +1,20 @@
 package dev.pawl.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.pawl.protocol.CatalogBackup;
 import dev.pawl.protocol.CatalogBackup.SavedTenant;
 import dev.pawl.protocol.CatalogRequest.ExportCatalog;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.SkipCounters;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.protocol.Sha256;
 import dev.pawl.protocol.StreamOrigin;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +45,7 @@ public final class Backups {
       Set.of(ErrorCode.NOT_FOUND, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
 
   private final Repository repository;
+  private final RestoreLeases leases;
   private final BackupContext context;
   private final RandomGenerator random;
 
@@ -50,6 +56,7 @@ public final class Backups {
   /** With a {@code threadCount} of 1 and a seeded {@code random}, it is deterministic. */
   public Backups(ObjectStore target, int threadCount, RandomGenerator random) {
     repository = new Repository(target);
+    leases = new RestoreLeases(target);
     context = new BackupContext(repository, new Workers(threadCount), new BackupProgress());
     this.random = random;
   }
@@ -152,16 +159,18 @@ public final class Backups {
   }
 
   /** Deletes all but the last {@code keptCount} backups, and returns the deleted ids. */
-  public List<String> deleteOldBackups(int keptCount) {
+  public List<String> deleteOldBackups(ClusterAccess cluster, int keptCount) {
     List<String> restoringTenants =
-        findLastManifest().map(manifest -> manifest.catalog().restoringTenants()).orElse(List.of());
+        new ArrayList<>(cluster.callCatalog(new ExportCatalog()).restoringTenants());
+    findLastManifest()
+        .ifPresent(last -> restoringTenants.addAll(last.catalog().restoringTenants()));
     if (!restoringTenants.isEmpty() && listIds().size() > keptCount) {
       throw new PawlException(
           ErrorCode.OUTCOME_UNKNOWN,
           "the latest backup is complete, but no older one was deleted: it lacks tenant %s, whose restore is unfinished"
               .formatted(restoringTenants.getFirst()));
     }
-    return repository.deleteOldBackups(keptCount);
+    return repository.deleteOldBackups(keptCount, leases, cluster.getEpochMillis());
   }
 
   /**
@@ -171,6 +180,23 @@ public final class Backups {
    * @param tenant the only tenant to restore, or null for all
    */
   public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant) {
+    long clusterKey = cluster.callCatalog(new ExportCatalog()).partitioner().hashKey0();
+    String scope =
+        Sha256.computeHex((clusterKey + "/" + requireNonNullElse(tenant, "")).getBytes(UTF_8));
+    String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
+    try {
+      int tenantCount = restoreTenants(cluster, id, tenant);
+      leases.releaseLeases(scope);
+      return tenantCount;
+    } catch (RuntimeException e) {
+      if (!(e instanceof PawlException failure && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN)) {
+        leases.releaseLease(leaseName);
+      }
+      throw e;
+    }
+  }
+
+  private int restoreTenants(ClusterAccess cluster, String id, @Nullable String tenant) {
     Manifest manifest = repository.readManifest(id);
     List<SavedTenant> tenants =
         manifest.catalog().tenants().stream()

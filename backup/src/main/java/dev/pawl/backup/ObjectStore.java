@@ -1,6 +1,7 @@
 package dev.pawl.backup;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Named, immutable byte arrays. A name has the form {@code DIRECTORY/FILE}. Thread-safe. */
@@ -21,6 +22,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes an object durably, with all its versions, if it exists. */
   void deleteObject(String name);
+
+  /** Deletes the versions that earlier deletions have left of matching objects. */
+  default void purgeDeletedObjects(String directory, Predicate<String> isMatchingName) {}
 
   @Override
   default void close() {}

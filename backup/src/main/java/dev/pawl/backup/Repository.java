@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.Bytes;
+import dev.pawl.protocol.ErrorCode;
+import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Sha256;
 import java.util.ArrayList;
@@ -164,20 +166,34 @@ final class Repository {
    * Deletes all but the last {@code keptCount} backups, and then the objects that none of those
    * needs, unless a later backup has started. Returns the deleted ids.
    */
-  List<String> deleteOldBackups(int keptCount) {
+  List<String> deleteOldBackups(int keptCount, RestoreLeases leases, long nowMillis) {
     List<String> ids = listIds();
     List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
     Set<String> unusedNames = listDataNames();
-    for (String id : ids.subList(oldIds.size(), ids.size())) {
+    List<String> keptIds = ids.subList(oldIds.size(), ids.size());
+    for (String id : keptIds) {
       listReferencedNames(readManifest(id)).forEach(unusedNames::remove);
       unusedNames.remove(getMarkerName(id));
     }
+    leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
     oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
+    // A restore writes its lease and then reads its manifest, and this does the opposite.
+    leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
     if (!ids.isEmpty()
         && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0)) {
       deleteUnusedObjects(unusedNames, ids);
     }
+    leases.deleteExpiredLeases(nowMillis);
+    store.purgeDeletedObjects(MANIFESTS, MANIFEST_NAME.asMatchPredicate());
+    store.purgeDeletedObjects(DATA, DATA_NAME.asMatchPredicate());
     return oldIds;
+  }
+
+  private static void refuseDeletion(String leaseName) {
+    throw new PawlException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the latest backup is complete, but no older data was deleted, because a restore of it began within %d hours and is unfinished; if it was abandoned, delete the target's object %s"
+            .formatted(RestoreLeases.LIFETIME.toHours(), leaseName));
   }
 
   /**

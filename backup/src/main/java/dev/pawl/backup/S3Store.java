@@ -5,6 +5,7 @@ import dev.pawl.protocol.PawlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class S3Store implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private final S3Client client;
+
+  /** Learned from replies, since asking the bucket would need another permission. */
+  private volatile boolean isVersioned;
 
   S3Store(String target) {
     this.target = target;
@@ -49,11 +53,15 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void writeObject(String name, byte[] content) {
-    callSdk(
-        () ->
-            client.putObject(
-                request -> request.bucket(bucket).key(prefix + name),
-                RequestBody.fromBytes(content)));
+    var response =
+        callSdk(
+            () ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(prefix + name),
+                    RequestBody.fromBytes(content)));
+    if (response.versionId() != null) {
+      isVersioned = true;
+    }
   }
 
   @Override
@@ -89,8 +97,29 @@ final class S3Store implements ObjectStore {
     try {
       if (Boolean.TRUE.equals(
           client.deleteObject(request -> request.bucket(bucket).key(key)).deleteMarker())) {
+        isVersioned = true;
         deleteVersions(key);
       }
+    } catch (SdkException e) {
+      throw convertError(e);
+    }
+  }
+
+  @Override
+  public void purgeDeletedObjects(String directory, Predicate<String> isMatchingName) {
+    if (!isVersioned) {
+      return;
+    }
+    try {
+      client
+          .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(prefix + directory))
+          .deleteMarkers()
+          .stream()
+          .filter(DeleteMarkerEntry::isLatest)
+          .map(DeleteMarkerEntry::key)
+          .filter(key -> isMatchingName.test(key.substring(prefix.length())))
+          .toList()
+          .forEach(this::deleteVersions);
     } catch (SdkException e) {
       throw convertError(e);
     }

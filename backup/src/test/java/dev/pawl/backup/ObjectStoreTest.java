@@ -70,7 +70,11 @@ class ObjectStoreTest {
       store.writeObject("data/1", new byte[1]);
       store.writeObject("data/10", new byte[1]);
 
+      store.writeObject("data/2", new byte[1]);
+      client.deleteObject(request -> request.bucket("versioned").key("data/2"));
+
       store.deleteObject("data/1");
+      store.purgeDeletedObjects("data/", _ -> true);
 
       assertThat(client.listObjectVersions(request -> request.bucket("versioned")).versions())
           .extracting(version -> version.key())

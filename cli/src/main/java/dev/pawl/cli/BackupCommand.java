@@ -89,7 +89,7 @@ final class BackupCommand {
         printer.printRecord(createRow(backup));
         if (keptCount != null) {
           backups
-              .deleteOldBackups(keptCount)
+              .deleteOldBackups(ClusterAccess.of(client), keptCount)
               .forEach(id -> getErr().println("Deleted backup " + id + "."));
         }
       }

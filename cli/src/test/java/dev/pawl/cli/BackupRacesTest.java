@@ -50,6 +50,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups and restores that are interrupted, or beside which something else happens. */
 @Timeout(120)
@@ -226,13 +228,41 @@ class BackupRacesTest {
             name -> name.toString().matches("manifests/.+"),
             () -> {
               backups.createBackup(access, false);
-              backups.deleteOldBackups(7);
+              backups.deleteOldBackups(access, 7);
             });
 
     Throwable failure = catchThrowable(() -> new Backups(slowStore).createBackup(access, false));
 
     assertThat(backups.listIds()).singleElement().satisfies(backups::verifyBackup);
     assertThat(failure).hasMessageContaining("deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {BeginRestore.class, SkipCounters.class})
+  void retentionKeepsTheBackupOfARestoreThatBeganAfterTheCut(Class<?> pausedRequest)
+      throws Throwable {
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    backups.createBackup(access, false);
+    Executable finishRestore = startPausedRestore(id, pausedRequest);
+
+    assertThatThrownBy(() -> backups.deleteOldBackups(access, 1))
+        .hasMessageContaining("unfinished");
+
+    finishRestore.execute();
+    assertThat(countInstances("acme/gps/counter")).isOne();
+    assertThat(backups.deleteOldBackups(access, 1)).containsExactly(id);
+  }
+
+  @Test
+  void leaseOfAnAbandonedRestoreExpires() {
+    String id = backups.createBackup(access, false).id();
+    backups.createBackup(access, false);
+    long startMillis = access.getEpochMillis() - Duration.ofHours(25).toMillis();
+    store.writeObject("restores/" + id + "." + startMillis + ".scope", new byte[0]);
+
+    assertThat(backups.deleteOldBackups(access, 1)).containsExactly(id);
+    assertThat(store.listNames("restores/")).isEmpty();
   }
 
   @Test

@@ -49,7 +49,7 @@ final class BackupOperator {
       boolean hadFaults = cluster.getNetwork().hasFaults;
       try {
         startNanosById.put(backups.createBackup(new Access(), false).id(), startNanos);
-        backups.deleteOldBackups(KEPT_BACKUP_COUNT);
+        backups.deleteOldBackups(new Access(), KEPT_BACKUP_COUNT);
       } catch (PawlException e) {
         Client.requireExpected("a backup", e.toFailure());
         Invariant.PROGRESS.require(hadFaults, "a backup failed without a fault: %s", e);
