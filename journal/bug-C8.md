@@ -4,5 +4,5 @@
 - **How it showed:** The changelog denied what docs/storage.md described for the manifest and the newest segment.
 - **Cause:** Both were single points of failure.
 - **Fix:** See [the manifest](bug-known-15.md) and [the newest segment](bug-D12.md).
-- **Cost and limits:** The second file says why the promise cannot be kept for the last commits before a crash.
+- **Cost and limits:** The second file says what damage to the last commits before a crash still costs.
 - **Test:** `FileFaultMatrixTest`.

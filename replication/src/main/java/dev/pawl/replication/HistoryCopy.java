@@ -71,7 +71,8 @@ final class HistoryCopy {
     if (response.chunk().entries().isEmpty()) {
       sourceIds.remove(/* index */ sourceIndex);
     } else {
-      chunk = chunk.entries().isEmpty() ? response.chunk() : mergeInputs(response.chunk());
+      HistoryChunk received = correctWriteTime(senderId, response.chunk());
+      chunk = chunk.entries().isEmpty() ? received : mergeInputs(received);
       sourceIndex++;
     }
     requestOrImport(successor);
@@ -134,6 +135,26 @@ final class HistoryCopy {
       chunk = HistoryChunk.EMPTY;
       sourceIndex = 0;
     }
+  }
+
+  /**
+   * Gives a chunk the age that it has on a source whose clock is behind the leader's. A chunk that
+   * is dated in that source's future was written before its clock went back, and keeps its time.
+   */
+  private HistoryChunk correctWriteTime(int sourceId, HistoryChunk received) {
+    Peers peers = group.host.peers;
+    long sourceMillis = peers.findEpochMillis(sourceId).orElse(Long.MIN_VALUE);
+    if (received.writeMillis() > sourceMillis) {
+      return received;
+    }
+    long leaderMillis = group.host.scheduler.getEpochMillis();
+    if (group.getLeader() == null && group.getLeaderId() != Replica.NO_NODE) {
+      leaderMillis = peers.findEpochMillis(group.getLeaderId()).orElse(leaderMillis);
+    }
+    long lagMillis = leaderMillis - sourceMillis;
+    return lagMillis > group.host.config.maxClockSkewMillis()
+        ? new HistoryChunk(received.entries(), received.writeMillis() + lagMillis)
+        : received;
   }
 
   /** Returns the entries that both chunks have, each with its inputs if either has those. */

@@ -56,6 +56,9 @@ final class Recovery {
     log = group.log;
     rules = group.quorumRules;
     startNanos = group.host.getNowNanos();
+    if (log.getWal().hasLostCommits()) {
+      log.setLostDataFlag();
+    }
   }
 
   boolean isNormal() {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replicator {
   private static final System.Logger LOGGER = System.getLogger(Replicator.class.getName());
+  private static final long MAX_RETENTION_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final double MAX_SHRUNK_FRACTION = 0.85;
   private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -46,6 +47,9 @@ final class Replicator {
   private boolean isHeartbeatDue = true;
   private long lastResponseNanos;
   private boolean isPaused;
+
+  /** Whether the follower's last rejection matched no entry. */
+  private boolean isEmpty;
 
   /** The follower's last report, if that was of a full volume and has not expired. */
   private @Nullable VolumeStatus fullVolume;
@@ -164,6 +168,10 @@ final class Replicator {
       fullVolume = null;
       tenantLimitBytes = Long.MAX_VALUE;
     }
+    if (getSilenceNanos() >= MAX_RETENTION_SILENCE_NANOS
+        || (isPaused && snapshotSender == null && host.getNowNanos() >= nextShrinkNanos)) {
+      log.endRetention(id -> id == nodeId);
+    }
     if (!isProbing && !isResponsive()) {
       startProbe(nextIndex);
     }
@@ -276,11 +284,12 @@ final class Replicator {
       return;
     }
     long index = log.findPossibleMatch(rejected.hint());
+    isEmpty = index == 0;
     if (index < rejected.committed().index()) {
       onDivergence(rejected.committed());
-    } else if (index < log.getBaseIndex() || (index == 0 && needsHistoryCopy())) {
+    } else if (index < log.getBaseIndex() || (isEmpty && needsHistoryCopy() && group.isServing())) {
       startSnapshot(false);
-    } else {
+    } else if (!(isEmpty && needsHistoryCopy() && canServeWithoutEmptyFollowers())) {
       startProbe(index + 1);
     }
   }
@@ -293,8 +302,22 @@ final class Replicator {
   private boolean needsHistoryCopy() {
     return host.isHistoryCopyEnabled
         && group.id != ReplicaHost.CATALOG_GROUP_ID
-        && group.isServing()
         && log.getPosition(1).term() != group.getTerm();
+  }
+
+  /**
+   * A snapshot needs a commit in this term, for which an empty follower waits if others can make
+   * it.
+   */
+  private boolean canServeWithoutEmptyFollowers() {
+    Leader leader = Objects.requireNonNull(group.getLeader());
+    return !leader.isSuspended()
+        && log.getMembership()
+            .hasQuorum(
+                id -> {
+                  Replicator other = leader.getReplicator(id);
+                  return other == null || (other.isResponsive() && !other.isEmpty);
+                });
   }
 
   /** A paused follower misses deletions, so a snapshot replaces its rows once they have shrunk. */

@@ -103,6 +103,10 @@ final class Scheduler {
     dueNanos = getNextTurnNanos();
   }
 
+  long getEpochMillis() {
+    return clock.getEpochMillis();
+  }
+
   /** Returns the time of the next turn, as a value of {@link Clock#getMonotonicNanos}. */
   long getNextDeadlineNanos() {
     return monotonicNanos + (getNextTurnNanos() - nowNanos);

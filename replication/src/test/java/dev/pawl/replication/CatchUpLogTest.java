@@ -7,7 +7,6 @@ import dev.pawl.storage.GroupLog;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,6 @@ class CatchUpLogTest {
   }
 
   @Test
-  @ExpectedFailure(value = "storage/04", message = "installed snapshots")
   void transferThatOutlastsTheHistoryBudgetCompletesOnce() {
     assertThat(countInstalledSnapshots(0)).as("installed snapshots").isEqualTo(1);
   }
@@ -68,8 +66,47 @@ class CatchUpLogTest {
     assertThat(countInstalledSnapshots(256 << 20)).isEqualTo(1);
   }
 
+  @Test
+  void entriesAfterASnapshotLeaveAFifthOfTheVolumeFree() {
+    Storage storage = openStorage();
+    GroupLog log = storage.openLog(1);
+    log.setExtendedRetention(true);
+    appendEntries(storage, 100);
+    log.release(100);
+    appendEntries(storage, 200);
+    assertThat(log.getBaseIndex()).isZero();
+
+    disk.setFreeBytes(190 << 20);
+    appendEntries(storage, 100);
+
+    assertThat(log.getBaseIndex()).isEqualTo(100);
+  }
+
+  @Test
+  void followerThatDiesDuringATransferReleasesTheLog() {
+    TestCluster cluster = startHeldTransfer(0);
+    long index = cluster.waitForLeader().getStatus(GROUP).lastIndex();
+    cluster.getNode(4).kill();
+
+    cluster.runFor(70_000);
+    cluster.commitCommands(1_000);
+
+    assertThat(cluster.waitForLeader().readEntry(GROUP, index)).isNull();
+  }
+
   /** The last chunk of the first snapshot is held while the leader appends 1,000 entries. */
   private static int countInstalledSnapshots(int historyBytes) {
+    TestCluster cluster = startHeldTransfer(historyBytes);
+    cluster.commitCommands(1_000);
+    cluster.healAndConverge(getTargetVoters(cluster));
+    return cluster.getNode(4).getCreatedMachineCount() - 1;
+  }
+
+  private static List<TestNode> getTargetVoters(TestCluster cluster) {
+    return List.of(cluster.getNode(1), cluster.getNode(2), cluster.getNode(4));
+  }
+
+  private static TestCluster startHeldTransfer(int historyBytes) {
     TestCluster cluster = new TestCluster(1, 4, TestCluster.SMALL_CONFIG);
     for (TestNode node : cluster.getNodes()) {
       node.disk.setConfig(
@@ -80,12 +117,9 @@ class CatchUpLogTest {
     cluster.commitCommands(500);
     cluster.network.hold(
         it -> it.getMessage() instanceof Message.SnapshotChunk chunk && chunk.rows().isEmpty());
-    List<TestNode> voters = List.of(cluster.getNode(1), cluster.getNode(2), cluster.getNode(4));
-    cluster.startMove(voters, 1);
+    cluster.startMove(getTargetVoters(cluster), 1);
     cluster.waitUntil("the last chunk is sent", () -> cluster.network.isHeld(_ -> true));
-    cluster.commitCommands(1_000);
-    cluster.healAndConverge(voters);
-    return voters.getLast().getCreatedMachineCount() - 1;
+    return cluster;
   }
 
   private Storage openStorage() {

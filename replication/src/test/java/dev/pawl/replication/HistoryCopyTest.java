@@ -90,6 +90,58 @@ class HistoryCopyTest {
   }
 
   @Test
+  void diskThatIsReplacedDuringAFullStopGetsTheInputsOfBothPeers() {
+    TestCluster cluster = createCluster();
+    List<TestNode> voters = cluster.getNodes().subList(0, 3);
+    cluster.runFor(2_000);
+    cluster.waitForLeader().getHost().transferLeadership(GROUP, 3);
+    cluster.waitUntil("node 3 leads", () -> cluster.getNode(3).isLeading(GROUP));
+    for (TestNode slow : voters.subList(0, 2)) {
+      slow.disk.setExtraLatencyNanos(5_000_000);
+      cluster.runFor(11_000);
+      for (int count = 0; count < 8; count++) {
+        cluster.commitCommands(1);
+        cluster.runFor(30);
+      }
+      slow.disk.setExtraLatencyNanos(0);
+    }
+    cluster.runFor(300);
+    long lastIndex = cluster.getNode(3).getStatus(GROUP).commitIndex();
+
+    voters.forEach(TestNode::kill);
+    voters.subList(0, 2).forEach(TestNode::start);
+    cluster.getNode(3).loseDisk(GROUP);
+    voters.forEach(node -> node.getHost().setHistoryCopyEnabled(true));
+    cluster.runFor(10_000);
+
+    for (long index = 1; index <= lastIndex; index++) {
+      assertThat(cluster.getNode(3).readEntry(GROUP, index).type())
+          .isNotEqualTo(LogEntry.COMMAND_WITHOUT_INPUTS);
+    }
+  }
+
+  @Test
+  void historyFromASourceWhoseClockIsBehindKeepsItsAge() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(600_000);
+    cluster.commitCommands(500);
+    cluster.getNode(1).setClockSkewMillis(-300_000);
+    cluster.getNode(1).setDiskClockSkewMillis(-300_000);
+    cluster.runFor(10_000);
+    TestNode follower = cluster.getNode(3);
+    cluster.commitCommands(500);
+    long index = follower.getStatus(GROUP).commitIndex() - 100;
+
+    follower.loseDisk(GROUP);
+    follower.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    assertThat(follower.readEntry(GROUP, index)).isNotNull();
+    cluster.runFor(130_000);
+    assertThat(follower.readEntry(GROUP, index)).isNull();
+  }
+
+  @Test
   void rebuiltReplicaOfAnIdleGroupCopiesItsHistory() {
     TestCluster cluster = createCluster();
     cluster.commitCommands(500);

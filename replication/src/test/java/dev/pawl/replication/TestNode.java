@@ -24,6 +24,7 @@ final class TestNode implements Clock, ReplicaListener {
   private ReplicaHost host;
   private long turnNanos = Long.MAX_VALUE;
   private long clockSkewMillis;
+  private long diskClockSkewMillis;
   private int createdMachineCount;
   private long cpuNanos;
   private int turnCount;
@@ -32,7 +33,7 @@ final class TestNode implements Clock, ReplicaListener {
   TestNode(TestCluster cluster, int id) {
     this.cluster = cluster;
     this.id = id;
-    disk = new SimulatedDisk(cluster.random, cluster.events);
+    disk = new SimulatedDisk(cluster.random, new DiskScheduler());
   }
 
   /** Starts a new boot, which opens the groups that it finds on the disk. */
@@ -110,6 +111,10 @@ final class TestNode implements Clock, ReplicaListener {
 
   void setClockSkewMillis(long clockSkewMillis) {
     this.clockSkewMillis = clockSkewMillis;
+  }
+
+  void setDiskClockSkewMillis(long skewMillis) {
+    diskClockSkewMillis = skewMillis;
   }
 
   boolean isUp() {
@@ -223,6 +228,23 @@ final class TestNode implements Clock, ReplicaListener {
   @Override
   public void onMembershipCommitted(int groupId, Membership membership) {
     cluster.onMembershipCommitted(groupId, membership);
+  }
+
+  private final class DiskScheduler implements dev.pawl.storage.simulated.Scheduler {
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      cluster.events.schedule(delayNanos, task);
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      return cluster.events.getMonotonicNanos();
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return cluster.events.getEpochMillis() + diskClockSkewMillis;
+    }
   }
 
   private StateMachine createMachine(int groupId, Replica replica) {

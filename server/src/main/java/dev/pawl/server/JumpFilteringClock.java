@@ -82,7 +82,7 @@ final class JumpFilteringClock implements Clock {
   private synchronized void acceptCorrection(long peerMillis) {
     long observedMillis = measureOffsetMillis();
     // The peer may still ignore a correction of its own.
-    if (getMonotonicMillis() + observedMillis - peerMillis <= MAX_PEER_ERROR_MILLIS) {
+    if (Math.abs(getMonotonicMillis() + observedMillis - peerMillis) <= MAX_PEER_ERROR_MILLIS) {
       offsets = new Offsets(observedMillis, observedMillis, NO_DEADLINE);
     }
   }

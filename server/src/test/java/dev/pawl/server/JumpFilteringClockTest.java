@@ -53,6 +53,16 @@ class JumpFilteringClockTest implements Clock {
   }
 
   @Test
+  void peerThatIsFarAheadConfirmsNoSmallerJump() {
+    errorMillis = DAY_MILLIS;
+    assertThat(measureErrorMillis()).isZero();
+
+    clock.onPeerTime(START_MILLIS + 30 * DAY_MILLIS);
+
+    assertThat(measureErrorMillis()).isZero();
+  }
+
+  @Test
   void followsAJumpThatLasts() {
     errorMillis = DAY_MILLIS;
     assertThat(measureErrorMillis()).isZero();

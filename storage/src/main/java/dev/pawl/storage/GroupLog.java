@@ -23,6 +23,12 @@ public interface GroupLog {
   /** Returns the last value given to {@link #saveHardState}, or an empty array. */
   byte[] getHardState();
 
+  /**
+   * Returns whether damage may have undone synced writes of this log. That is durable, and lasts
+   * until the next {@link #saveHardState}, which must record it.
+   */
+  boolean hasLostCommits();
+
   /** Stores replication's small durable state, which never pins a segment. */
   void saveHardState(byte[] hardState);
 
@@ -42,8 +48,9 @@ public interface GroupLog {
   void release(long index);
 
   /**
-   * While true, the base does not rise over entries that would be kept as history anyway, so a
-   * follower can read all that follow its snapshot. A lack of space overrides it. Not durable.
+   * While true, the base does not rise, even beyond the sizes of the log and the history, so a
+   * follower can read all that follow its snapshot. Age and a lack of space override it. Not
+   * durable.
    */
   void setExtendedRetention(boolean isExtended);
 

@@ -80,6 +80,7 @@ public final class NodeStorage implements Closeable {
     }
     try {
       directory.raiseFormatVersion();
+      quarantine.copyFiles(wal.listDiscardedSegments());
       wal.finishRecovery();
       store.start();
       recoveredQuarantines = quarantine.listDirectories();
@@ -97,7 +98,7 @@ public final class NodeStorage implements Closeable {
 
   /**
    * Locks and recovers the existing directory {@code path}. A damaged group opens empty. So do all
-   * groups, if the damage is in both copies of the manifest, or follows the WAL's last checkpoint.
+   * groups, if the damage is in both copies of the manifest, or leaves the WAL no checkpoint.
    *
    * @param onFatalError called at most once, on a storage thread, after a failed I/O; it must stop
    *     the node, and must not call {@link #close} on that thread

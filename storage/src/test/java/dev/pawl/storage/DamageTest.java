@@ -93,11 +93,13 @@ class DamageTest {
   }
 
   @Test
-  void damagedLastCommitOfAKilledProcessIsQuarantinedAndNotTruncated() {
+  void damagedLastCommitOfAKilledProcessIsQuarantinedAndNotTakenForATornTail() {
     node.kill();
     node.flipBit("data/wal", getPayload(ENTRY_COUNT));
 
-    assertThat(node.getStorage().getRecoveredGroupIds()).isEmpty();
+    assertThat(node.getStorage().getRecoveredGroupIds())
+        .containsExactly(1, 2)
+        .allMatch(id -> node.getLog(id).hasLostCommits());
     assertThat(node.getDisk().getStorage().hasQuarantinedData()).isTrue();
   }
 

@@ -89,17 +89,13 @@ class DiskSpaceTest {
   }
 
   @Test
-  void extendedRetentionKeepsReleasedEntriesReadableWithinTheHistoryBudget() {
+  void extendedRetentionKeepsReleasedEntriesReadableBeyondTheHistoryBudget() {
     node = new DiskNode(directory, SMALL_CONFIG.withHistory(DAY, 4 * MIB));
     node.getLog(1).setExtendedRetention(true);
 
-    List<LogEntry> entries = appendAndRelease(2500);
-    assertThat(describeEntries(node.readEntries(1, 1, 8 * MIB)))
+    List<LogEntry> entries = appendAndRelease(7500);
+    assertThat(describeEntries(node.readEntries(1, 1, 16 * MIB)))
         .isEqualTo(describeEntries(entries));
-
-    appendAndRelease(5000);
-    node.waitUntil(() -> node.getLog(1).getBaseIndex() > 3000);
-    assertThat(node.getLog(1).getBaseIndex()).isLessThan(5000);
 
     node.getLog(1).setExtendedRetention(false);
     node.waitUntil(() -> node.getLog(1).getBaseIndex() > 6000);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class FileFaultMatrixTest {
   private static final int ENTRY_COUNT = 500;
+  private static final long MAX_ENTRIES_PER_SEGMENT = 64;
   private static final List<Integer> GROUP_IDS = List.of(1, 2);
   private static final StorageConfig CONFIG =
       new StorageConfig(Duration.ofDays(1), 384 << 10, 128 << 10);
@@ -80,24 +81,26 @@ class FileFaultMatrixTest {
     appendReleasedEntries(3);
     node.restart();
 
-    List<Integer> keptIds = getKeptGroupIds(kind, fault, isRunning);
+    boolean hasLostCommits = !isRunning && losesCommitsAtStart(kind, fault);
     for (int groupId : GROUP_IDS) {
-      boolean isKept = keptIds.contains(groupId);
+      boolean isKept = kind != FileKind.RUN || groupId == 2;
       assertThat(node.readRows(groupId)).isEqualTo(isKept ? Map.of("key", "value") : Map.of());
-      assertThat(node.getLog(groupId).getLastIndex()).isEqualTo(isKept ? ENTRY_COUNT : 0);
+      assertThat(node.getLog(groupId).hasLostCommits()).isEqualTo(hasLostCommits);
+      long lastIndex = node.getLog(groupId).getLastIndex();
+      if (hasLostCommits && kind == FileKind.ACTIVE_SEGMENT && groupId == 2) {
+        assertThat(lastIndex).isBetween(ENTRY_COUNT - MAX_ENTRIES_PER_SEGMENT, (long) ENTRY_COUNT);
+      } else {
+        assertThat(lastIndex).isEqualTo(isKept ? ENTRY_COUNT : 0);
+      }
     }
     assertThat(node.getDisk().getStorage().hasQuarantinedData())
-        .isEqualTo(!keptIds.equals(GROUP_IDS));
+        .isEqualTo(kind == FileKind.RUN || hasLostCommits);
   }
 
-  /** At start-up, a newest segment without readable content may have held any group's commits. */
-  private static List<Integer> getKeptGroupIds(FileKind kind, Fault fault, boolean isRunning) {
-    return switch (kind) {
-      case RUN -> List.of(2);
-      case ACTIVE_SEGMENT -> isRunning || fault == Fault.FLIPPED_BIT ? GROUP_IDS : List.of();
-      case PREPARED_SEGMENT -> isRunning || fault != Fault.UNREADABLE ? GROUP_IDS : List.of();
-      default -> GROUP_IDS;
-    };
+  /** A newest segment without readable content may have held any group's commits. */
+  private static boolean losesCommitsAtStart(FileKind kind, Fault fault) {
+    return (kind == FileKind.ACTIVE_SEGMENT && fault != Fault.FLIPPED_BIT)
+        || (kind == FileKind.PREPARED_SEGMENT && fault == Fault.UNREADABLE);
   }
 
   private void writeEachKindOfFile() {

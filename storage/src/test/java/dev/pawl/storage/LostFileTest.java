@@ -157,8 +157,7 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(value = "D12", message = "groups after the crash")
-  void damagedLastFrameOfACrashedNodeEmptiesOnlyItsGroup() {
+  void damagedLastFrameOfACrashedNodeLeavesOlderDataAndMarksEveryLog() {
     LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
     node.syncLogs();
     node.runFor(Duration.ofSeconds(1));
@@ -168,6 +167,40 @@ class LostFileTest {
 
     assertThat(node.getStorage().getRecoveredGroupIds()).as("groups after the crash").contains(2);
     assertThat(node.readRows(2)).isEqualTo(ROWS);
+    assertThat(node.getLog(1).getLastIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(node.listFiles("damaged-1", ".wal")).hasSize(2);
+
+    node.restart();
+    assertThat(node.getLog(2).hasLostCommits()).isTrue();
+    node.getLog(2).saveHardState(new byte[] {1});
+    node.syncLogs();
+    node.restart();
+    assertThat(node.getLog(1).hasLostCommits()).isTrue();
+    assertThat(node.getLog(2).hasLostCommits()).isFalse();
+  }
+
+  @Test
+  void missingActiveSegmentMarksEveryLogEvenIfTheNextStartCrashes() throws IOException {
+    node.kill();
+    deleteFile(node.listFiles("data/wal", ".wal").reversed().get(1));
+
+    node.getStorage();
+    node.kill();
+
+    assertThat(node.getLog(2).hasLostCommits()).isTrue();
+    assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  @Test
+  @ExpectedFailure(value = "D26", message = "loss of a synced entry is reported")
+  void damageToACommitJustBeforeACrashIsReported() {
+    LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
+    node.syncLogs();
+    node.kill();
+
+    node.flipBit("data/wal", entry.payload());
+
+    assertThat(node.getLog(1).hasLostCommits()).as("loss of a synced entry is reported").isTrue();
   }
 
   private void appendAndReleaseEntries() {

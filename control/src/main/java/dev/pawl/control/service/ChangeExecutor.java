@@ -98,6 +98,14 @@ final class ChangeExecutor {
     if (answerIfDecided(attempt)) {
       return;
     }
+    if (isDated(attempt.request()) && !writer.isClockTrusted()) {
+      attempt
+          .responder()
+          .fail(
+              ErrorCode.UNAVAILABLE,
+              "the clock of the catalog's leader differs from the majority's");
+      return;
+    }
     Transaction transaction = new Transaction(writer.getCatalog());
     WireWriter reply = new WireWriter();
     int versionedModuleId;
@@ -138,6 +146,14 @@ final class ChangeExecutor {
                 != deployment.module().getCurrentVersion().number()
         ? before.id()
         : 0;
+  }
+
+  /** Returns whether the change stores a time by which a version or a token expires. */
+  private static boolean isDated(CatalogRequest<?> request) {
+    return (request instanceof CatalogRequest.ModuleChange
+            && !(request instanceof CatalogRequest.RemoveModule))
+        || request instanceof CatalogRequest.CreateToken
+        || request instanceof CatalogRequest.FinishRestore;
   }
 
   private void answer(Responder responder, ChangeRow row) {

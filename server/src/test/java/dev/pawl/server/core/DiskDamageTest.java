@@ -108,6 +108,33 @@ class DiskDamageTest {
     assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 1", "3, 2"})
+  void damagedLastCommitsLeaveOlderDataAndNeedAnIntactMajority(int nodeCount, int damagedCount) {
+    TestCluster cluster = createCluster(nodeCount);
+    cluster.callCatalog(new CreateTenant("newest"));
+    cluster.events.runFor(1_000);
+
+    for (int nodeId = 1; nodeId <= damagedCount; nodeId++) {
+      cluster.kill(nodeId);
+      SimulatedDisk disk = cluster.getDisk(nodeId);
+      Path segment = listFiles(disk, ".wal").reversed().get(1);
+      disk.flipBit(segment, new String(disk.readFile(segment), ISO_8859_1).indexOf("newest"));
+      cluster.start(nodeId);
+    }
+
+    boolean isMajorityDamaged = 2 * damagedCount > nodeCount;
+    if (isMajorityDamaged) {
+      cluster.events.runFor(10_000);
+      ClusterStatus status = cluster.waitUntil(it -> !it.blockers().isEmpty());
+      assertThat(status.blockers().getFirst().command()).contains("--accept-data-loss");
+      cluster.callNode(1, new ProceedWithout(List.of(1, 2).subList(0, damagedCount), true));
+    }
+    cluster.waitUntilHealthy();
+    assertThat(cluster.callCatalog(new ListTenants()).tenants())
+        .hasSizeBetween(nodeCount == 1 ? 1 : 2, 2);
+  }
+
   private static TestCluster createCluster(int nodeCount) {
     TestCluster cluster = TestCluster.createHealthy(nodeCount, 2);
     cluster.callCatalog(new CreateTenant("acme"));

@@ -48,6 +48,26 @@ public final class Quarantine {
     return path;
   }
 
+  /** Copies files into a new directory. Only a manual repair needs them, so a failure is logged. */
+  public void copyFiles(List<Path> sources) {
+    if (sources.isEmpty()) {
+      return;
+    }
+    try {
+      Path directory = createDirectory();
+      for (Path source : sources) {
+        Path target = directory.resolve(String.valueOf(source.getFileName()));
+        if (!FileOperations.tryWriteFile(
+            files, target, FileOperations.readFile(files, source, Integer.MAX_VALUE))) {
+          throw new NoSpaceException(target);
+        }
+        files.syncDirectory(directory);
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot keep copies of the damaged files {}", sources, error);
+    }
+  }
+
   public List<Path> listDirectories() throws IOException {
     files.listNames(nodeDirectory).stream()
         .filter(name -> name.matches(PREFIX + "\\d+"))

@@ -45,6 +45,9 @@ final class LogState {
   private long lastOrdinal;
   private long releasedIndex;
 
+  /** {@link WalIndex} encodes this field, where older releases ignore it. */
+  private boolean hasLostCommits;
+
   static LogState decode(WireReader reader) {
     LogState state = new LogState();
     state.generation = reader.readCount();
@@ -74,7 +77,18 @@ final class LogState {
   LogState copy() {
     WireWriter writer = new WireWriter();
     encode(writer);
-    return decode(writer.toReader());
+    LogState copy = decode(writer.toReader());
+    copy.hasLostCommits = hasLostCommits;
+    return copy;
+  }
+
+  /** See {@link dev.pawl.storage.GroupLog#hasLostCommits}. */
+  boolean hasLostCommits() {
+    return hasLostCommits;
+  }
+
+  void markLostCommits() {
+    hasLostCommits = true;
   }
 
   boolean isEmpty() {
@@ -189,6 +203,7 @@ final class LogState {
 
   void setHardState(byte[] hardState) {
     this.hardState = hardState;
+    hasLostCommits = false;
   }
 
   void reset(long newBaseIndex, long newBaseTerm) {
@@ -209,7 +224,7 @@ final class LogState {
 
   void delete(int newGeneration) {
     generation = newGeneration;
-    hardState = Bytes.EMPTY;
+    setHardState(Bytes.EMPTY);
     reset(0, 0);
   }
 

@@ -25,16 +25,14 @@ final class LogWindow {
   private final WalIndex index;
   private final Segments segments;
   private final long logBytes;
-  private final long extendedBytes;
   private final List<long[]> startOrdinals;
   private long extraBytes;
 
-  LogWindow(WalRecovery recovery, long logBytes, long historyBytes) {
+  LogWindow(WalRecovery recovery, long logBytes) {
     this.index = recovery.tail().index();
     this.segments = recovery.segments();
     this.startOrdinals = recovery.startOrdinals();
     this.logBytes = logBytes;
-    this.extendedBytes = Math.max(logBytes, historyBytes);
   }
 
   void onSegmentStarted() {
@@ -57,11 +55,7 @@ final class LogWindow {
     long minStart = Math.max(oldStart, forcedStart);
     long targetStart = Math.max(minStart, findFirstWithinBytes(logBytes));
     long extendedStart =
-        Math.min(
-            targetStart,
-            Math.max(
-                Math.max(oldStart, urgentStart),
-                Math.max(overdueStart, findFirstWithinBytes(extendedBytes))));
+        Math.min(targetStart, Math.max(Math.max(oldStart, urgentStart), overdueStart));
     long newStart = targetStart;
     // Copies widen the window, or they could push each other out of it without end.
     long relocatedBytes = groups.stream().mapToLong(GroupIndex::getRelocatedBytes).sum();

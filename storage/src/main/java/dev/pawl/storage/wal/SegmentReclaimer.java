@@ -74,7 +74,7 @@ final class SegmentReclaimer {
     return overdueLogStart;
   }
 
-  /** Returns the segment where the log should start because of a lack of space alone. */
+  /** Returns the segment where a log with extended retention should start for lack of space. */
   long getSpaceLogStart() {
     return spaceLogStart;
   }
@@ -108,8 +108,8 @@ final class SegmentReclaimer {
     long firstByAge =
         segments.findFirstWrittenAfter(
             expiryClock.getEpochMillis() - config.historyAge().toMillis());
-    spaceLogStart = findFirstAfterFreeing(volume.getLogDeficitBytes());
-    forcedLogStart = Math.max(firstByAge, spaceLogStart);
+    spaceLogStart = findFirstAfterFreeing(volume.getHistoryDeficitBytes());
+    forcedLogStart = Math.max(firstByAge, findFirstAfterFreeing(volume.getLogDeficitBytes()));
     long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - sampleNanos >= config.getPurgeInterval().toNanos()) {
       overdueLogStart = sampledFirstByAge;

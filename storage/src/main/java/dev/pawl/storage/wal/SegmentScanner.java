@@ -10,6 +10,7 @@ import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOwner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first invalid frame is damage if a later frame confirms it, and a torn tail otherwise. An
  * idle writer appends an empty frame, which confirms its last commit. The replay resumes at a
- * checkpoint that follows damage, and fails if there is none.
+ * checkpoint that follows damage, and otherwise ends before the damage.
  */
 final class SegmentScanner {
   /**
@@ -26,16 +27,28 @@ final class SegmentScanner {
    * @param confirmedOffset the frames from here may not be durable
    * @param endOffset the offset that follows that frame
    * @param damage damage to the segment on which {@code index} does not depend
+   * @param hasLostCommits whether {@code damage} has made confirmed frames from {@code endOffset}
+   *     on unusable
    */
   record Result(
       SegmentFormat.Header header,
       WalIndex index,
       int confirmedOffset,
       int endOffset,
-      @Nullable DamagedDataException damage) {
+      @Nullable DamagedDataException damage,
+      boolean hasLostCommits) {
     /** Returns false for a segment that is only prepared, or whose first frame is torn. */
     boolean hasFrames() {
       return endOffset > FIRST_FRAME_OFFSET;
+    }
+
+    /** Returns this state as the last before {@code cause}, or throws that if it is unusable. */
+    Result withLostCommits(DamagedDataException cause) throws DamagedDataException {
+      if (!hasFrames() || header.version() == 1) {
+        throw cause;
+      }
+      return new Result(
+          header, index, confirmedOffset, endOffset, cause, /* hasLostCommits= */ true);
     }
   }
 
@@ -86,6 +99,7 @@ final class SegmentScanner {
     int syncedOffset = findSyncedOffset();
     int offset = FIRST_FRAME_OFFSET;
     int confirmedOffset = offset;
+    Result prefix = null;
     while (true) {
       if (isFrameValid(offset)) {
         confirmedOffset = getConfirmedOffset(offset);
@@ -94,6 +108,9 @@ final class SegmentScanner {
         if (indexDamage == null) {
           indexDamage = createFrameDamage(path, offset);
           damage = indexDamage;
+          prefix =
+              new Result(
+                  header, index, confirmedOffset, offset, damage, /* hasLostCommits= */ false);
         }
         offset += BLOCK_BYTES;
       } else {
@@ -101,7 +118,7 @@ final class SegmentScanner {
       }
     }
     if (indexDamage != null) {
-      throw indexDamage;
+      return Objects.requireNonNull(prefix).withLostCommits(indexDamage);
     }
 
     // A segment is named once its size is durable, and in format 1 also its first frame.
@@ -113,10 +130,12 @@ final class SegmentScanner {
           new DamagedDataException(
               path + " has " + bytes.length + " bytes, expected " + header.capacityBytes());
       if (offset + BLOCK_BYTES > bytes.length || getFrameBytes(offset) > 0) {
-        throw damage;
+        return new Result(
+                header, index, confirmedOffset, offset, damage, /* hasLostCommits= */ false)
+            .withLostCommits(damage);
       }
     }
-    return new Result(header, index, confirmedOffset, offset, damage);
+    return new Result(header, index, confirmedOffset, offset, damage, /* hasLostCommits= */ false);
   }
 
   /** Returns the highest offset that any frame confirms. */

@@ -87,7 +87,7 @@ public final class Wal implements Closeable {
             expiryClock,
             context,
             config);
-    LogWindow window = new LogWindow(recovery, config.logBytes(), config.historyBytes());
+    LogWindow window = new LogWindow(recovery, config.logBytes());
     committer = new GroupCommitter(recovery, window, writer, spares, reclaimer, config, context);
     readers =
         new WalReaders(
@@ -139,6 +139,14 @@ public final class Wal implements Closeable {
   /** Returns the owner that the newest segment named at start-up. */
   public FileOwner getRecoveredOwner() {
     return tail.header().owner();
+  }
+
+  /** Returns the segments that recovery truncates or deletes because commits are lost. */
+  public List<Path> listDiscardedSegments() throws IOException {
+    return directory.listSegmentNumbers().stream()
+        .filter(number -> tail.hasLostCommits() && number >= tail.header().segmentNumber())
+        .map(directory::getSegmentPath)
+        .toList();
   }
 
   /** Returns whether the newest segment had format 1 at start-up. */

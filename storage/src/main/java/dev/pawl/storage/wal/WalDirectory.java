@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 record WalDirectory(FileSystem files, Path path) {
   private static final String SEGMENT_SUFFIX = ".wal";
   private static final String SPARE_SUFFIX = ".spare";
+  private static final String LOSS_MARKER_SUFFIX = ".lost-commits";
 
   Path getSegmentPath(long number) {
     return path.resolve(String.format(Locale.ROOT, "%010d", number) + SEGMENT_SUFFIX);
@@ -24,6 +25,11 @@ record WalDirectory(FileSystem files, Path path) {
 
   Path getSparePath(long spareId) {
     return path.resolve(spareId + SPARE_SUFFIX);
+  }
+
+  /** Returns the empty file that says that commits after the frames of a segment are lost. */
+  Path getLossMarkerPath(long number) {
+    return path.resolve(number + LOSS_MARKER_SUFFIX);
   }
 
   FileHandle openFile(Path file) throws IOException {
@@ -70,6 +76,11 @@ record WalDirectory(FileSystem files, Path path) {
   void deleteUnusedFiles(long firstNumber, long lastNumber) throws IOException {
     for (String name : listFileNames(SPARE_SUFFIX)) {
       files.delete(path.resolve(name));
+    }
+    for (String name : listFileNames(LOSS_MARKER_SUFFIX)) {
+      if (!path.resolve(name).equals(getLossMarkerPath(lastNumber))) {
+        files.delete(path.resolve(name));
+      }
     }
     for (long number : listSegmentNumbers().reversed()) {
       if (number > lastNumber) {

@@ -27,6 +27,9 @@ final class WalIndex {
       index.addGroup(GroupIndex.decode(reader));
     }
     index.isFirstSegmentMarked = reader.hasRemaining() && reader.readBoolean();
+    while (reader.hasRemaining()) {
+      index.getGroup((int) reader.readVarint()).getState().markLostCommits();
+    }
     return index;
   }
 
@@ -34,6 +37,11 @@ final class WalIndex {
     writer.writeVarint(logStartSegment).writeVarint(storeSequence).writeVarint(groups.size());
     groups.forEach(group -> group.encode(writer));
     writer.writeBoolean(isFirstSegmentMarked);
+    for (GroupIndex group : groups) {
+      if (group.getState().hasLostCommits()) {
+        writer.writeVarint(Integer.toUnsignedLong(group.getGroupId()));
+      }
+    }
   }
 
   /** Returns a group, which is added if it is new. */

@@ -51,6 +51,11 @@ final class WalLog implements GroupLog {
   }
 
   @Override
+  public boolean hasLostCommits() {
+    return state.hasLostCommits();
+  }
+
+  @Override
   public byte[] getHardState() {
     return state.getHardState().clone();
   }

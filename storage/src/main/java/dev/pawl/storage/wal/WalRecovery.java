@@ -54,6 +54,12 @@ record WalRecovery(
     addSealedSegments(directory, segments, backdateMarkers, numbers, activeNumber);
     if (tail.damage() != null) {
       segments.markDamaged(activeNumber, tail.damage());
+      if (tail.hasLostCommits()) {
+        tail.index().getGroups().forEach(group -> group.getState().markLostCommits());
+        damageCounter.logResponse(
+            tail.damage(),
+            "The WAL's last commits are lost; all groups keep their older data, and need peers to recover");
+      }
     }
 
     List<long[]> newestFirst = new ArrayList<>();
@@ -79,6 +85,12 @@ record WalRecovery(
   /** Deletes unused files, and makes durable the frames that were kept. */
   void makeDurable(WalDirectory directory) throws IOException {
     long activeNumber = tail.header().segmentNumber();
+    Path lossMarker = directory.getLossMarkerPath(activeNumber);
+    if (tail.hasLostCommits() && !directory.files().exists(lossMarker)) {
+      // The damaged segments are deleted before a checkpoint records the loss.
+      directory.files().createFile(lossMarker);
+      directory.sync();
+    }
     directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
     marker.recordNumber(segments.getFirstNumber());
     try (FileHandle file = directory.openFile(directory.getSegmentPath(activeNumber))) {
@@ -130,19 +142,35 @@ record WalRecovery(
     }
   }
 
-  /** Scans the newest segment that has a frame. Those after it were only prepared. */
+  /** Scans the newest segment that has a frame. Those after it were only prepared, or are lost. */
   private static SegmentScanner.Result scanActiveSegment(
       WalDirectory directory, List<Long> numbers, DamageCounter damageCounter) throws IOException {
-    for (long number = numbers.isEmpty() ? -1 : numbers.getLast(); number >= 0; number--) {
-      SegmentScanner.Result result = scanSegment(directory, number);
+    DamagedDataException loss = null;
+    for (long number = numbers.isEmpty() ? -1 : numbers.getLast();
+        number >= 0 && number >= numbers.getFirst();
+        number--) {
+      SegmentScanner.Result result;
+      try {
+        result = scanSegment(directory, number);
+      } catch (DamagedDataException damage) {
+        loss = Objects.requireNonNullElse(loss, damage);
+        continue;
+      }
       if (result.hasFrames()) {
-        return result;
+        if (loss == null && directory.files().exists(directory.getLossMarkerPath(number))) {
+          loss =
+              new DamagedDataException(
+                  "an earlier start found the WAL damaged after segment " + number);
+        }
+        return loss == null ? result : result.withLostCommits(loss);
       }
       if (result.damage() != null) {
         damageCounter.recordUnusedFile(result.damage());
       }
     }
-    throw new DamagedDataException(directory.path() + " has no WAL segment with a checkpoint");
+    throw loss != null
+        ? loss
+        : new DamagedDataException(directory.path() + " has no WAL segment with a checkpoint");
   }
 
   private static SegmentScanner.Result scanSegment(WalDirectory directory, long number)

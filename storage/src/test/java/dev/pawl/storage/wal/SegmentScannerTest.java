@@ -127,7 +127,10 @@ class SegmentScannerTest {
   }
 
   private static long scanLastIndex(byte[] bytes) throws IOException {
-    WalIndex index = SegmentScanner.scan(bytes, Path.of("9.wal")).index();
-    return index.getGroup(1).getState().getLastIndex();
+    SegmentScanner.Result result = SegmentScanner.scan(bytes, Path.of("9.wal"));
+    if (result.hasLostCommits()) {
+      throw result.damage();
+    }
+    return result.index().getGroup(1).getState().getLastIndex();
   }
 }

@@ -31,6 +31,11 @@ record MonitoredLog(GroupLog log, Consumer<LogEntry> onAppend) implements GroupL
   }
 
   @Override
+  public boolean hasLostCommits() {
+    return log.hasLostCommits();
+  }
+
+  @Override
   public byte[] getHardState() {
     return log.getHardState();
   }
