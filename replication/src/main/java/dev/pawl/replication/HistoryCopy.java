@@ -18,12 +18,14 @@ final class HistoryCopy {
   private static final int MAX_CONNECTED_ATTEMPT_COUNT = 30;
 
   private static final int MAX_DISCONNECTED_ATTEMPT_COUNT = 2;
+  private static final int MAX_EMPTY_HEARTBEAT_COUNT = 10;
 
   private final Group group;
   private final List<Integer> sourceIds = new ArrayList<>();
   private int sourceIndex;
   private int attemptCount;
   private long retryNanos;
+  private long emptyHeartbeatCount;
 
   /** The oldest entry here, while a request for its predecessors is in flight. */
   private @Nullable LogEntry successor;
@@ -37,8 +39,15 @@ final class HistoryCopy {
     this.group = group;
   }
 
+  /** A copy starts from an entry, so none is pending while an idle group's log stays empty. */
   boolean isPending() {
-    return group.host.isHistoryCopyEnabled && !isFinished;
+    return group.host.isHistoryCopyEnabled
+        && !isFinished
+        && (hasCommittedEntry() || emptyHeartbeatCount < MAX_EMPTY_HEARTBEAT_COUNT);
+  }
+
+  private boolean hasCommittedEntry() {
+    return group.log.getCommitIndex() > group.getInstalledIndex();
   }
 
   void onHeartbeatInterval() {
@@ -51,11 +60,12 @@ final class HistoryCopy {
         attemptCount = 0;
       }
       requestOrImport(successor);
+    } else if (!hasCommittedEntry()) {
+      emptyHeartbeatCount = group.recovery.isNormal() ? emptyHeartbeatCount + 1 : 0;
     } else if (isPending()
         && !isSearching
         && (!isQueued || host.runningHistoryCopy == null)
-        && group.recovery.isNormal()
-        && group.log.getCommitIndex() > group.getInstalledIndex()) {
+        && group.recovery.isNormal()) {
       isSearching = true;
       group.log.getWal().findHistoryStart(this::onHistoryStart);
     }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,7 @@ class CrashConsistencyTest {
 
   private List<Model> models;
   private SimulatedNode node;
+  private int maxDamagedFileCount;
   private RandomGenerator random;
 
   static LongStream getSeeds() {
@@ -90,6 +92,20 @@ class CrashConsistencyTest {
       checkRecoveredGroups();
       node.runFor(FIRST_SCRUB_DURATION);
       assertThat(node.getDamagedFileCount()).as("the count of damaged files").isZero();
+    }
+  }
+
+  @Test
+  void survivesADamagedManifestAfterAPowerLossAtEachOperation() {
+    maxDamagedFileCount = 1;
+    boolean isInterrupted = true;
+    for (int trial = 0; isInterrupted; trial++) {
+      createNode(trial);
+      node.getDisk().failAfterChanges(trial / TRIALS_PER_OPERATION);
+      isInterrupted = runUntilStopped(this::runScript);
+      node.restart();
+      node.listFiles("", "data/state/MANIFEST").forEach(path -> node.getDisk().flipBit(path, 8));
+      checkRecoveredGroups();
     }
   }
 
@@ -186,7 +202,9 @@ class CrashConsistencyTest {
       Model model = models.get(groupId);
       checkEntries(groupId, model, checkRows(groupId, model));
     }
-    assertThat(node.getDamagedFileCount()).as("the count of damaged files").isZero();
+    assertThat(node.getDamagedFileCount())
+        .as("the count of damaged files")
+        .isLessThanOrEqualTo(maxDamagedFileCount);
   }
 
   /** Returns the log index that the rows cover. */

@@ -78,6 +78,18 @@ class LostFileTest {
   }
 
   @Test
+  void quarantineOnAFullVolumeWaitsForSpace() {
+    node.getDisk().setFreeBytes(0);
+
+    node.getLog(2).reportMissingEntries(1, 1);
+    assertThatCode(() -> node.runFor(Duration.ofSeconds(1))).doesNotThrowAnyException();
+
+    node.getDisk().setFull(false);
+    node.waitUntil(() -> !node.damagedGroupIds.isEmpty());
+    assertThat(node.readRows(1)).isEqualTo(ROWS);
+  }
+
+  @Test
   void keepsItsGroupsAfterOneFlippedBitInTheManifest() {
     node.kill();
     node.getDisk().flipBit(node.listFiles("data/state", "MANIFEST").getFirst(), 30);

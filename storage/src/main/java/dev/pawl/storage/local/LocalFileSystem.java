@@ -94,9 +94,13 @@ public class LocalFileSystem implements FileSystem {
 
   @Override
   public void createDirectory(Path directory) throws IOException {
-    Files.createDirectory(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try {
+      Files.createDirectory(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (FileSystemException error) {
+      throw translateCreationError(directory, error);
+    }
   }
 
   @Override
@@ -104,12 +108,16 @@ public class LocalFileSystem implements FileSystem {
     try {
       Files.createFile(file);
     } catch (FileSystemException error) {
-      // The JDK reports ENOSPC only as a text, which the locale may translate.
-      if ("No space left on device".equals(error.getReason()) || getFreeBytes() < MIN_FREE_BYTES) {
-        throw new NoSpaceException(file);
-      }
-      throw error;
+      throw translateCreationError(file, error);
     }
+  }
+
+  /** The JDK reports ENOSPC only as a text, which the locale may translate. */
+  private IOException translateCreationError(Path path, FileSystemException error)
+      throws IOException {
+    return "No space left on device".equals(error.getReason()) || getFreeBytes() < MIN_FREE_BYTES
+        ? new NoSpaceException(path)
+        : error;
   }
 
   @Override

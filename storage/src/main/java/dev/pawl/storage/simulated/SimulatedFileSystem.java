@@ -68,6 +68,9 @@ final class SimulatedFileSystem implements FileSystem {
   @Override
   public void createDirectory(Path directory) throws IOException {
     device.perform(Operation.METADATA, threads);
+    if (getFreeBytes() < BLOCK_BYTES) {
+      throw new NoSpaceException(directory);
+    }
     tree.create(directory, new DirectoryInode());
   }
 

@@ -15,7 +15,7 @@ import java.util.Map;
 final class Committer {
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
-  /** Coalesces requested commits, each of which takes four fsyncs. */
+  /** Coalesces requested commits, each of which takes five fsyncs. */
   private static final Duration REQUESTED_DELAY = Duration.ofMillis(20);
 
   /** See {@link Manifest.Group}. */

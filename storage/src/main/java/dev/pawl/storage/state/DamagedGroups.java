@@ -2,10 +2,12 @@ package dev.pawl.storage.state;
 
 import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileOperations;
+import dev.pawl.storage.disk.NoSpaceException;
 import dev.pawl.storage.disk.Quarantine;
 import dev.pawl.storage.disk.StorageContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,16 +26,17 @@ final class DamagedGroups {
   }
 
   /**
-   * Keeps {@code runFiles} with a manifest that lists {@code group}. If the node stops before it
-   * has deleted the group, the next start finds these files missing, and so the damage again.
+   * Keeps {@code runFiles} in {@code directory}, with a manifest that lists {@code group}. If the
+   * node stops before it has deleted the group, the next start finds these files missing, and so
+   * the damage again.
    */
   void quarantineGroup(
       Manifest.Group group,
       List<RunFiles.RunFile> runFiles,
       DamagedDataException damage,
-      boolean isCounted)
+      boolean isCounted,
+      Path directory)
       throws IOException {
-    Path directory = quarantine.createDirectory();
     byte[] manifest = new Manifest(files.getOwner(), 0, List.of(group)).encode();
     // Only a manual repair needs this file, so a full disk does without it.
     var _ = FileOperations.tryWriteFile(context.files(), Manifest.getPath(directory), manifest);
@@ -50,6 +53,24 @@ final class DamagedGroups {
     } else {
       context.damageCounter().record(damage, response);
     }
+  }
+
+  Path createDirectory() throws IOException {
+    return quarantine.createDirectory();
+  }
+
+  /** Like {@link #createDirectory}, on a store thread, where a failure would stop the node. */
+  Path createDirectoryWhenItFits() throws IOException {
+    List<Path> created = new ArrayList<>();
+    files.awaitSpace(
+        () -> {
+          try {
+            return created.add(createDirectory());
+          } catch (NoSpaceException full) {
+            return false;
+          }
+        });
+    return created.getFirst();
   }
 
   void recordLatentDamage(int groupId, DamagedDataException damage) {

@@ -275,7 +275,8 @@ final class GroupRuns {
         new Manifest.Group(groupId, generation, descriptors),
         retainedRuns.stream().map(Run::getFile).toList(),
         damage,
-        latentDamage != null);
+        latentDamage != null,
+        damagedGroups.createDirectoryWhenItFits());
     retainedRuns.forEach(Run::release);
     synchronized (this) {
       isQuarantined = true;

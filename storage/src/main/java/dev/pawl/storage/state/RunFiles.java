@@ -304,10 +304,10 @@ final class RunFiles {
   }
 
   /**
-   * Replaces the manifest's copy and, once that and the names of the runs are durable, the
-   * manifest.
+   * Makes the names of the runs durable, then replaces the manifest's copy, and then the manifest.
    */
   void replaceManifest(byte[] content) throws IOException {
+    files.syncDirectory(directory);
     files.rename(stageManifest(content), Manifest.getCopyPath(directory));
     Path staged = stageManifest(content);
     files.syncDirectory(directory);
@@ -393,7 +393,7 @@ final class RunFiles {
   }
 
   /** Repeats {@code allocation} until it succeeds, because a failed write would stop the node. */
-  private void awaitSpace(Allocation allocation) throws IOException {
+  void awaitSpace(Allocation allocation) throws IOException {
     boolean hasWarned = false;
     while (!allocation.tryAllocate()) {
       RunFile spare = takeExcessSpare(true);
@@ -428,7 +428,7 @@ final class RunFiles {
     file.staleDeadlineNanos = NO_DEADLINE;
   }
 
-  private interface Allocation {
+  interface Allocation {
     boolean tryAllocate() throws IOException;
   }
 

@@ -141,7 +141,8 @@ public final class StateStore implements AutoCloseable {
    */
   public void start() throws IOException {
     for (StoreRecovery.Damage damage : recoveredDamages) {
-      damagedGroups.quarantineGroup(damage.group(), damage.files(), damage.cause(), false);
+      damagedGroups.quarantineGroup(
+          damage.group(), damage.files(), damage.cause(), false, damagedGroups.createDirectory());
     }
     boolean hasManifestCopy = manifestRecovery.repairManifest(path, context);
     if (isFormat1) {
