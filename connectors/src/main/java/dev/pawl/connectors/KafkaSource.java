@@ -162,9 +162,11 @@ final class KafkaSource implements ConsumerRebalanceListener {
           consumer.pause(buffers.keySet());
         }
         context.deadLetters().flush();
-        streams.pollReply().ifPresent(this::bindNewStreams);
         if (System.nanoTime() - committedAtNanos >= COMMIT_INTERVAL.toNanos()) {
-          trySaveCheckpoints(List.of());
+          // An expelled member, whose commit fails, would bind with outdated progress.
+          if (trySaveCheckpoints(List.of())) {
+            streams.pollReply().ifPresent(this::bindNewStreams);
+          }
           committedAtNanos = System.nanoTime();
         }
       }

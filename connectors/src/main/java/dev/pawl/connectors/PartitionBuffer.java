@@ -114,6 +114,7 @@ final class PartitionBuffer {
 
   /** Steps every sender, and returns whether less than {@code capacityBytes} is buffered. */
   boolean advance(long capacityBytes) {
+    bindings.getDeliveryLimit().advanceTo(progress.getReadPosition());
     boolean isShared = !(context.router() instanceof RecordRouter.Fixed);
     boolean mustDropRecords = isShared && bufferedBytes >= capacityBytes;
     Map<String, TenantUsage> usageByTenant = computeTenantUsage();

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,17 @@ import org.jspecify.annotations.Nullable;
  * it. Its keys in the source's compacted topic follow a prefix for the partition:
  *
  * <pre>
- * progress:      (open|closed) DELIVERY_PROGRESS
+ * progress:      (OWNER_ID|open|closed) DELIVERY_PROGRESS
+ * limit:         OWNER_ID DELIVERY_LIMIT
  * TENANT/STREAM: STREAM_FINGERPRINT,CLUSTER_FINGERPRINT,SETTLED,UNKNOWN...      latest first
  * </pre>
+ *
+ * <p>Unless the progress is closed, later records may have been delivered: up to the limit if both
+ * have one owner, and otherwise, as after an expelled member's write, up to the log's end.
  */
 final class StreamBindings {
   private static final String PROGRESS_KEY = "progress";
+  private static final String LIMIT_KEY = "limit";
   private static final String OPEN = "open";
   private static final String CLOSED = "closed";
   private static final long NO_STREAM = 0;
@@ -66,6 +72,8 @@ final class StreamBindings {
   }
 
   private final ValueWriter writer;
+  private final String ownerId = Uuid.randomUuid().toString();
+  private final DeliveryLimit deliveryLimit;
   private final Map<Route, List<Binding>> bindingsByRoute = new HashMap<>();
   private final Map<Route, Future<?>> pendingWrites = new HashMap<>();
   private DeliveryProgress progress = DeliveryProgress.NONE;
@@ -79,7 +87,7 @@ final class StreamBindings {
   /**
    * Loads {@code valuesByKey}, and stores that the partition is open.
    *
-   * @param endPosition fetches the log's end, up to which an owner that crashed may have delivered
+   * @param endPosition fetches the log's end
    */
   StreamBindings(
       Map<String, String> valuesByKey, ValueWriter writer, Supplier<Future<Long>> endPosition) {
@@ -88,24 +96,39 @@ final class StreamBindings {
     for (Map.Entry<String, String> entry : valuesByKey.entrySet()) {
       if (entry.getKey().equals(PROGRESS_KEY)) {
         String[] fields = entry.getValue().split(" ", 2);
-        endPositionRequest = fields[0].equals(CLOSED) ? null : endPosition.get();
+        String[] limitFields = valuesByKey.getOrDefault(LIMIT_KEY, "").split(" ", 2);
         progress = DeliveryProgress.parse(fields[1]);
-      } else {
+        if (fields[0].equals(limitFields[0])) {
+          addUnknownRange(Long.parseLong(limitFields[1]));
+        } else if (!fields[0].equals(CLOSED)) {
+          endPositionRequest = endPosition.get();
+        }
+      } else if (!entry.getKey().equals(LIMIT_KEY)) {
         List<Binding> bindings =
             Arrays.stream(entry.getValue().split(" ", -1)).map(Binding::parse).toList();
         bindingsByRoute.put(Route.parse(entry.getKey()), bindings);
         missingNameCount += bindings.stream().allMatch(Binding::isMissing) ? 1 : 0;
       }
     }
-    KafkaCluster.await(saveProgress(/* isClosing= */ false));
+    Future<?> progressWrite = saveProgress(/* isClosing= */ false);
+    deliveryLimit =
+        new DeliveryLimit(position -> writer.writeValue(LIMIT_KEY, ownerId + " " + position));
+    KafkaCluster.await(progressWrite);
+  }
+
+  DeliveryLimit getDeliveryLimit() {
+    return deliveryLimit;
+  }
+
+  private void addUnknownRange(long endPosition) {
+    addProgress(new DeliveryProgress(new Bounds(0, endPosition), Map.of()));
   }
 
   /** Never waits, since a partition without a leader must not delay the others. */
   private boolean tryCompleteRecovery() {
     if (endPositionRequest != null && endPositionRequest.isDone()) {
       try {
-        long unknownEnd = KafkaCluster.await(endPositionRequest);
-        addProgress(new DeliveryProgress(new Bounds(0, unknownEnd), Map.of()));
+        addUnknownRange(KafkaCluster.await(endPositionRequest));
         endPositionRequest = null;
       } catch (RetriableException _) {
         endPositionRequest = endPosition.get();
@@ -121,10 +144,12 @@ final class StreamBindings {
 
   /** A write that fails only widens the unknown range. Deliver nothing after {@code isClosing}. */
   Future<?> saveProgress(boolean isClosing) {
+    boolean isRecovered = tryCompleteRecovery();
+    String openState = isRecovered ? ownerId : OPEN;
     String text =
-        tryCompleteRecovery() && isClosing
+        isRecovered && isClosing
             ? CLOSED + " " + progress.limitRoutes(MAX_CLOSED_ROUTE_COUNT).encode()
-            : OPEN + " " + progress.limitRoutes(MAX_OPEN_ROUTE_COUNT).encode();
+            : openState + " " + progress.limitRoutes(MAX_OPEN_ROUTE_COUNT).encode();
     if (text.equals(savedProgress)) {
       return CompletableFuture.completedFuture(text);
     }

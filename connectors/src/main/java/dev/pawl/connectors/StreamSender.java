@@ -181,7 +181,8 @@ final class StreamSender {
           || context.router() instanceof RecordRouter.Fixed) {
         throw e;
       }
-      if (!bindings.tryBindMissing(route)) {
+      if (!bindings.tryBindMissing(route)
+          || !bindings.getDeliveryLimit().allowsDelivery(resolving.lastPosition())) {
         return resolving;
       }
       backoffMillis = MIN_BACKOFF_MILLIS;
@@ -245,7 +246,8 @@ final class StreamSender {
             pending,
             "OUTCOME_UNKNOWN: stream %s is new, and this record may have been applied to an earlier stream of that name, or be a dead letter already"
                 .formatted(route));
-      } else if (trySend(sending, pending)) {
+      } else if (bindings.getDeliveryLimit().allowsDelivery(pending.position)
+          && trySend(sending, pending)) {
         queue.markSent();
       } else {
         break;

@@ -3,13 +3,16 @@ package dev.pawl.connectors;
 import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -88,7 +91,6 @@ class RecreatedStreamTest extends ConnectorTestBase {
   }
 
   @Test
-  @ExpectedFailure(value = "connectors3/01", message = "outputs of the new stream")
   void streamThatWasCreatedAfterACrashGetsItsFirstRecords() throws Exception {
     TopicPartition partition = createPartition("down");
     writeRounds(partition, "down/events/", 1, 1);
@@ -101,6 +103,53 @@ class RecreatedStreamTest extends ConnectorTestBase {
     runSourceToEnd(partition, BY_PREFIX);
 
     assertThat(readUncommittedOutputs(route)).as("outputs of the new stream").hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void streamThatWasRecreatedAfterACrashGetsOnlyItsOwnRecords() throws Exception {
+    Route route = createStream("recreated");
+    TopicPartition partition = createPartition("recreated");
+    writeRounds(partition, route + "/", 1, 1);
+    try (ChildJvm _ = startNamedSource("recreated", "recreated", BY_PREFIX, 1)) {
+      waitForRounds(route, 1);
+    }
+    client.getAdmin().removeTenant("recreated");
+    createStream("recreated");
+    writeRounds(partition, route + "/", 2, 2);
+
+    runSourceToEnd(partition, BY_PREFIX);
+
+    assertThat(readUncommittedOutputs(route)).hasSize(KEY_COUNT);
+    waitForRounds(route, 2);
+  }
+
+  @Test
+  void recordIsNotDeliveredUnlessItsDeliveryLimitIsStored() throws Exception {
+    Route route = createStream("limit");
+    TopicPartition partition = createPartition("limit");
+    List<String> keyPrefixes = List.of(route + "/", "limit/missing/");
+    writeRounds("limit", keyPrefixes, 1, 1);
+    ChildJvm source = startNamedSource("limit", "limit", BY_PREFIX, 1);
+    waitForCommitAtEnd("limit", partition);
+    refuseWrites("pawl-offsets-limit");
+
+    writeRounds("limit", keyPrefixes, 2, 2);
+
+    checkFailure(source, "larger than the max message size");
+    waitForRounds(route, 1);
+    assertThat(readDeadLettersOf("limit")).hasSize(KEY_COUNT);
+  }
+
+  private void refuseWrites(String topic) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var change =
+        new AlterConfigOp(new ConfigEntry("max.message.bytes", "1"), AlterConfigOp.OpType.SET);
+    kafka.getAdmin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    var record = new CompactedTopic(kafka.getClients(), topic).createRecord("probe", "");
+    try (var producer = kafka.getClients().createProducer(Map.of())) {
+      waitUntil(
+          topic + " refuses writes", () -> catchThrowable(producer.send(record)::get) != null);
+    }
   }
 
   @Test
