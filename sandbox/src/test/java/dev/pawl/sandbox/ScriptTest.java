@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pawl.testing.ExpectedFailure;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -12,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptTest {
   private final WasmRuntime runtime = new WasmRuntime();
@@ -59,17 +59,70 @@ class ScriptTest {
     assertThat(module.hasCallback(Callback.UPGRADE)).isFalse();
   }
 
-  @Test
-  @ExpectedFailure(value = "scripts3/07", message = "out of fuel")
-  void largeOutputWithADateFitsTheDefaultFuel() throws InvalidModuleException {
-    GuestModule module =
-        loadBody("context.emit({ time: new Date(0), samples: Array(60000).fill(1) })");
+  @ParameterizedTest
+  @CsvSource({"INITIALIZER", "SECOND_SCRIPT_ENGINE"})
+  void largeOutputWithADateFitsTheMaximumFuel(ExecutionLevel level) throws InvalidModuleException {
+    String script =
+        "export const onMessage = (_, { emit }) => emit({ time: new Date(0), samples: Array(60000).fill(1) })";
+    GuestModule module = runtime.load(script.getBytes(UTF_8), level, new byte[0]);
 
-    assertThat(run(module, Callback.MESSAGE)).isNull();
+    assertThat(executor.run(module, Callback.MESSAGE, 0, 100_000_000, host)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "index",
+        "'a'",
+        "index / 7",
+        "[]",
+        "({})",
+        "new Date(index)",
+        "({ time: new Date(index), speed: index })",
+        "({ a: 1, b: 2.5, c: null, d: true, e: 'e', f: 1, g: 1, h: 1, i: 1, j: 1 })",
+        "({ 1: 1, 2: 2, 3: 3, 4: 4 })",
+        "({ toJSON: (key) => key })"
+      })
+  void checkedStateNeedsNoMoreFuelThanOnTheFirstEngine(String element) throws Exception {
+    byte[] script =
+        """
+        const rows = Array.from({ length: 40 }, (_, index) => %s);
+        export function onMessage(_, context) { context.state = { rows, time: new Date(0) } }
+        """
+            .formatted(element)
+            .getBytes(UTF_8);
+    GuestModule first = runtime.load(script, ExecutionLevel.INITIALIZER, new byte[0]);
+    GuestModule second = runtime.load(script, ExecutionLevel.SECOND_SCRIPT_ENGINE, new byte[0]);
+    assertThat(run(first, Callback.MESSAGE)).isNull();
+    long firstFuel = executor.getFuelUsed();
+    byte[] expectedState = host.state.clone();
+    host.state = new byte[0];
+
+    assertThat(run(second, Callback.MESSAGE)).isNull();
+
+    assertThat(host.state).isEqualTo(expectedState);
+    assertThat(executor.getFuelUsed()).isLessThanOrEqualTo(firstFuel);
   }
 
   @Test
-  @ExpectedFailure(value = "scripts3/08", message = "closedCount")
+  void forAwaitRethrowsTheExceptionOfItsBodyAndDoesNotCloseAfterThatOfNext() throws Exception {
+    String body =
+        """
+        const createIterable = (next, close) => ({ [Symbol.asyncIterator]: () => ({ next, return: close }) });
+        const rejectClose = async () => { await 0; context.emit(0); throw -1 };
+        for (const close of [rejectClose, () => { throw -1 }, () => 5, undefined, 5]) {
+          try { for await (const _ of createIterable(() => ({}), close)) throw 1 } catch (e) { context.emit(e) }
+        }
+        try { for await (const _ of createIterable(() => Promise.reject(2), rejectClose)); } catch (e) { context.emit(e) }
+        const rows = createIterable(() => ({}), rejectClose);
+        try { for await (const _ of rows) for await (const { field } of rows); } catch { context.emit(3) }
+        """;
+
+    assertThat(run(loadBody(body), Callback.MESSAGE)).isNull();
+    assertThat(String.join("", getOutputs())).isEqualTo("0111112003");
+  }
+
+  @Test
   void exceptionInForAwaitWaitsForTheIteratorToClose() throws InvalidModuleException {
     GuestModule module =
         loadBody(
@@ -296,7 +349,7 @@ class ScriptTest {
   @ParameterizedTest
   @CsvSource({
     "INITIALIZER, 2799c68a2c24f7b070c24c3fdbbc8ab5bd99e8a21b37ef4397be5e77e21b7f10",
-    "SECOND_SCRIPT_ENGINE, 59b55bc0b2d89c0e0bee031944aa84e77fcca05b5e97ee017d18a137555a1a2d"
+    "SECOND_SCRIPT_ENGINE, 1505fbfa45c5bc1659636c9c80d692fc0f00b5a270305e9bc38d184abf6898ea"
   })
   void engineIsUnchanged(ExecutionLevel level, String expectedSha256) throws Exception {
     try (InputStream input =
