@@ -5,10 +5,12 @@ report only after Pawl has it, so the broker delivers it again if the bridge die
 is the message's sequence, by which Pawl recognizes the repeat.
 
 The broker limits the unacknowledged reports of all tenants together. So those that Pawl refuses
-for now are acknowledged once they are in the file SPOOL_PATH, from which a second thread sends them.
+or delays are acknowledged once they are in the file SPOOL_PATH, from which other threads send them.
 """
 
 import base64
+import contextlib
+import http.client
 import json
 import os
 import queue
@@ -17,14 +19,17 @@ import sys
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 import paho.mqtt.client as mqtt
-from pawl_http import lists_failed_messages, post_with_retries
+from pawl_http import TIMEOUT_SECONDS, lists_failed_messages, post_json
 from spool import Spool
 
 TOPIC = re.compile(r"fleet/([A-Za-z0-9][A-Za-z0-9._-]{0,63})/(.{1,256})")
 MAX_PAYLOAD_BYTES = 4096
 MAX_BATCH_SIZE = 1000
+SHARED_BATCH_TIMEOUT_SECONDS = 0.5
+SPOOL_THREAD_COUNT = 32
 PERMANENT_CODES = ("NOT_FOUND", "SEQUENCE_EXPIRED", "INVALID_ARGUMENT", "TOO_LARGE")
 
 
@@ -48,9 +53,13 @@ def convert_report(report):
     }
 
 
-def send_messages(messages):
+def send_messages(messages, timeout_seconds):
     """Returns the indexes of the messages that must be sent again."""
-    answer = post_with_retries("/v1/messages", messages) if messages else {}
+    try:
+        answer = post_json("/v1/messages", messages, timeout_seconds) if messages else {}
+    except (OSError, http.client.HTTPException) as error:
+        print(f"{len(messages)} messages must be sent again after {error}", file=sys.stderr)
+        return set(range(len(messages)))
     if "code" in answer and not lists_failed_messages(answer):
         sys.exit(f"Pawl refused the request: {answer}")
     retry_indexes = set(answer.get("unknown_indexes", []))
@@ -70,31 +79,44 @@ def deliver_messages(messages, spool):
     streams = {message["stream"] for message in messages}
     spooled_streams = {stream for stream in streams if spool.read_rows(stream, 1)}
     direct = [message for message in messages if message["stream"] not in spooled_streams]
-    spool.append_messages(direct[index] for index in sorted(send_messages(direct)))
+    retry_indexes = send_messages(direct, SHARED_BATCH_TIMEOUT_SECONDS)
+    spool.append_messages(direct[index] for index in sorted(retry_indexes))
     while full_streams := list(filter(spool.is_full, spooled_streams)):
         print(f"waiting, because the spool of {full_streams} is full", file=sys.stderr)
         time.sleep(1)
     spool.append_messages(message for message in messages if message["stream"] in spooled_streams)
 
 
-def send_spooled_messages(spool):
-    """Sends one batch of each stream in spool, and returns whether any message has left it."""
-    has_progress = False
-    for stream in spool.list_streams():
-        end_offsets, messages = zip(*spool.read_rows(stream, MAX_BATCH_SIZE))
-        retry_indexes = send_messages(messages)
-        finished = [end for index, end in enumerate(end_offsets) if index not in retry_indexes]
-        spool.delete_rows(stream, finished)
-        has_progress |= bool(finished)
-    return has_progress
+def send_spooled_messages(spool, stream):
+    """Sends one batch of stream, and returns whether any message has left spool."""
+    rows = spool.read_rows(stream, MAX_BATCH_SIZE)
+    retry_indexes = send_messages([message for _, message in rows], TIMEOUT_SECONDS)
+    finished = [end for index, (end, _) in enumerate(rows) if index not in retry_indexes]
+    spool.delete_rows(stream, finished)
+    return bool(finished)
 
 
 def drain_spool(path):
+    """Sends the streams concurrently, so that a slow one delays no other."""
+
+    def send_batch(stream):
+        """Returns the monotonic time from which the next batch may be sent."""
+        spool = Spool(path)
+        with contextlib.closing(spool.connection):
+            return 0 if send_spooled_messages(spool, stream) else time.monotonic() + 1
+
     try:
         spool = Spool(path)
+        executor = ThreadPoolExecutor(SPOOL_THREAD_COUNT)
+        sends_by_stream = {}
         while True:
-            if not send_spooled_messages(spool):
-                time.sleep(1)
+            for stream, send in list(sends_by_stream.items()):
+                if send.done() and send.result() <= time.monotonic():
+                    del sends_by_stream[stream]
+            for stream in spool.list_streams():
+                if stream not in sends_by_stream:
+                    sends_by_stream[stream] = executor.submit(send_batch, stream)
+            time.sleep(0.02)
     except BaseException:
         traceback.print_exc()
         os._exit(1)

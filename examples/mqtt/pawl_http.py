@@ -21,20 +21,20 @@ class RedirectRefuser(urllib.request.HTTPRedirectHandler):
 OPENER = urllib.request.build_opener(RedirectRefuser)
 
 
-def open_request(method, path, body=None):
+def open_request(method, path, body=None, timeout_seconds=TIMEOUT_SECONDS):
     headers = {"Authorization": "Bearer " + os.environ["PAWL_TOKEN"]}
     request = urllib.request.Request(os.environ["PAWL_URL"] + path, body, headers, method=method)
-    return OPENER.open(request, timeout=TIMEOUT_SECONDS)
+    return OPENER.open(request, timeout=timeout_seconds)
 
 
 def lists_failed_messages(problem):
     return bool(problem.get("rejected_indexes") or problem.get("unknown_indexes"))
 
 
-def post_json(path, value):
+def post_json(path, value, timeout_seconds=TIMEOUT_SECONDS):
     """Returns the answer or problem, and raises a temporary failure of the whole request."""
     try:
-        with open_request("POST", path, json.dumps(value).encode()) as response:
+        with open_request("POST", path, json.dumps(value).encode(), timeout_seconds) as response:
             return json.load(response)
     except urllib.error.HTTPError as error:
         is_problem = error.headers.get_content_type() == "application/problem+json"

@@ -4,12 +4,14 @@ import base64
 import contextlib
 import io
 import json
+import multiprocessing
 import os
 import tempfile
 import threading
+import time
 import unittest
 import urllib.error
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 from unittest import mock
 
@@ -42,6 +44,8 @@ class MessagesHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         messages = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         status, answer = 200, {}
+        if any(message["stream"] == "slow/gps" for message in messages):
+            self.server.release.wait()
         for index, message in enumerate(messages):
             if self.server.refusal and message["stream"] == "acme/gps":
                 status, answer["code"] = self.server.refusal
@@ -55,9 +59,16 @@ class MessagesHandler(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(answer).encode())
 
 
+def run_bridge_without_broker(path, batches):
+    spool = Spool(path)
+    for batch in batches:
+        bridge.deliver_messages(batch, spool)
+    bridge.drain_spool(path)
+
+
 class ExamplesTest(unittest.TestCase):
     def start_server(self, handler):
-        server = self.enterContext(HTTPServer(("127.0.0.1", 0), handler))
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), handler))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
         return server, f"http://127.0.0.1:{server.server_port}"
@@ -71,6 +82,7 @@ class ExamplesTest(unittest.TestCase):
         server, url = self.start_server(MessagesHandler)
         self.enterContext(mock.patch.dict(os.environ, PAWL_URL=url, PAWL_TOKEN="token"))
         path = os.path.join(self.enterContext(tempfile.TemporaryDirectory()), "spool")
+        self.enterContext(mock.patch("bridge.SHARED_BATCH_TIMEOUT_SECONDS", 60))
 
         def open_spool():
             spool = Spool(path)
@@ -84,13 +96,34 @@ class ExamplesTest(unittest.TestCase):
             server.refusal, server.applied_sequences = refusal, []
             messages = [create_message("acme", 1), create_message("globex", 2)]
             bridge.deliver_messages(messages, open_spool())
-            self.assertFalse(bridge.send_spooled_messages(open_spool()))
+            self.assertFalse(bridge.send_spooled_messages(open_spool(), "acme/gps"))
             server.refusal = None
             messages = [create_message("acme", 3), create_message("globex", 4)]
             bridge.deliver_messages(messages, open_spool())
-            self.assertTrue(bridge.send_spooled_messages(open_spool()))
+            self.assertTrue(bridge.send_spooled_messages(open_spool(), "acme/gps"))
             self.assertEqual(server.applied_sequences, [2, 4, 1, 3])
             self.assertEqual(open_spool().list_streams(), [])
+
+    def test_bridge_sends_other_streams_while_one_gets_no_answer(self):
+        server, url = self.start_server(MessagesHandler)
+        server.refusal, server.applied_sequences, server.release = None, [], threading.Event()
+        self.addCleanup(server.release.set)
+        self.enterContext(mock.patch.dict(os.environ, PAWL_URL=url, PAWL_TOKEN="token"))
+        path = os.path.join(self.enterContext(tempfile.TemporaryDirectory()), "spool")
+        messages = [
+            {"stream": f"{tenant}/gps", "key": "bus", "sequence": sequence}
+            for sequence, tenant in enumerate(["slow", "umbrella", "umbrella"])
+        ]
+        process = multiprocessing.get_context("spawn").Process(
+            target=run_bridge_without_broker, args=(path, [messages[:2], messages[2:]])
+        )
+        process.start()
+        self.addCleanup(process.join)
+        self.addCleanup(process.kill)
+        deadline = time.monotonic() + 40
+        while len(set(server.applied_sequences)) < 2 and time.monotonic() < deadline:
+            time.sleep(0.05)
+        self.assertEqual(server.applied_sequences, [1, 2])
 
     @unittest.expectedFailure  # clients2/14
     def test_bridge_does_not_wait_for_full_spool_of_one_stream(self):
