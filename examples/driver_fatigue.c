@@ -16,6 +16,10 @@
 /* A span's activity lasts until the next span, up to this distance. A longer silence is a rest. */
 #define MAX_INTERVAL_SECONDS (16 * 60)
 
+/* Reports with wrong times may cover up to half of a break. */
+#define MAX_MISPLACED_SECONDS (BREAK_SECONDS / 2)
+#define MAX_MISPLACED_METERS 50000
+
 #define MAX_BACKLOG_SECONDS (8 * 3600)
 
 /* Above the minimum count, a new span replaces one that is over RETENTION_SECONDS away. */
@@ -26,6 +30,8 @@
 typedef struct {
   uint32_t start_seconds;
   uint32_t end_seconds;
+  uint32_t start_meters; /* The odometer. */
+  uint32_t end_meters;
   uint8_t is_driving;
   uint8_t is_in_sequence; /* The report that arrived before or after it has a time near its own. */
   uint16_t has_alerted;
@@ -87,7 +93,7 @@ static bool is_time_confirmed(const State *state, int index) {
   const Span *span = &state->spans[index];
   if (!is_single_report(span) || (span->is_in_sequence && index + 1 < state->span_count)) return true;
   return has_neighbors_within(state, index, MAX_INTERVAL_SECONDS) &&
-         (!span->is_driving || span[-1].is_driving || span[1].is_driving);
+         (!span->is_driving || span[-1].is_driving || span[1].is_driving || span[-1].end_meters != span[1].start_meters);
 }
 
 /* A single report between frequent ones of a standing vehicle may have a wrong speed. */
@@ -105,26 +111,52 @@ static uint32_t get_driving_seconds(const State *state, int index) {
   return span->end_seconds - span->start_seconds + (lasts_until_next ? gap : 0);
 }
 
+/* Returns whether the odometer puts `span` elsewhere in the trip than between the other two. */
+static bool is_misplaced(const State *state, const Span *earlier, const Span *span, const Span *later) {
+  uint32_t meters = span->start_meters;
+  uint32_t from_meters = earlier->end_meters;
+  uint32_t to_meters = later->start_meters;
+  if (from_meters > to_meters || (meters >= from_meters && meters <= to_meters)) return false;
+  /* A reading outside the trip is a glitch of the odometer, not of the clock. */
+  uint32_t min_meters = meters < from_meters ? meters : from_meters;
+  uint32_t max_meters = meters > to_meters ? meters : to_meters;
+  return min_meters >= state->spans[0].start_meters &&
+         max_meters <= (int64_t)state->spans[state->span_count - 1].end_meters + MAX_MISPLACED_METERS;
+}
+
 /* Returns the driving seconds between two breaks if they have newly reached the limit, or 0. */
 static uint32_t check_driving_limit(State *state, uint32_t time) {
   int current = find_span(state, time);
   if (current < state->span_count && state->spans[current].has_alerted) return 0;
   uint32_t total = 0;
-  uint32_t last_driving_time = 0;
+  uint32_t misplaced_seconds = 0; /* Since last_drive. They count unless they are inside a break. */
+  const Span *last_drive = &(Span){0};
+  const Span *later = state->spans;
+  const Span *last = &state->spans[state->span_count - 1];
   int first = 0;
   bool has_alerted = false;
   for (int index = 0; index < state->span_count; index++) {
     const Span *span = &state->spans[index];
-    total += get_driving_seconds(state, index);
+    uint32_t seconds = get_driving_seconds(state, index);
     has_alerted |= span->has_alerted;
-    if (interrupts_break(state, index)) last_driving_time = span->end_seconds;
-    if (index + 1 < state->span_count && span[1].start_seconds - last_driving_time < BREAK_SECONDS) continue;
+    while (later < last && later->end_seconds <= (int64_t)span->start_seconds + MAX_MISPLACED_SECONDS) later++;
+    if (!interrupts_break(state, index)) {
+      total += seconds;
+    } else if (index > first && misplaced_seconds + seconds <= MAX_MISPLACED_SECONDS &&
+               is_misplaced(state, last_drive, span, later)) {
+      misplaced_seconds += seconds;
+    } else {
+      total += misplaced_seconds + seconds;
+      misplaced_seconds = 0;
+      last_drive = span;
+    }
+    if (span < last && span[1].start_seconds - last_drive->end_seconds < BREAK_SECONDS) continue;
     if (total >= DRIVING_LIMIT_SECONDS) {
       for (; first <= index; first++) state->spans[first].has_alerted = state->spans[first].is_driving;
       if (!has_alerted) return total;
     }
     first = index + 1;
-    total = 0;
+    total = misplaced_seconds = 0;
     has_alerted = false;
   }
   return 0;
@@ -134,38 +166,33 @@ static void remove_span(State *state, int index) {
   __builtin_memmove(&state->spans[index], &state->spans[index + 1], (--state->span_count - index) * sizeof(Span));
 }
 
-/* A single driving report had a wrong time if the vehicle stood from the previous report until `time`. */
-static void remove_contradicted_report(State *state, uint32_t time) {
-  int index = find_span(state, state->previous_time_seconds) + 1;
-  if (index >= state->span_count) return;
-  const Span *span = &state->spans[index];
-  if (!span[-1].is_driving && span->is_driving && is_single_report(span) && span->end_seconds <= time) remove_span(state, index);
-}
-
 static void mark_in_sequence(State *state, uint32_t time) {
   int index = find_span(state, time);
   if (index < state->span_count) state->spans[index].is_in_sequence = true;
 }
 
 /* Adds a report to the spans. Returns whether it continues one of them forward. */
-static bool record_activity(State *state, uint32_t time, bool is_moving) {
+static bool record_activity(State *state, uint32_t time, uint32_t meters, bool is_moving) {
   int index = find_span(state, time);
   Span *next = &state->spans[index];
   int64_t since_previous = index > 0 ? time - next[-1].end_seconds : UINT32_MAX;
   int64_t until_next = index < state->span_count ? (int64_t)next->start_seconds - time : UINT32_MAX;
   if (since_previous <= MAX_MERGE_SECONDS && next[-1].is_driving == is_moving) {
     next[-1].end_seconds = time;
+    next[-1].end_meters = meters;
     /* A span that this report contradicts had wrong times. */
     if (until_next <= 0 && next->end_seconds == time) {
       remove_span(state, index);
     } else if (until_next <= 0) {
       next->start_seconds = time + 1;
+      next->start_meters = meters;
     }
   } else if (until_next > 0 && until_next <= MAX_MERGE_SECONDS && next->is_driving == is_moving) {
     next->start_seconds = time;
+    next->start_meters = meters;
   } else if (until_next > 0) {
     __builtin_memmove(next + 1, next, (state->span_count++ - index) * sizeof(Span));
-    *next = (Span){time, time, is_moving, false, false};
+    *next = (Span){time, time, meters, meters, is_moving, false, false};
   }
   return since_previous <= MAX_INTERVAL_SECONDS && since_previous < until_next;
 }
@@ -182,8 +209,7 @@ void detect(State *state, const Report *report, Text *alert) {
   uint32_t time = report->device_time_seconds;
   int64_t interval = time - state->previous_time_seconds;
   bool is_in_sequence = state->span_count > 0 && interval != 0 && __builtin_llabs(interval) <= MAX_INTERVAL_SECONDS;
-  if (is_in_sequence && !is_driving(report)) remove_contradicted_report(state, time);
-  bool continues_span = record_activity(state, time, is_driving(report));
+  bool continues_span = record_activity(state, time, report->odometer_meters, is_driving(report));
   if (is_in_sequence) {
     mark_in_sequence(state, state->previous_time_seconds);
     mark_in_sequence(state, time);

@@ -2,13 +2,16 @@
 // stops reporting, as ../driver_fatigue.c does.
 //
 // The state is a sorted list of the spans of device time in which the vehicle drove or stood, each as
-// [startSeconds, endSeconds, isDriving, hasAlerted, isInSequence]. The C source explains the rules.
+// [startSeconds, endSeconds, isDriving, hasAlerted, isInSequence, startMeters, endMeters]. The flags are
+// 0 or 1, so that a full list fits in 64 KiB. The C source explains the rules.
 
-const [START, END, IS_DRIVING, HAS_ALERTED, IS_IN_SEQUENCE] = [0, 1, 2, 3, 4];
+const [START, END, IS_DRIVING, HAS_ALERTED, IS_IN_SEQUENCE, START_METERS, END_METERS] = [0, 1, 2, 3, 4, 5, 6];
 const DRIVING_LIMIT_SECONDS = 270 * 60;
 const BREAK_SECONDS = 45 * 60;
 const MAX_MERGE_SECONDS = 60;
 const MAX_INTERVAL_SECONDS = 16 * 60;
+const MAX_MISPLACED_SECONDS = BREAK_SECONDS / 2;
+const MAX_MISPLACED_METERS = 50000;
 const MAX_BACKLOG_SECONDS = 8 * 3600;
 const MIN_SPAN_COUNT = 64;
 const MAX_SPAN_COUNT = 1024;
@@ -21,6 +24,8 @@ function loadState(context) {
   const { newestTimeSeconds = 0, silenceTimeoutSeconds = 0, drowsyTimeSeconds = 0, previousTimeSeconds = 0, spans = [] } = context.state;
   return (context.state = { newestTimeSeconds, silenceTimeoutSeconds, drowsyTimeSeconds, previousTimeSeconds, spans });
 }
+
+const createSpan = (time, meters, isDriving) => [time, time, isDriving, 0, 0, meters, meters];
 
 const findSpan = (spans, time) => spans.findLastIndex((span) => span[END] < time) + 1;
 
@@ -37,22 +42,48 @@ function isTimeConfirmed(spans, index) {
   if (!isSingleReport(span) || (span[IS_IN_SEQUENCE] && index + 1 < spans.length)) return true;
   return (
     hasNeighborsWithin(spans, index, MAX_INTERVAL_SECONDS) &&
-    (!span[IS_DRIVING] || spans[index - 1][IS_DRIVING] || spans[index + 1][IS_DRIVING])
+    (!span[IS_DRIVING] ||
+      spans[index - 1][IS_DRIVING] ||
+      spans[index + 1][IS_DRIVING] ||
+      spans[index - 1][END_METERS] !== spans[index + 1][START_METERS])
+  );
+}
+
+// Returns whether the odometer puts `span` elsewhere in the trip than between the other two.
+function isMisplaced(spans, earlier, span, later) {
+  const meters = span[START_METERS];
+  const fromMeters = earlier[END_METERS];
+  const toMeters = later[START_METERS];
+  if (fromMeters > toMeters || (meters >= fromMeters && meters <= toMeters)) return false;
+  return (
+    Math.min(meters, fromMeters) >= spans[0][START_METERS] &&
+    Math.max(meters, toMeters) <= spans.at(-1)[END_METERS] + MAX_MISPLACED_METERS
   );
 }
 
 // Returns the driving seconds between two breaks if they have newly reached the limit, or 0.
 function checkDrivingLimit(spans, time) {
   if (spans[findSpan(spans, time)]?.[HAS_ALERTED]) return 0;
-  let [total, lastDrivingTime, first] = [0, 0, 0];
+  let [total, misplacedSeconds, first, laterIndex] = [0, 0, 0, 0];
+  let lastDrive = createSpan(0, 0, 0);
   for (let index = 0; index < spans.length; index++) {
     const span = spans[index];
     const gap = getGapBefore(spans, index + 1);
     if (span[IS_DRIVING] && isTimeConfirmed(spans, index)) {
-      total += span[END] - span[START] + (gap <= MAX_INTERVAL_SECONDS && isTimeConfirmed(spans, index + 1) ? gap : 0);
-      if (!isSingleReport(span) || !hasNeighborsWithin(spans, index, MAX_MERGE_SECONDS)) lastDrivingTime = span[END];
+      const seconds = span[END] - span[START] + (gap <= MAX_INTERVAL_SECONDS && isTimeConfirmed(spans, index + 1) ? gap : 0);
+      while (laterIndex + 1 < spans.length && spans[laterIndex][END] <= span[START] + MAX_MISPLACED_SECONDS) laterIndex++;
+      const mayBeMisplaced = index > first && misplacedSeconds + seconds <= MAX_MISPLACED_SECONDS;
+      if (isSingleReport(span) && hasNeighborsWithin(spans, index, MAX_MERGE_SECONDS)) {
+        total += seconds;
+      } else if (mayBeMisplaced && isMisplaced(spans, lastDrive, span, spans[laterIndex])) {
+        misplacedSeconds += seconds;
+      } else {
+        total += misplacedSeconds + seconds;
+        misplacedSeconds = 0;
+        lastDrive = span;
+      }
     }
-    if (span[END] + gap - lastDrivingTime < BREAK_SECONDS) continue;
+    if (span[END] + gap - lastDrive[END] < BREAK_SECONDS) continue;
     if (total >= DRIVING_LIMIT_SECONDS) {
       const periodSpans = spans.slice(first, index + 1);
       const hasAlerted = periodSpans.some((other) => other[HAS_ALERTED]);
@@ -60,38 +91,33 @@ function checkDrivingLimit(spans, time) {
       if (!hasAlerted) return total;
     }
     first = index + 1;
-    total = 0;
+    total = misplacedSeconds = 0;
   }
   return 0;
 }
 
-// A single driving report had a wrong time if the vehicle stood from the previous report until `time`.
-function removeContradictedReport({ spans, previousTimeSeconds }, time) {
-  const index = findSpan(spans, previousTimeSeconds) + 1;
-  const span = spans[index];
-  if (span?.[IS_DRIVING] && !spans[index - 1][IS_DRIVING] && isSingleReport(span) && span[END] <= time) spans.splice(index, 1);
-}
-
 function markInSequence(spans, time) {
   const span = spans[findSpan(spans, time)];
-  if (span) span[IS_IN_SEQUENCE] = true;
+  if (span) span[IS_IN_SEQUENCE] = 1;
 }
 
 // Adds a report to the spans. Returns whether it continues one of them forward.
-function recordActivity(spans, time, isDriving) {
+function recordActivity(spans, time, meters, isDriving) {
   const index = findSpan(spans, time);
   const [previous, next] = [spans[index - 1], spans[index]];
   const sincePrevious = previous ? time - previous[END] : Infinity;
   const untilNext = next ? next[START] - time : Infinity;
   if (sincePrevious <= MAX_MERGE_SECONDS && previous[IS_DRIVING] === isDriving) {
     previous[END] = time;
+    previous[END_METERS] = meters;
     // A span that this report contradicts had wrong times.
     if (next?.[END] === time) spans.splice(index, 1);
-    else if (untilNext <= 0) next[START] = time + 1;
+    else if (untilNext <= 0) [next[START], next[START_METERS]] = [time + 1, meters];
   } else if (untilNext > 0 && untilNext <= MAX_MERGE_SECONDS && next[IS_DRIVING] === isDriving) {
     next[START] = time;
+    next[START_METERS] = meters;
   } else if (untilNext > 0) {
-    spans.splice(index, 0, [time, time, isDriving, false, false]);
+    spans.splice(index, 0, createSpan(time, meters, isDriving));
   }
   return sincePrevious <= MAX_INTERVAL_SECONDS && sincePrevious < untilNext;
 }
@@ -122,8 +148,7 @@ export function onMessage(message, context) {
   const isDriving = report.speedKph >= MIN_DRIVING_SPEED_KPH && report.speedKph <= MAX_SPEED_KPH;
   const interval = time - state.previousTimeSeconds;
   const isInSequence = state.spans.length > 0 && interval !== 0 && Math.abs(interval) <= MAX_INTERVAL_SECONDS;
-  if (isInSequence && !isDriving) removeContradictedReport(state, time);
-  const continuesSpan = recordActivity(state.spans, time, isDriving);
+  const continuesSpan = recordActivity(state.spans, time, report.odometerMeters, Number(isDriving));
   if (isInSequence) {
     markInSequence(state.spans, state.previousTimeSeconds);
     markInSequence(state.spans, time);

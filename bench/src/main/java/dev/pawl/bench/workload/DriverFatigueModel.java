@@ -98,7 +98,7 @@ final class DriverFatigueModel implements DetectorModel {
     return count;
   }
 
-  private @Nullable String checkSteering(byte[] report, long time) {
+  @Nullable String checkSteering(byte[] report, long time) {
     int stillCount = 0;
     for (int index = 1; index < TelemetryReport.STEERING_SAMPLE_COUNT; index++) {
       int offset = TelemetryReport.STEERING_OFFSET + index;

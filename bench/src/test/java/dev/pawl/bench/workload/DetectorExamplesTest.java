@@ -18,6 +18,7 @@ import dev.pawl.sandbox.WasmRuntime;
 import dev.pawl.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -86,7 +87,10 @@ class DetectorExamplesTest {
       throws InvalidModuleException {
     SandboxInstance instance = run(detector, trip);
     if (detector == DRIVER_FATIGUE) {
-      // Its model is that of the benchmark's own guest, which WorkloadTest checks.
+      // createModel returns that of the benchmark's own guest, which WorkloadTest checks.
+      assertThat(trip.reports.stream().map(new FatigueSpansModel()::detect).filter(Objects::nonNull))
+          .as("the model's alerts")
+          .containsExactlyElementsOf(instance.getTextOutputs());
       return instance.getTextOutputs();
     }
     DetectorModel model = detector.createModel();
@@ -468,14 +472,12 @@ class DetectorExamplesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "wrong-times-in-break", message = "driving_limit")
   void consecutiveWrongTimesInsideASilentBreakDoNotEndIt() throws Exception {
     Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12).shiftTime(150, 2, 7_200);
     assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(240, 60))).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(value = "kafka4/01", message = "alerts with a late report")
   void lateReportKeepsAShortDriveBetweenTwoStops() throws Exception {
     Trip trip = new Trip(8 * REPORTS_PER_HOUR).sampleReports(24).park(121, 14).park(136, 14);
     assertThat(getAlerts(DRIVER_FATIGUE, trip)).hasSize(1);
@@ -521,8 +523,43 @@ class DetectorExamplesTest {
       trip.park(index, 1);
     }
     SandboxInstance instance = run(DRIVER_FATIGUE, trip);
-    assertThat(instance.getState()).hasSize(16 + 12 * 1_024);
+    assertThat(instance.getState()).hasSize(16 + 20 * 1_024);
     assertThat(instance.getTextOutputs()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void orderOfReportsAndOdometerGlitchesDoNotChangeTheAlertCount(int intervalMinutes)
+      throws Exception {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new SplittableRandom(seed);
+      int firstStop = 240 / intervalMinutes;
+      int stopCount = 30 / intervalMinutes;
+      int driveCount = random.nextBoolean() ? 0 : Math.ceilDiv(2, intervalMinutes);
+      Trip trip = new Trip(8 * REPORTS_PER_HOUR).sampleReports(12 * intervalMinutes);
+      trip.park(firstStop, stopCount).park(firstStop + stopCount + driveCount, stopCount);
+      int count = random.nextInt(2, 15);
+      int first = firstStop + stopCount - random.nextInt(count);
+      switch (random.nextInt(4)) {
+        case 0 -> trip.reverse(first, count);
+        case 1 -> trip.interleave(first, count);
+        case 2 -> Collections.shuffle(trip.reports.subList(first, first + count), random);
+        default -> trip.mapInt(first, 2, ODOMETER_OFFSET, meters -> count % 2 * (meters + 900_000));
+      }
+      assertThat(getAlerts(DRIVER_FATIGUE, trip))
+          .as("seed %d", seed)
+          .hasSize(driveCount == 0 ? 0 : 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 7207", "330, -3593"})
+  void consecutiveWrongTimesDoNotEndABreakThatIsAheadOrOver(int firstMinute, int offsetSeconds)
+      throws Exception {
+    Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(24).park(120, 30);
+    trip.shiftTime(firstMinute / 2, 3, offsetSeconds);
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip)).isEmpty();
+    assertThat(getAlertsOfBothForms(DRIVER_FATIGUE, trip.remove(120, 30))).isEmpty();
   }
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.pawl.sandbox.InvalidModuleException;
-import dev.pawl.testing.ExpectedFailure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -165,7 +164,6 @@ class VehicleDistanceTest {
   }
 
   @Test
-  @ExpectedFailure(value = "backlog-distance", message = "distance with the backlog")
   void backlogOfALapAfterOneLiveRowIsInserted() throws Exception {
     List<String> payloads = createCircularTrip(0.1, 0);
     String expected = run(payloads).getLast();
@@ -179,6 +177,24 @@ class VehicleDistanceTest {
     String expected = run(payloads).getLast();
     Collections.rotate(payloads.subList(2, 58), 8);
     assertThat(run(payloads).getLast()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 120})
+  void backlogBetweenLiveRowsOfAShuttleIsInserted(int intervalSeconds) throws Exception {
+    for (int backlogCount = 30; backlogCount < 70; backlogCount++) {
+      List<String> payloads = new ArrayList<>();
+      for (int index = 0; index < 200; index++) {
+        payloads.add(
+            "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":8}"
+                .formatted(1_709_250_000 + intervalSeconds * index, Math.abs(index % 20 - 10) * 0.002));
+      }
+      String expected = run(payloads).getLast();
+      for (int index = 0; index < backlogCount; index++) {
+        payloads.add(10 + 2 * index, payloads.remove(10 + backlogCount + index));
+      }
+      assertThat(run(payloads).getLast()).as("backlogCount %d", backlogCount).isEqualTo(expected);
+    }
   }
 
   @Test
