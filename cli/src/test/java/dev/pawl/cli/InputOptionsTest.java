@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.PawlException;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -191,7 +190,6 @@ class InputOptionsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "connectors3/04", message = "error for the second header")
   void refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn() {
     String input = "id,speed,fuel,lat\na,50,9,3\nVehicle,Fuel,Speed,Latitude\na,9,50,3\n";
     assertThat(catchThrowable(() -> readAll(input, KEY_FIELD)))
@@ -201,7 +199,6 @@ class InputOptionsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "connectors3/04", message = "second header")
   void rowMayContainTheNamesOfTheKeyAndAnotherColumn() {
     String input = "id,source,metric,temperature\na,id,temperature,21.5\n";
     assertThat(catchThrowable(() -> readAll(input, KEY_FIELD))).isNull();

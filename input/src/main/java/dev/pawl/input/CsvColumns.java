@@ -1,5 +1,7 @@
 package dev.pawl.input;
 
+import static java.util.function.Predicate.not;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that one header names, and how a record below it becomes a message. */
@@ -89,7 +92,7 @@ final class CsvColumns {
    * Returns whether {@code record} is a header with the same names, in any order, as where two
    * exports were joined. It fails on a header with other names.
    */
-  boolean isRepeatedHeader(CsvRecord record) {
+  boolean isRepeatedHeader(CsvRecord record, @Nullable CsvRecord previousRow) {
     if (!record.getField(0).startsWith(BYTE_ORDER_MARK)
         && record.getFields().stream().noneMatch(namesIgnoringCase::contains)) {
       return false;
@@ -99,21 +102,31 @@ final class CsvColumns {
     if (otherNames.equals(distinctNames)) {
       return true;
     }
-    long similarCount = otherNames.stream().filter(namesIgnoringCase::contains).count();
-    boolean hasOnlyAnotherAnchor =
-        similarCount >= distinctNames.size() - 1
-            && otherNames.stream().noneMatch(CsvHeaderFinder::isNumber);
-    boolean hasSimilarNames =
-        similarCount >= Math.min(2, distinctNames.size())
-            && (hasOnlyAnotherAnchor || otherNames.stream().anyMatch(anchorName::equalsIgnoreCase));
-    otherNames.retainAll(distinctNames);
-    if (hasSimilarNames
-        || (otherNames.size() > 1 && otherNames.contains(anchorName))
-        || getNames(record).indexOf(anchorName) == anchorIndex) {
+    if (isOtherHeader(getNames(record), previousRow)) {
       throw builder.createError(
           "this is a second header, with other columns than the first; send each part by itself");
     }
     return false;
+  }
+
+  /** CSV does not mark a header. One repeats names, and has no numbers where the rows do. */
+  private boolean isOtherHeader(List<String> fields, @Nullable CsvRecord previousRow) {
+    if (fields.indexOf(anchorName) == anchorIndex) {
+      return true;
+    }
+    long similarCount = fields.stream().distinct().filter(namesIgnoringCase::contains).count();
+    boolean hasSeveralNames = similarCount >= Math.min(2, distinctNames.size());
+    boolean hasNameBelowNumber =
+        previousRow != null
+            && IntStream.range(0, Math.min(fields.size(), previousRow.getFieldCount()))
+                .filter(index -> namesIgnoringCase.contains(fields.get(index)))
+                .anyMatch(index -> CsvHeaderFinder.isNumber(previousRow.getField(index)));
+    boolean hasAnchorName = fields.stream().anyMatch(anchorName::equalsIgnoreCase);
+    if (fields.stream().filter(not(distinctNames::contains)).anyMatch(CsvHeaderFinder::isNumber)) {
+      return hasSeveralNames && hasAnchorName && hasNameBelowNumber;
+    }
+    return hasSeveralNames
+        && (hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1);
   }
 
   InputRow createRow(CsvRecord record) throws IOException {

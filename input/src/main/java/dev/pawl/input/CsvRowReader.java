@@ -74,7 +74,7 @@ public final class CsvRowReader implements RowReader {
       } else if (options.isVerbatim()) {
         InputRow row = createRow(record);
         return CsvColumns.getNames(record).equals(headerNames) ? row.toHeader() : row;
-      } else if (!requireNonNull(columns).isRepeatedHeader(record)) {
+      } else if (!requireNonNull(columns).isRepeatedHeader(record, lastRow)) {
         lastRow = record;
         return createRow(record);
       }
