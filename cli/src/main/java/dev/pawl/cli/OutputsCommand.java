@@ -13,6 +13,7 @@ import dev.pawl.protocol.PawlException;
 import dev.pawl.protocol.Request.Done;
 import dev.pawl.protocol.Subscription;
 import dev.pawl.server.rendering.Row;
+import dev.pawl.storage.local.OutputPipe;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,6 +104,11 @@ final class OutputsCommand extends OutputScopeCommand {
         }
       }
       if (subscription != null) {
+        if (!waitUntilPrintedIsRead()) {
+          throw new IOException(
+              "the last outputs are not committed, because the reader of standard output has exited"
+                  + " or has read nothing for --timeout");
+        }
         consumer.commit();
       }
     }
@@ -139,7 +145,12 @@ final class OutputsCommand extends OutputScopeCommand {
     }
   }
 
-  private void commitIfDue(OutputConsumer consumer) {
+  /** A pipe discards its unread bytes when its reader exits. */
+  private boolean waitUntilPrintedIsRead() throws IOException {
+    return batchCommand != null || OutputPipe.waitUntilEmpty(getTimeout());
+  }
+
+  private void commitIfDue(OutputConsumer consumer) throws IOException {
     if (!lastCommit.isDone() || System.nanoTime() - lastCommitNanos < COMMIT_INTERVAL_NANOS) {
       return;
     }
@@ -151,8 +162,10 @@ final class OutputsCommand extends OutputScopeCommand {
         throw e;
       }
     }
+    if (waitUntilPrintedIsRead()) {
+      lastCommit = consumer.commitAsync(consumer.getCursor());
+    }
     lastCommitNanos = System.nanoTime();
-    lastCommit = consumer.commitAsync(consumer.getCursor());
   }
 
   private Row createRow(Output output) {
