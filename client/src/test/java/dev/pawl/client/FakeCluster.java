@@ -98,6 +98,9 @@ final class FakeCluster implements AutoCloseable {
   /** These have no leader. */
   final Set<Integer> unavailablePartitions = ConcurrentHashMap.newKeySet();
 
+  /** No open of a source reaches these, but sends do. */
+  final Set<Integer> unopenablePartitions = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger sendFrameCount = new AtomicInteger();
   final List<Request<?>> receivedRequests = Collections.synchronizedList(new ArrayList<>());
 
@@ -221,6 +224,9 @@ final class FakeCluster implements AutoCloseable {
         handleSend(session, frame);
       } else {
         Frames.Call call = Frames.decodeRequest(frame, Principal.OPERATOR);
+        if (call.request() instanceof OpenSource && unopenablePartitions.contains(group)) {
+          throw new PawlException(ErrorCode.UNAVAILABLE, "unreachable");
+        }
         if (call.changeId() != null) {
           receivedChangeIds.add(call.changeId());
         }

@@ -128,6 +128,18 @@ class NamedSourceTest extends FakeClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(value = "C9", message = "status of the earlier producer's message")
+  void openFencesTheEarlierProducerInAnUnavailablePartition() {
+    NamedSource earlier = client.createProducer().openSource(1, "file");
+    cluster.unopenablePartitions.add(getPartition(1, "key"));
+    client.createProducer().openSource(1, "file");
+
+    assertThat(send(earlier, 1).join().status())
+        .as("status of the earlier producer's message")
+        .isEqualTo(REJECTED);
+  }
+
+  @Test
   void messageThatTimedOutBeforeItsPartitionOpenedIsNotSkipped() {
     cluster.unavailablePartitions.add(getPartition(1, "key"));
     NamedSource source =

@@ -4,6 +4,7 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -116,6 +117,29 @@ class UncleanElectionTest extends ConnectorTestBase {
     waitForCommitAtEnd("unread", partition);
     assertThat(readUncommittedOutputs(route)).hasSize(3 * KEY_COUNT);
     waitForRounds(route, 1, 3, 4);
+  }
+
+  @Test
+  @ExpectedFailure(value = "J8", message = "the source has reported round 3")
+  void truncationIsReportedAfterRetentionHasReachedTheCheckpoint() throws Exception {
+    Route route = createStream("expired");
+    TopicPartition partition = new TopicPartition("expired", 0);
+    createTopic("expired", Map.of(0, List.of(2, 3)));
+    writeRounds(partition, "", 1, 1);
+    kafka.stopNode(3);
+    writeRounds(partition, "", 2, 2);
+    runSourceToEnd(partition, "--stream=" + route);
+
+    // Round 3 gets the offsets of round 2, and expires unread.
+    replaceLeader(partition, 2, 3);
+    writeRounds(partition, "", 3, 4);
+    kafka.deleteRecordsBefore(partition, 2 * KEY_COUNT);
+    Process source = startSource("expired", "--stream=" + route).process();
+
+    waitUntil(
+        "the source has exited or continued",
+        () -> !source.isAlive() || readUncommittedOutputs(route).size() > 2 * KEY_COUNT);
+    assertThat(!source.isAlive()).as("the source has reported round 3").isTrue();
   }
 
   @Test
