@@ -13,4 +13,7 @@ producer sends nothing there before that, so each message still applies once.
 
 **Cost and limits.** A caller that needs every partition fenced calls `NamedSource.getMarks`, which waits for all.
 
-**Test.** No new one. None is expected to fail, since no implementation could pass a test of both promises.
+**No fix is possible.** The partition sees the same messages whether or not an open was made that cannot reach it, and must accept the old producer's in the second case. Only failing the open avoids that, and the
+previous release promises that it succeeds.
+
+**Test.** `NamedSourceTest.openFencesTheEarlierProducerInAnUnavailablePartition`, an expected failure.

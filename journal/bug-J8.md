@@ -14,3 +14,5 @@ checkpoint and Pawl's marks are the same too. No source can therefore tell them 
 The only alternative is to report both. The first happens to every idle partition whose broker restarts while the source is down, so the source would then
 refuse to start after ordinary maintenance, also where unclean elections are off. That was not done. If retention passes C by even one record, the source
 reports `CURSOR_EXPIRED`.
+
+`UncleanElectionTest.truncationIsReportedAfterRetentionHasReachedTheCheckpoint`, an expected failure, shows the second case on real brokers.

@@ -10,4 +10,6 @@
 
 **Test.** `VehicleDistanceTest.backlogThatPassesNearTheNewestPositionIsInserted`, on a generated trip. The bus trip was not run again.
 
-**What remains.** Since [scripts3/04](bug-scripts3-04.md), a backlog that starts within 1 km of the newest position after only one live row is taken for a wrong clock (`backlogOfALapAfterOneLiveRowIsInserted`, an expected failure).
+**Second fix.** A row one report interval after the gap's start begins a backlog; after a wrong clock, it would be at least two. A step is a gap only if it takes over twice as long as the previous one, so infrequent rows
+keep the gap. Of 2,700 generated trips with a backlog after live rows, 1,458 were over 1% off before, and none now. Of 2,700 with wrong times, 9 are, and 5 were.
+The tests are `backlogOfALapAfterOneLiveRowIsInserted` and `backlogBetweenLiveRowsOfAShuttleIsInserted`.

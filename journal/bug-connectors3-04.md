@@ -5,6 +5,8 @@ Below `sensor,source,metric,temperature`, it refuses the row `s1,sensor,temperat
 
 **Cause.** CSV does not mark a header, so [the check](bug-user-08.md) compares a row's values with the column names.
 
-**State.** Open. No fix was tried.
+**Fix.** A row that has a number is data, and one with two names is a header if a name stands below a number.
 
-**Tests.** `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` and `rowMayContainTheNamesOfTheKeyAndAnotherColumn` are expected failures.
+**Limits.** A header that keeps fewer than two names, and not the key column's in its position, has the form of a row of text, and is sent as one.
+
+**Tests.** `InputOptionsTest.refusesASecondHeaderThatRenamesTheKeyAndAnotherColumn` and `rowMayContainTheNamesOfTheKeyAndAnotherColumn`.

@@ -2,4 +2,5 @@
 
 - **Found by:** An independent, model-run test of the fixes.
 - **How it showed:** `vehicle_distance` gave 34 to 51 km for 49.8 km on a shuttle route.
-- **State:** Open. It is another trigger of [backlog-distance](bug-backlog-distance.md), whose expected failure shows the cause.
+- **Cause and fix:** Those of [backlog-distance](bug-backlog-distance.md).
+- **Test:** `VehicleDistanceTest.backlogBetweenLiveRowsOfAShuttleIsInserted`.

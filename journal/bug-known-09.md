@@ -15,3 +15,6 @@ every applied sequence. A `SequencedSource` does that for each key.
 **Test.** `NamedSourceTest.skippedSequenceIsNoDuplicateAfterAnotherReopen`.
 
 `NamedSourceTest.skippedSequenceIsNoDuplicateForAnotherProducer`, expected to fail, shows what remains, on a fake cluster.
+
+**No complete fix is possible with a bounded mark.** A caller can skip any subset of n sequences, with a reopen after each failure, and a new producer may then ask about any of them. So the partition needs n bits.
+With fewer, it must call a skipped sequence a duplicate, or refuse an applied one, which breaks resuming from the start. It could store the gaps of the last few reopens; that partial fix needs a new mark format, and was not tried.

@@ -11,3 +11,6 @@
 **Test.** `DetectorExamplesTest.clockChangeBetweenInfrequentReportsDoesNotHideTheft`, an expected failure.
 
 **Also tried.** Keeping the level at every jump back of a moving vehicle found those thefts but lost others: the track from before the jump was then discarded as stale. A lasting jump ahead gives the same reports as a gap with idling.
+
+**No fix is possible for a lasting change.** A vehicle loses 30 l to a thief while its clock changes by S. Another idles unreported for 8 hours, uses 30 l, and its clock changes by S minus 8 hours. Their reports are equal for
+every S. A clock that returns after a few reports can be told apart, and remains unfixed.

@@ -6,6 +6,6 @@
 
 **Cause.** A value that the plain encoder refuses goes through a replacer, which adds 8 to 24% of fuel.
 
-**Status.** Open, with no fix tried. The checks stay, because without them state was lost silently. They could move into the serializer, or the plain encoder could handle dates.
+**Fix.** The serializer calls the check directly, and skips the keys and separators that it does not need. Ten shapes of state now take 0.3 to 13% less fuel than on the first engine.
 
-**Test.** `ScriptTest.largeOutputWithADateFitsTheDefaultFuel`, an expected failure.
+**Tests.** `ScriptTest.checkedStateNeedsNoMoreFuelThanOnTheFirstEngine` and `largeOutputWithADateFitsTheMaximumFuel`. The latter replaces a test that allowed 2,000,000 fuel, of the nearly 100,000,000 that the first engine needs.

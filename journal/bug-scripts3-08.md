@@ -6,6 +6,6 @@
 
 **Cause.** QuickJS closes an iterator synchronously while it unwinds. `quickjs.patch` awaits the close only for `break` and `return`.
 
-**Status.** Open, with no fix tried.
+**Fix.** In the second engine, each `for await` has a handler that awaits the close, ignores its errors, and throws again. The first engine stays as released, for replay.
 
-**Test.** `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose`, an expected failure.
+**Tests.** `ScriptTest.exceptionInForAwaitWaitsForTheIteratorToClose` and `forAwaitRethrowsTheExceptionOfItsBodyAndDoesNotCloseAfterThatOfNext`.

@@ -13,3 +13,6 @@
 **Test.** `DetectorExamplesTest.levelOfZeroIsBelievedOnlyAfterAMinute` and `unchangedOdometerAcrossAGapIsBelievedOnlyWhileParked`.
 
 **What remains.** An odometer that sticks across a trip with no reports, which starts or ends at under 20 km/h, still looks like a theft from a parked vehicle (`odometerThatSticksAcrossAGapThatEndsParkedRaisesNoAlert`, an expected failure).
+
+**No complete fix is possible.** A vehicle makes a round trip of two hours from its depot, with its tracker offline and its odometer stuck. Another stays there with its tracker off, and the same 58 l are stolen.
+Both send the same times, odometer, position, speed and levels, and only the second needs an alert. The test's trip has such a twin too: a parked vehicle whose receiver repeats its last speed after it loses the signal.

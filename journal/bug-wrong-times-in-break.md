@@ -6,6 +6,8 @@
 
 **Cause.** They confirm each other, and no later report contradicts them.
 
-**Status.** Open, with no fix tried. A short drive that is delivered out of order has the same times and speeds; the odometer could tell them apart.
+**Fix.** A span has its odometer readings. One whose reading belongs elsewhere in the trip does not interrupt a break, for up to half of the break.
 
-**Test.** `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt`, an expected failure.
+**Cost and limits.** The state grows to at most 20 KiB. With a constant odometer, such reports equal those of a short drive that is delivered out of order. Wrong times still leave a silence where they belong, which counts as rest above 16 minutes.
+
+**Tests.** `DetectorExamplesTest.consecutiveWrongTimesInsideASilentBreakDoNotEndIt` and `consecutiveWrongTimesDoNotEndABreakThatIsAheadOrOver`.

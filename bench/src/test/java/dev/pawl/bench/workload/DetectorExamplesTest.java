@@ -88,7 +88,8 @@ class DetectorExamplesTest {
     SandboxInstance instance = run(detector, trip);
     if (detector == DRIVER_FATIGUE) {
       // createModel returns that of the benchmark's own guest, which WorkloadTest checks.
-      assertThat(trip.reports.stream().map(new FatigueSpansModel()::detect).filter(Objects::nonNull))
+      assertThat(
+              trip.reports.stream().map(new FatigueSpansModel()::detect).filter(Objects::nonNull))
           .as("the model's alerts")
           .containsExactlyElementsOf(instance.getTextOutputs());
       return instance.getTextOutputs();

@@ -97,7 +97,8 @@ final class FatigueSpansModel {
   private void dropFarthestSpan(long time) {
     long age = time - spans.getFirst().end.seconds;
     long lead = spans.getLast().start.seconds - time;
-    if (spans.size() > (Math.max(age, lead) > RETENTION_SECONDS ? MIN_SPAN_COUNT : MAX_SPAN_COUNT)) {
+    if (spans.size()
+        > (Math.max(age, lead) > RETENTION_SECONDS ? MIN_SPAN_COUNT : MAX_SPAN_COUNT)) {
       spans.remove(age >= lead ? 0 : spans.size() - 1);
     }
   }

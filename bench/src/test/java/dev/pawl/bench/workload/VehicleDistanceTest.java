@@ -187,7 +187,8 @@ class VehicleDistanceTest {
       for (int index = 0; index < 200; index++) {
         payloads.add(
             "{\"timestamp\":%d,\"latitude\":%s,\"longitude\":8}"
-                .formatted(1_709_250_000 + intervalSeconds * index, Math.abs(index % 20 - 10) * 0.002));
+                .formatted(
+                    1_709_250_000 + intervalSeconds * index, Math.abs(index % 20 - 10) * 0.002));
       }
       String expected = run(payloads).getLast();
       for (int index = 0; index < backlogCount; index++) {
