@@ -9,7 +9,6 @@ import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.Quotas;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -126,7 +125,6 @@ class ReplayTest {
   }
 
   @Test
-  @ExpectedFailure(value = "versions3/05", message = "replay beside the throttled one")
   void throttledReplayBlocksNoReplayOfAnotherTenant() {
     fixture = new PartitionFixture(ReplayTest::createSmallPoolConfig);
     for (int index = 0; index < 60; index++) {
@@ -146,6 +144,34 @@ class ReplayTest {
     fixture.runFor(5_000);
 
     assertThat(isFinished.test(2)).as("replay beside the throttled one").isTrue();
+  }
+
+  @Test
+  void throttledReplayThatFillsThePoolPausesForOtherTenantsAndKeepsItsPosition() {
+    fixture = new PartitionFixture(ReplayTest::createSmallPoolConfig);
+    for (int index = 0; index < 60; index++) {
+      fixture.send(2, "k", "append a; burn 1 " + "x".repeat(32_000));
+      fixture.advanceMillis(400);
+    }
+    IntStream.range(0, 18).forEach(_ -> createLongHistory());
+    setFuelPerSecond(1L << 40);
+    Replay expected = readLastPage(new ReplayInstance(1, "m", "k", -1));
+    assertThat(expected.isFromCreation()).isFalse();
+    setFuelPerSecond(10_000_000);
+
+    int otherReplayId = 1;
+    Replay throttled;
+    int pageCount = 0;
+    do {
+      assertThat(++pageCount).isLessThan(2_000);
+      throttled = readPage(new ReplayInstance(1, "m", "k", 1));
+      otherReplayId += readPage(new ReplayInstance(2, "m", "k", otherReplayId)).isUnfinished() ? 0 : 1;
+    } while (throttled.isUnfinished());
+
+    assertThat(otherReplayId).as("replays beside the throttled one").isGreaterThan(10);
+    assertThat(throttled)
+        .extracting(Replay::isMatch, Replay::stepCount)
+        .containsExactly(true, expected.stepCount());
   }
 
   @Test

@@ -127,6 +127,12 @@ final class InstanceHistory implements GroupLog.HistoryVisitor {
     return null;
   }
 
+  /** Keeps the newest {@code count} checkpoints, and returns whether there were as many. */
+  boolean retainNewest(int count) {
+    removeOldest(checkpoints.size() - count);
+    return checkpoints.size() == count;
+  }
+
   private void removeOldest(int count) {
     for (int index = 0; index < count; index++) {
       checkpoints.removeFirst();

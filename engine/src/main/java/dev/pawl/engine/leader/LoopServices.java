@@ -59,6 +59,15 @@ public record LoopServices(
         + ForwardBudget.getLimitBytes(memoryBudgetBytes);
   }
 
+  /** A refusal makes the long replays of other tenants pause. */
+  boolean tryAcquireRebuildBytes(int tenantId, long bytes) {
+    boolean isAcquired = rebuildPool().tryAcquire(tenantId, bytes);
+    if (!isAcquired) {
+      memory.getRebuildWaiters().recordRefusal(tenantId, scheduler.getNowNanos());
+    }
+    return isAcquired;
+  }
+
   Pool rebuildPool() {
     return memory.getRebuildPool();
   }

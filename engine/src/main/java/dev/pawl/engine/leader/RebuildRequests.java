@@ -162,7 +162,7 @@ final class RebuildRequests {
         return open;
       }
       dropRebuild(id);
-      if (leader.loop().rebuildPool().tryAcquire(tenantId, REBUILD_BYTES)) {
+      if (leader.loop().tryAcquireRebuildBytes(tenantId, REBUILD_BYTES)) {
         Rebuild rebuild = new Rebuild(leader, quotas, request, token);
         rebuildsById.put(id, new OpenRebuild(rebuild, tenantId, request.pageToken()));
       }

@@ -53,6 +53,7 @@ final class ReplayRequests {
             new RequestTask(leader, call, target.id(), 0, page::runStep));
   }
 
+  /** Also pauses replays, since those of a throttled tenant take no step in which to do so. */
   void dropIdleReplays() {
     if (!replaysByRequest.isEmpty()) {
       long nowNanos = leader.loop().scheduler().getNowNanos();
@@ -61,6 +62,7 @@ final class ReplayRequests {
               !open.lastCall.isUnanswered()
                   && (!isPaged(request)
                       || nowNanos - open.lastStepNanos > RebuildRequests.IDLE_TIMEOUT_NANOS));
+      replaysByRequest.values().forEach(open -> open.run.pauseForOtherTenants());
     }
   }
 

@@ -1,4 +1,7 @@
 package dev.pawl.engine.leader;
+import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.state.PoolWaiters;
+import java.util.Collections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,17 +35,27 @@ import org.jspecify.annotations.Nullable;
  * as it is stored, with no conversion.
  *
  * <p>It acquires the history's memory before it reads. Most histories are short, so it first tries
- * {@link #SHORT_HISTORY_BYTES}. It never waits for memory while it holds some.
+ * {@link #SHORT_HISTORY_BYTES}. It never waits for that pool while it holds some of it.
+ *
+ * <p>Its tenant's fuel can make it last for hours. So after a time slice it pauses for other tenants
+ * that need the memory: it keeps only its position, and later reads the history again.
  */
 final class ReplayRun {
   static final int MAX_HISTORY_BYTES = 32 << 20;
 
   private static final int SHORT_HISTORY_BYTES = 1 << 20;
 
+  private static final int HISTORY_GROWTH_FACTOR = 16;
+  private static final long MIN_SLICE_NANOS = 2_000_000_000L;
+
+  /** A slice lasts this many times as long as its read, which bounds the repeated work. */
+  private static final int SLICE_READ_FACTOR = 4;
+
   /** The stored state, and the copies that a step needs. */
   private static final long STATE_BYTES = 4L * Limits.MAX_STATE_BYTES;
 
   private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_PAUSED_REPLY_BYTES = 32 << 10;
   private static final int STEP_OVERHEAD_BYTES = 64;
 
   private final LeaderContext leader;
@@ -50,6 +63,8 @@ final class ReplayRun {
   private final int tenantId;
   private int maxHistoryBytes = SHORT_HISTORY_BYTES;
   private long heldBytes;
+  private boolean isPaused;
+  private long resumeNanos = Long.MIN_VALUE;
   private @Nullable Attempt attempt;
 
   ReplayRun(LeaderContext leader, ReplayInstance request, int tenantId) {
@@ -61,20 +76,52 @@ final class ReplayRun {
   /** Returns whether the replay has the memory that {@link #runStep} needs. */
   boolean tryAcquireMemory() {
     if (heldBytes == 0
-        && leader.loop().rebuildPool().tryAcquire(tenantId, STATE_BYTES + maxHistoryBytes)) {
+        && getNowNanos() >= resumeNanos
+        && leader.loop().tryAcquireRebuildBytes(tenantId, STATE_BYTES + maxHistoryBytes)) {
       heldBytes = STATE_BYTES + maxHistoryBytes;
+      endPause();
     }
     return heldBytes > 0;
   }
 
   /** Returns whether a new replay would have to repeat some work of this one. */
   boolean hasStarted() {
-    return attempt != null || maxHistoryBytes == MAX_HISTORY_BYTES;
+    return attempt != null || maxHistoryBytes > SHORT_HISTORY_BYTES;
   }
 
   void releaseMemory() {
     attempt = null;
     setHeldBytes(0);
+    endPause();
+  }
+
+  /** A replay whose tenant has too many paused ones starts again instead. */
+  void pauseForOtherTenants() {
+    NodeMemory memory = leader.loop().memory();
+    if (attempt == null
+        || !attempt.canPause()
+        || !memory.getRebuildWaiters().isOtherTenantWaiting(tenantId, getNowNanos())) {
+      return;
+    }
+    resumeNanos = getNowNanos() + PoolWaiters.WAIT_NANOS;
+    isPaused = memory.getPausedReplayPool().tryAcquire(tenantId, STATE_BYTES);
+    if (isPaused) {
+      attempt.unloadHistory();
+      setHeldBytes(0);
+    } else {
+      releaseMemory();
+    }
+  }
+
+  private void endPause() {
+    if (isPaused) {
+      isPaused = false;
+      leader.loop().memory().getPausedReplayPool().release(tenantId, STATE_BYTES);
+    }
+  }
+
+  private long getNowNanos() {
+    return leader.loop().scheduler().getNowNanos();
   }
 
   private void setHeldBytes(long newBytes) {
@@ -99,10 +146,11 @@ final class ReplayRun {
     return Task.Progress.YIELDED;
   }
 
-  /** What the replay holds while it has its memory. */
+  /** The replay of one stored state. */
   private final class Attempt {
     private final int moduleId;
-    private final InstanceHistory history;
+    private final long lastIndex;
+    private InstanceHistory history;
     private final byte[] storedState;
     private final byte[] storedTimers;
     private final Deque<ReplayStep> steps = new ArrayDeque<>();
@@ -116,21 +164,48 @@ final class ReplayRun {
     private long stepCount;
     private int replyBytes;
     private boolean doAllStepsMatch = true;
-    private boolean isReading = true;
+    private boolean isReading;
+    private boolean isCallbackRunning;
+    private boolean isFromCreation;
+    private long skippedCount;
+    private int undoneCount;
+    private long readStartNanos;
+    private long sliceNanos;
+
+    /** A slice starts with its first step, so that each has at least one. */
+    private long sliceEndNanos;
+
+    /** How many checkpoints were left when the history was unloaded, or null if it is loaded. */
+    private @Nullable Integer unloadedCount;
 
     Attempt(int moduleId, byte[] stored) {
       this.moduleId = moduleId;
       history = new InstanceHistory(moduleId, request.key(), maxHistoryBytes);
       storedState = Instances.viewState(stored, new Slice()).toByteArray();
       storedTimers = Instances.viewTimers(stored, new Slice()).toByteArray();
+      leader.log().propose();
+      lastIndex = leader.replica().getAppliedIndex();
+    }
+
+    boolean canPause() {
+      return !isReading && !isCallbackRunning && unloadedCount == null && getNowNanos() >= sliceEndNanos;
+    }
+
+    void unloadHistory() {
+      unloadedCount = history.getCheckpoints().size();
+      history = new InstanceHistory(moduleId, request.key(), maxHistoryBytes);
+      toUndo = toUndo == null ? null : Collections.emptyIterator();
+      trimSteps(MAX_PAUSED_REPLY_BYTES);
     }
 
     void readHistory(ActiveModule module) {
-      leader.log().propose();
+      isReading = true;
+      readStartNanos = getNowNanos();
+      sliceEndNanos = Long.MAX_VALUE;
       leader
           .replica()
           .readHistory(
-              leader.replica().getAppliedIndex(),
+              lastIndex,
               history,
               () -> continueAfterRead(() -> fetchInputs(module)));
     }
@@ -146,8 +221,22 @@ final class ReplayRun {
 
     private void finishReading(ActiveModule module) {
       history.finish();
-      history.skipExpiredVersions(module::isExpired);
-      instance = history.createFirstInstance();
+      if (unloadedCount == null) {
+        history.skipExpiredVersions(module::isExpired);
+        instance = history.createFirstInstance();
+        isFromCreation = history.isFromCreation();
+        skippedCount = history.getSkippedCount();
+      } else if (!history.retainNewest(unloadedCount)) {
+        releaseMemory(); // Some of it has expired, so the replay starts again.
+        return;
+      } else if (toUndo != null && stepCount == 0) {
+        toUndo = history.getCheckpoints().descendingIterator();
+        for (int index = 0; index < undoneCount; index++) {
+          toUndo.next();
+        }
+      }
+      unloadedCount = null;
+      sliceNanos = Math.max(MIN_SLICE_NANOS, SLICE_READ_FACTOR * (getNowNanos() - readStartNanos));
       setHeldBytes(STATE_BYTES + history.getSizeBytes());
       isReading = false;
     }
@@ -165,15 +254,20 @@ final class ReplayRun {
     }
 
     Task.Progress runStep(Call call, ActiveStream stream) {
+      if (unloadedCount != null) {
+        readHistory(getModule(stream));
+        return Task.Progress.YIELDED;
+      }
+      sliceEndNanos = Math.min(sliceEndNanos, getNowNanos() + sliceNanos);
       if (history.findDamage() != null) {
         throw new PawlException(
             ErrorCode.HISTORY_DAMAGED,
             "nothing was replayed, because the history on the leader of partition %d is damaged; the instance's state is not affected. Cause: %s"
                 .formatted(leader.partitionId(), history.findDamage()));
       }
-      if (!history.isFromCreation() && toUndo == null) {
+      if (!isFromCreation && toUndo == null) {
         fullState = history.skipThroughFirstFullState();
-        if (history.getCheckpoints().isEmpty() && history.getSkippedCount() > 0) {
+        if (history.getCheckpoints().isEmpty() && skippedCount > 0) {
           throw new PawlException(
               ErrorCode.HISTORY_EXPIRED,
               "nothing was replayed, because no reachable replica of partition %d has the inputs of this instance's last callback, or its configuration is no longer retained"
@@ -191,6 +285,7 @@ final class ReplayRun {
       }
       if (toUndo != null && stepCount == 0 && toUndo.hasNext()) {
         RecordedCallback undone = toUndo.next();
+        undoneCount++;
         if (!undone.isMergedWithNext()) {
           instance.undo(undone.effects(), /* keepsState= */ fullState != null);
         }
@@ -211,23 +306,28 @@ final class ReplayRun {
       call.reserveReply((long) replyBytes + instance.getState().length + storedState.length);
       call.replyAfterConfirmation(
           new Replay(
-              history.isFromCreation(),
+              isFromCreation,
               stepCount,
               List.copyOf(steps),
               instance.getState(),
               storedState,
               isMatch,
-              history.getSkippedCount(),
+skippedCount,
               /* isUnfinished= */ false));
       return Task.Progress.DONE;
     }
 
-    private Task.Progress redo(ActiveStream stream, RecordedCallback recorded) {
+    private ActiveModule getModule(ActiveStream stream) {
       ActiveModule module = stream.findModule(moduleId);
       if (module == null) {
         throw new PawlException(
             ErrorCode.NOT_FOUND, "the module was reset or removed during the replay");
       }
+      return module;
+    }
+
+    private Task.Progress redo(ActiveStream stream, RecordedCallback recorded) {
+      ActiveModule module = getModule(stream);
       Invocation invocation =
           recorded.invocation().setRouter(new RecordedRouter(recorded.effects()));
       if (module.isExpired(invocation.getModuleVersion())) {
@@ -237,15 +337,19 @@ final class ReplayRun {
                 + invocation.getModuleVersion()
                 + " was dropped during the replay");
       }
-      return new DetachedRunner(leader.loop(), stream.tenant(), module)
+      isCallbackRunning = true;
+      Task.Progress progress = new DetachedRunner(leader.loop(), stream.tenant(), module)
           .runCallback(
               instance,
               invocation,
               result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
+      isCallbackRunning &= progress != Task.Progress.BLOCKED;
+      return progress;
     }
 
     private void compareStep(
         RecordedCallback recorded, DetachedInstance.Result result, ActiveModule module) {
+      isCallbackRunning = false;
       Invocation invocation = recorded.invocation();
       // The trap of a lost version has the engine's own text, which differs between releases.
       boolean isEngineTrap =
@@ -274,7 +378,11 @@ final class ReplayRun {
       stepCount++;
       steps.add(step);
       replyBytes += getSizeBytes(step);
-      while (replyBytes > MAX_REPLY_BYTES) {
+      trimSteps(MAX_REPLY_BYTES);
+    }
+
+    private void trimSteps(int maxBytes) {
+      while (replyBytes > maxBytes) {
         replyBytes -= getSizeBytes(steps.removeFirst());
       }
     }

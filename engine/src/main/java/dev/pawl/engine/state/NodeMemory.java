@@ -27,9 +27,14 @@ public final class NodeMemory {
       long rebuildBytes,
       int permitCount) {}
 
+  /** The part of {@code rebuildBytes} for the positions of paused replays. */
+  private static final long PAUSED_REPLAY_BYTES = 2 << 20;
+
   private final Capacities capacities;
   private final LongSupplier externalBytes;
   private final Pool rebuildPool;
+  private final Pool pausedReplayPool = new Pool("paused_replay_bytes", PAUSED_REPLAY_BYTES);
+  private final PoolWaiters rebuildWaiters = new PoolWaiters();
   private final PermitQueue applyPermits;
   private final PermitQueue outputPermits;
   private final AtomicInteger replicaCount = new AtomicInteger();
@@ -39,13 +44,21 @@ public final class NodeMemory {
   public NodeMemory(Capacities capacities, LongSupplier externalBytes) {
     this.capacities = capacities;
     this.externalBytes = externalBytes;
-    rebuildPool = new Pool("rebuild_bytes", capacities.rebuildBytes());
+    rebuildPool = new Pool("rebuild_bytes", capacities.rebuildBytes() - PAUSED_REPLAY_BYTES);
     applyPermits = new PermitQueue(capacities.permitCount());
     outputPermits = new PermitQueue(capacities.permitCount());
   }
 
   public Pool getRebuildPool() {
     return rebuildPool;
+  }
+
+  public Pool getPausedReplayPool() {
+    return pausedReplayPool;
+  }
+
+  public PoolWaiters getRebuildWaiters() {
+    return rebuildWaiters;
   }
 
   /** Returns the permits with which followers apply entries that exceed their loop's budgets. */
