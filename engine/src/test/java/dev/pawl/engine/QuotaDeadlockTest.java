@@ -6,7 +6,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.DeadLetter;
+import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
+import dev.pawl.protocol.PartitionRequest.GetInstance;
 import dev.pawl.protocol.PartitionRequest.GetUsage;
 import dev.pawl.protocol.PartitionRequest.ListDeadLetters;
 import dev.pawl.protocol.PartitionRequest.ListInstances;
@@ -15,7 +17,6 @@ import dev.pawl.protocol.PartitionRequest.StreamUsage;
 import dev.pawl.protocol.Quotas;
 import dev.pawl.protocol.Quotas.Kind;
 import dev.pawl.protocol.Quotas.Limit;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -84,18 +85,26 @@ class QuotaDeadlockTest {
     assertThat(getUsage(NEXT_STREAM_ID).timerCount()).isOne();
   }
 
-  @Test
-  @ExpectedFailure(value = "engine3/06", message = "forwarded messages after the expiry")
-  void expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer() {
-    setQuotas(new Limit(Kind.INSTANCE_COUNT, 2), new Limit(Kind.BACKLOG_BYTES, 1_000));
+  @ParameterizedTest
+  @CsvSource({"1", "50"})
+  void expiringTimerFreesTheQuotaBehindAWaitingRepeatingTimer(int senderCount) {
+    setQuotas(
+        new Limit(Kind.INSTANCE_COUNT, senderCount + 1), new Limit(Kind.BACKLOG_BYTES, 1_000));
     String script = "size 1; timer %d %d";
     int timerId = ScriptedGuests.EXPIRING_TIMER_ID;
     assertThat(fixture.send(NEXT_STREAM_ID, "expiring", script.formatted(timerId, 400_000)))
         .isEqualTo("APPLIED");
-    assertThat(fixture.send(NEXT_STREAM_ID, "k", script.formatted(timerId + 90_000, 0)))
-        .isEqualTo("APPLIED");
+    for (int index = 0; index < senderCount; index++) {
+      assertThat(
+              fixture.send(NEXT_STREAM_ID, "k" + index, script.formatted(timerId + 90_000, 1_000)))
+          .isEqualTo("APPLIED");
+    }
 
-    fixture.runFor(430_000);
+    fixture.runFor(390_000);
+    fixture.flush();
+    assertThat(fixture.getError(new GetInstance(LAST_STREAM_ID, "m", "total")))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    fixture.runFor(40_000);
 
     assertThat(getTotal()).as("forwarded messages after the expiry").isPositive();
   }

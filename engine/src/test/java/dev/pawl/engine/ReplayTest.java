@@ -165,7 +165,8 @@ class ReplayTest {
     do {
       assertThat(++pageCount).isLessThan(2_000);
       throttled = readPage(new ReplayInstance(1, "m", "k", 1));
-      otherReplayId += readPage(new ReplayInstance(2, "m", "k", otherReplayId)).isUnfinished() ? 0 : 1;
+      otherReplayId +=
+          readPage(new ReplayInstance(2, "m", "k", otherReplayId)).isUnfinished() ? 0 : 1;
     } while (throttled.isUnfinished());
 
     assertThat(otherReplayId).as("replays beside the throttled one").isGreaterThan(10);

@@ -1,7 +1,4 @@
 package dev.pawl.engine.leader;
-import dev.pawl.engine.state.NodeMemory;
-import dev.pawl.engine.state.PoolWaiters;
-import java.util.Collections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +11,8 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.log.Timers;
 import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.Instances;
+import dev.pawl.engine.state.NodeMemory;
+import dev.pawl.engine.state.PoolWaiters;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Limits;
@@ -23,6 +22,7 @@ import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PawlException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It acquires the history's memory before it reads. Most histories are short, so it first tries
  * {@link #SHORT_HISTORY_BYTES}. It never waits for that pool while it holds some of it.
  *
- * <p>Its tenant's fuel can make it last for hours. So after a time slice it pauses for other tenants
- * that need the memory: it keeps only its position, and later reads the history again.
+ * <p>Its tenant's fuel can make it last for hours. So after a time slice it pauses for other
+ * tenants that need the memory: it keeps only its position, and later reads the history again.
  */
 final class ReplayRun {
   static final int MAX_HISTORY_BYTES = 32 << 20;
@@ -188,7 +188,10 @@ final class ReplayRun {
     }
 
     boolean canPause() {
-      return !isReading && !isCallbackRunning && unloadedCount == null && getNowNanos() >= sliceEndNanos;
+      return !isReading
+          && !isCallbackRunning
+          && unloadedCount == null
+          && getNowNanos() >= sliceEndNanos;
     }
 
     void unloadHistory() {
@@ -204,10 +207,7 @@ final class ReplayRun {
       sliceEndNanos = Long.MAX_VALUE;
       leader
           .replica()
-          .readHistory(
-              lastIndex,
-              history,
-              () -> continueAfterRead(() -> fetchInputs(module)));
+          .readHistory(lastIndex, history, () -> continueAfterRead(() -> fetchInputs(module)));
     }
 
     private void fetchInputs(ActiveModule module) {
@@ -312,7 +312,7 @@ final class ReplayRun {
               instance.getState(),
               storedState,
               isMatch,
-skippedCount,
+              skippedCount,
               /* isUnfinished= */ false));
       return Task.Progress.DONE;
     }
@@ -338,11 +338,12 @@ skippedCount,
                 + " was dropped during the replay");
       }
       isCallbackRunning = true;
-      Task.Progress progress = new DetachedRunner(leader.loop(), stream.tenant(), module)
-          .runCallback(
-              instance,
-              invocation,
-              result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
+      Task.Progress progress =
+          new DetachedRunner(leader.loop(), stream.tenant(), module)
+              .runCallback(
+                  instance,
+                  invocation,
+                  result -> compareStep(history.getCheckpoints().removeFirst(), result, module));
       isCallbackRunning &= progress != Task.Progress.BLOCKED;
       return progress;
     }

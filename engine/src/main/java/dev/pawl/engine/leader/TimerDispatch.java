@@ -128,12 +128,15 @@ final class TimerDispatch {
   /** Handles a module's wake-ups up to a time, and then returns the module to the schedule. */
   private final class DueWakeups implements Task {
     private final ModuleWakeups due;
-    private final long throughMillis;
+    private long throughMillis;
 
-    private final long dispatchNanos = getNowNanos();
+    private long dispatchNanos = getNowNanos();
 
     /** The wake-up whose callback was discarded because it would keep adding to a full outbox. */
     private @Nullable Wakeup repeatingSender;
+
+    /** Set while the first wake-up waits for room, which later timers may have to make. */
+    private @Nullable WakeupCursor cursor;
 
     private long resumeNanos = Long.MIN_VALUE;
 
@@ -165,7 +168,35 @@ final class TimerDispatch {
         return finish();
       }
       Wakeup wakeup = due.findFirst();
-      return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
+      if (repeatingSender == null || quotas.hasRoomForRepeatingSender(stream.tenant())) {
+        repeatingSender = null;
+        cursor = null;
+        return wakeup == null ? Progress.BLOCKED : handleWakeup(stream, module, wakeup);
+      } else if (cursor == null) {
+        cursor = new WakeupCursor(leader, due, repeatingSender);
+      }
+      return handleLaterWakeup(stream, module, cursor);
+    }
+
+    private Progress handleLaterWakeup(
+        ActiveStream stream, ActiveModule module, WakeupCursor cursor) {
+      long maxDeadlineMillis = updateMaxDeadlineMillis();
+      Wakeup wakeup = cursor.findNext(throughMillis);
+      if (wakeup == null) {
+        throughMillis =
+            Math.max(throughMillis, Math.min(leader.log().readTimeMillis(), maxDeadlineMillis));
+        dispatchNanos = getNowNanos();
+        return Progress.BLOCKED;
+      }
+      byte[] instance = leader.state().getInstances().find(module.getId(), Slice.of(wakeup.key()));
+      if (instance == null || wakeup.timeMillis() > maxDeadlineMillis) {
+        return Progress.BLOCKED;
+      } else if (wakeup.equals(repeatingSender)
+          || Instances.getWakeupMillis(instance) != wakeup.timeMillis()) {
+        cursor.advance();
+        return Progress.YIELDED;
+      }
+      return handleWakeup(stream, module, wakeup);
     }
 
     private boolean isHeld() {
@@ -212,9 +243,6 @@ final class TimerDispatch {
       int earliest = Timers.findEarliest(timers);
       if (Timers.getDeadlineMillis(timers, earliest) > leader.state().getTimeMillis()) {
         callbacks.change(RecordType.REARM, stream, module, key, instance);
-      } else if (wakeup.equals(repeatingSender)
-          && !quotas.hasRoomForRepeatingSender(stream.tenant())) {
-        return Progress.BLOCKED;
       } else {
         callbacks.run(
             stream,

@@ -21,7 +21,9 @@ public final class PoolWaiters {
 
   public synchronized boolean isOtherTenantWaiting(int tenantId, long nowNanos) {
     Refusal refusal =
-        lastRefusal != null && lastRefusal.tenantId() == tenantId ? otherTenantRefusal : lastRefusal;
+        lastRefusal != null && lastRefusal.tenantId() == tenantId
+            ? otherTenantRefusal
+            : lastRefusal;
     return refusal != null && nowNanos - refusal.nanos() < WAIT_NANOS;
   }
 }

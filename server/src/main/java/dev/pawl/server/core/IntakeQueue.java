@@ -1,8 +1,11 @@
 package dev.pawl.server.core;
 
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.ForwardSession;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Frames;
+import dev.pawl.protocol.Pool;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,8 +20,9 @@ import java.util.function.IntPredicate;
 
 /**
  * The client frames that wait for a loop's next {@link IntakeTick}. While each tick finds frames,
- * an arrival wakes no thread. A client's connection bounds its bytes here, and so does a forwarding
- * node's budget. Any thread calls {@link #addFrame}, and the loop calls the rest.
+ * an arrival wakes no thread. A client's connection bounds its bytes here. Forwarded messages have
+ * a pool, because their senders repeat them after a timeout. Any thread calls {@link #addFrame},
+ * and the loop calls the rest.
  *
  * <p>The frames of a congested partition stay here, so their connections stop reading, and an
  * overload waits in the clients. See journal/overload.md.
@@ -32,6 +36,11 @@ final class IntakeQueue {
 
   @SuppressWarnings("ArrayRecordComponent")
   record Arrival(ClientSession session, byte[] frame, long timeNanos) {}
+
+  private static final long MAX_FORWARDED_BYTES = 16 << 20;
+
+  /** Partitions share it as tenants do others, so a congested one leaves room for the rest. */
+  private final Pool forwardedPool = new Pool("forwarded_bytes", MAX_FORWARDED_BYTES);
 
   private final Clock clock;
   private final IntakeTick tick;
@@ -57,12 +66,19 @@ final class IntakeQueue {
     long nowNanos = clock.getMonotonicNanos();
     if (Frames.getType(frame) == Frames.SEND) {
       tick.onBatchArrived(frame.length, nowNanos);
+    } else if (hasForwardedMessages(session, frame)
+        && !forwardedPool.tryAcquire(Frames.getGroupId(frame), frame.length)) {
+      return; // They stay in their outboxes until they are acknowledged.
     }
     waitingArrivals.add(new Arrival(session, frame, nowNanos));
     if (!isTickScheduled.get() && isTickScheduled.compareAndSet(false, true)) {
       // Any task causes a turn.
       loop.execute(() -> {});
     }
+  }
+
+  private static boolean hasForwardedMessages(ClientSession session, byte[] frame) {
+    return session instanceof ForwardSession && Frames.getType(frame) == ForwardFrames.MESSAGES;
   }
 
   /** See {@link IntakeTick#onBatchAnswered}. */
@@ -86,7 +102,11 @@ final class IntakeQueue {
       Map.Entry<Integer, Queue<Arrival>> group = groups.next();
       Queue<Arrival> arrivals = group.getValue();
       while (!arrivals.isEmpty() && !hasExceededBudget && !isCongested.test(group.getKey())) {
-        handler.accept(arrivals.remove());
+        Arrival arrival = arrivals.remove();
+        if (hasForwardedMessages(arrival.session(), arrival.frame())) {
+          forwardedPool.release(group.getKey(), arrival.frame().length);
+        }
+        handler.accept(arrival);
         hasExceededBudget = clock.getMonotonicNanos() - startNanos >= BUDGET_NANOS;
       }
       if (arrivals.isEmpty()) {

@@ -2,6 +2,8 @@ package dev.pawl.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pawl.engine.ForwardFrames;
+import dev.pawl.engine.ForwardSession;
 import dev.pawl.protocol.ClientSession;
 import dev.pawl.protocol.Clock;
 import dev.pawl.protocol.Frames;
@@ -9,6 +11,7 @@ import dev.pawl.protocol.NodeRequest.StageHistogram;
 import dev.pawl.protocol.Principal;
 import dev.pawl.protocol.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -173,6 +176,28 @@ class IntakeQueueTest {
   private long getIntervalNanos() {
     long tickNanos = tick.getNextTickNanos(nowNanos);
     return tick.getNextTickNanos(tickNanos) - tickNanos;
+  }
+
+  @Test
+  void forwardedFramesOfACongestedPartitionAreBoundedAndLeaveRoomForOthers() {
+    for (int round = 0; round < 2; round++) {
+      congestedGroupIds.add(1);
+      for (int index = 0; index < 200; index++) {
+        addForwardedFrame(1);
+      }
+      addForwardedFrame(2);
+      assertThat(runTurn(0)).containsExactly(2L);
+
+      congestedGroupIds.clear();
+      assertThat(runTurn(0)).hasSize(32);
+    }
+  }
+
+  /** Adds 256 KiB, with {@code partitionId} as the request id too. */
+  private void addForwardedFrame(int partitionId) {
+    WireWriter writer = new WireWriter();
+    Frames.writeHeader(writer, ForwardFrames.MESSAGES, partitionId, partitionId);
+    queue.addFrame(new ForwardSession(1, null), Arrays.copyOf(writer.toByteArray(), 256 << 10));
   }
 
   private void addFrame(long requestId, int partitionId) {
