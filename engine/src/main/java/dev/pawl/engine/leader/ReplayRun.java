@@ -245,7 +245,7 @@ final class ReplayRun {
       if (attempt != this) {
         return;
       } else if (maxHistoryBytes < MAX_HISTORY_BYTES && history.getSizeBytes() >= maxHistoryBytes) {
-        maxHistoryBytes = MAX_HISTORY_BYTES;
+        maxHistoryBytes = Math.min(MAX_HISTORY_BYTES, maxHistoryBytes * HISTORY_GROWTH_FACTOR);
         releaseMemory();
       } else {
         nextStep.run();
