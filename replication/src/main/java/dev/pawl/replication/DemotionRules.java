@@ -34,20 +34,6 @@ final class DemotionRules {
   }
 
   /**
-   * Returns whether {@code voterId} stops as planned, and keeps its vote while the whole cluster
-   * may be stopping. Six voters restart without any one of them, and the four that would remain do
-   * not.
-   */
-  boolean keepsStoppingVoter(int voterId) {
-    Membership target = group.findTargetMembership();
-    return target != null
-        && group.host.isDelayedDemotionEnabled
-        && group.host.peers.isStopping(voterId)
-        && target.isVoter(voterId)
-        && !group.log.getMembership().getElectorate().getSpareVoters().isEmpty();
-  }
-
-  /**
    * Until a move has settled, only a voter that leaves may be demoted. Two voters that stay could
    * otherwise both return with disks from before the move, within the fault bound, and elect a
    * leader without asking the new voter.

@@ -66,6 +66,13 @@ record Electorate(
                     <= (half.size() == VOTER_COUNT_WITH_SPARE ? 1 : 0));
   }
 
+  /** Returns whether there are six replicas, and {@code predicate} holds for five. */
+  boolean lacksOnlySpareReplica(IntPredicate predicate) {
+    List<Integer> replicaIds = getReplicas();
+    return replicaIds.size() == VOTER_COUNT_WITH_SPARE
+        && replicaIds.stream().filter(id -> !predicate.test(id)).count() == 1;
+  }
+
   /** Returns the voters of which a restart quorum may lack one. */
   List<Integer> getSpareVoters() {
     return getVoters().stream().filter(id -> hasRestartQuorum(other -> other != id)).toList();

@@ -119,7 +119,7 @@ final class Handover {
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
       startToPreferred(
           isFitter,
-          isClockTrusted ? "this disk is slow or full" : "this clock differs from the majority's");
+          isClockTrusted ? "this disk is slow or full, or clients cannot use this node" : "this clock differs from the majority's");
     }
   }
 
@@ -193,7 +193,12 @@ final class Handover {
   private boolean isLessFit(Peer peer) {
     return isSlower(peer.syncDelayNanos, host.walSyncer.getDelayNanos())
         || (group.rebuildPoll.isDamaged(peer.nodeId) && !group.store.hasLatentDamage())
-        || peer.stallStatus.isWorseThan(host.scheduler.getStallStatus());
+        || (peer.stallStatus.isWorseThan(host.scheduler.getStallStatus()) && canServeRequests());
+  }
+
+  private boolean canServeRequests() {
+    return !host.walSyncer.refusesRequests()
+        && host.peers.isClockTrusted(host.nodeId, group.log.getMembership());
   }
 
   /**

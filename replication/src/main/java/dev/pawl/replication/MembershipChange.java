@@ -91,13 +91,10 @@ final class MembershipChange {
     // Commits will need every remaining voter, and one that is warming up answers slowly.
     boolean areOthersWarm =
         current.voters().stream().allMatch(id -> isAbsent(id) || leader.isWarm(id));
-    boolean hasRecentStop =
-        current.voters().stream().anyMatch(id -> host.peers.isStopping(id) && !isSilent(id));
     List<Integer> absentIds =
         current.voters().stream()
             .filter(id -> isSilent(id) || (hasBeenStopping(id) && areOthersWarm))
             .filter(group.demotionRules::mayDemote)
-            .filter(id -> !(hasRecentStop && group.demotionRules.keepsStoppingVoter(id)))
             .sorted(Comparator.comparing(leader::isResponsive))
             .limit(group.demotionRules.getMaxDemotionCount(current))
             .toList();

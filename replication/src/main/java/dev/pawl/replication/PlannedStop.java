@@ -22,8 +22,7 @@ final class PlannedStop {
     }
     // The promotion of a running replica will allow the demotion of this one.
     return !membership.isJoint()
-        && (!group.demotionRules.mayDemote(host.nodeId)
-            || group.demotionRules.keepsStoppingVoter(host.nodeId))
+        && !group.demotionRules.mayDemote(host.nodeId)
         && membership.demoted().stream().noneMatch(host.peers::isRunningDuringStop);
   }
 }

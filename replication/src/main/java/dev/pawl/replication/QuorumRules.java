@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *       of the membership. Otherwise, an entry may have been committed on the flagged voters alone.
  *       A group that has never started has no such entry.
  *   <li>If demotion has left two or four voters, and fewer than half of them are normal, the
- *       demoted replicas vote too. The voters' disks may be from before their promotion.
+ *       demoted replicas vote too. The voters' disks may be from before their promotion. Of six
+ *       replicas, five suffice here too.
  * </ol>
  *
  * <p>An {@link OperatorOverride} waives rules 1 and 3 for the nodes that are down, and rule 2 for
@@ -104,6 +105,7 @@ final class QuorumRules {
   static List<Integer> getRequiredDemotedIds(
       Electorate electorate, Map<Integer, VoterState> states) {
     return electorate.getCriticalVoters().isEmpty()
+            || electorate.lacksOnlySpareReplica(states::containsKey)
             || electorate.intersectsEveryMajority(matchState(states, VoterState::isNormal))
         ? List.of()
         : electorate.demoted();

@@ -19,6 +19,9 @@ final class WalSyncer {
   private long lastLatencyNanos;
   private long lastCompletionNanos;
 
+  /** See {@link ReplicaHost#setLeadershipDeclined}. */
+  boolean isLeadershipDeclined;
+
   /** A completed sync stops counting toward the delay after {@code sampleLifetimeNanos}. */
   WalSyncer(Storage storage, Scheduler scheduler, long sampleLifetimeNanos) {
     this.storage = storage;
@@ -68,12 +71,16 @@ final class WalSyncer {
   }
 
   /**
-   * Returns how long a sync takes at present, which keeps rising on a hung disk. A full disk counts
-   * as slow, so that its leaders hand over.
+   * Returns how long a sync takes at present, which keeps rising on a hung disk. A node that refuses
+   * requests counts as slow, so that its leaders hand over, and no peer hands back.
    */
   long getDelayNanos() {
     boolean isRecent = scheduler.getNowNanos() - lastCompletionNanos < sampleLifetimeNanos;
     long delayNanos = Math.max(getPendingNanos(), isRecent ? lastLatencyNanos : 0);
-    return storage.hasFreeSpace() ? delayNanos : Math.max(delayNanos, 2 * sampleLifetimeNanos);
+    return refusesRequests() ? Math.max(delayNanos, 2 * sampleLifetimeNanos) : delayNanos;
+  }
+
+  boolean refusesRequests() {
+    return isLeadershipDeclined || !storage.hasFreeSpace();
   }
 }

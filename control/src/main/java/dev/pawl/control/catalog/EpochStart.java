@@ -1,5 +1,8 @@
 package dev.pawl.control.catalog;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.replication.HistoryEpochs;
 
 /**
@@ -15,6 +18,11 @@ import dev.pawl.replication.HistoryEpochs;
  * </ul>
  */
 public final class EpochStart {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochStart.class);
+
+  /** Leaves room for the assignments within the WAL's limit on an entry. */
+  private static final int MAX_ADOPTED_BYTES = 3 * Transaction.MAX_BYTES;
+
   /** The ids that lie between the highest known one and the next floor. */
   private static final int ID_GAP = 1 << 20;
 
@@ -36,42 +44,73 @@ public final class EpochStart {
 
   /**
    * Returns the id above which {@code epoch} allocates. An id has too few bits to hold the epoch.
-   * So the floor is far above the highest id or floor that a running node knows, and also rises
-   * with the epoch, by about one id per second.
-   */
-  public static int computeIdFloor(long epoch, int highestKnownId) {
-    return (int) Math.min(Math.max(epoch, highestKnownId) + ID_GAP, MAX_ID_FLOOR);
-  }
-
-  /**
-   * Returns a number that rises by at least 512 with each loss, or 0 for a module created since.
-   */
-  static int computeVersionNumberFloor(int moduleId, int idFloor) {
-    return moduleId > idFloor ? 0 : idFloor / 1_024;
-  }
-
-  /**
-   * Writes a leader's first transaction, which starts {@code epoch} or else only a term of it.
+   * So the floor is the epoch, which rises by about one per second, plus the smallest multiple of
+   * {@link #ID_GAP} that is far above the highest id or floor that a running node knows.
    *
+   * @param knownEpoch the highest earlier epoch that a running node knows, or 0
+   */
+  public static int computeIdFloor(long epoch, long knownEpoch, int highestKnownId) {
+    long gapCount = Math.ceilDiv(Math.max(highestKnownId - knownEpoch, 0) + ID_GAP / 2, ID_GAP);
+    return (int) Math.min(epoch + gapCount * ID_GAP, MAX_ID_FLOOR);
+  }
+
+  /** Returns a number that rises with each loss, or 0 for a module created since. */
+  static int computeVersionNumberFloor(int moduleId, int idFloor) {
+    return moduleId > idFloor ? 0 : idFloor;
+  }
+
+  /** Returns whether the history epoch of {@code writer} has no transaction yet. */
+  public static boolean isDue(CatalogWriter writer) {
+    return writer.getHistoryEpoch() > getEpochOfVersion(writer.getCatalog().getVersion());
+  }
+
+  /**
+   * Proposes a leader's first transaction, which starts its epoch or else only a term of it.
+   *
+   * @param copy the newest committed catalog of a running node
    * @param idFloor that of the last override that reached this node, which may be an earlier one
    * @param acceptedLossEpoch that of the last one that accepted a loss
    */
   public static void write(
-      Transaction transaction, long epoch, int idFloor, long acceptedLossEpoch) {
-    Catalog catalog = transaction.getCatalog();
-    long previousEpoch = getEpochOfVersion(catalog.getVersion());
-    if (epoch <= previousEpoch) {
-      if (catalog.getVersion() > 1 && catalog.getCounters().getHighestId() < MAX_ID_FLOOR) {
-        transaction.skipIds(SKIPPED_IDS_PER_TERM);
+      CatalogWriter writer, Catalog copy, int idFloor, long acceptedLossEpoch) {
+    Catalog logged = writer.getCatalog();
+    CountersRow counters = logged.getCounters();
+    if (!isDue(writer)) {
+      if (counters.version() > 1 && counters.getHighestId() < MAX_ID_FLOOR) {
+        writer.update(transaction -> transaction.skipIds(SKIPPED_IDS_PER_TERM));
       }
       return;
     }
-    boolean isLossAccepted = acceptedLossEpoch > previousEpoch;
-    int fallbackFloor = computeIdFloor(epoch, catalog.getCounters().getHighestId()) - ID_GAP / 2;
+    long epoch = writer.getHistoryEpoch();
+    boolean isLossAccepted =
+        acceptedLossEpoch > getEpochOfVersion(counters.version())
+            || copy.getCounters().lossIdFloor() > counters.lossIdFloor();
+    int highestId = Math.max(counters.getHighestId(), copy.getCounters().getHighestId());
+    int fallbackFloor = (int) Math.min(Math.max(epoch, highestId) + ID_GAP / 2, MAX_ID_FLOOR);
+    boolean isCopyNewer = CopyAdoption.supersedes(copy, logged);
+    Transaction transaction = isCopyNewer ? adoptCopy(writer, copy) : new Transaction(logged);
     transaction.skipCounters(
         epoch << Integer.SIZE, Math.max(idFloor, fallbackFloor), isLossAccepted);
-    for (Assignment assignment : catalog.getAssignments()) {
+    if (isCopyNewer) {
+      CopyAdoption.expireEarlierChanges(transaction);
+    }
+    for (Assignment assignment : transaction.getCatalog().getAssignments()) {
       transaction.put(assignment.reissue(transaction.getVersion(), isLossAccepted));
     }
+    writer.propose(transaction);
+  }
+
+  private static Transaction adoptCopy(CatalogWriter writer, Catalog copy) {
+    Transaction transaction = CopyAdoption.createTransaction(writer, copy);
+    if (transaction.getSizeBytes() <= MAX_ADOPTED_BYTES) {
+      return transaction;
+    }
+    LOG.error(
+        "The catalog continues from its log, and not from the fetched version {}, because they"
+            + " differ by {} bytes, over the limit of {}",
+        copy.getVersion(),
+        transaction.getSizeBytes(),
+        MAX_ADOPTED_BYTES);
+    return new Transaction(writer.getCatalog());
   }
 }

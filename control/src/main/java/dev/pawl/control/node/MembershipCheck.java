@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * <p>Old disks may list only nodes that have all been removed. So the catalog's leader keeps
  * notifying removed nodes, and a voter listens for one election timeout before it confirms.
  *
- * <p>If five or more voters have answered its poll, it confirms without one node that stays silent.
+ * <p>If five or more voters have answered its poll, or five nodes that have a catalog have answered
+ * this check, it confirms without one node that stays silent.
  */
 public final class MembershipCheck {
   /** The log whose hard state is the newest settled membership that a peer has named. */
@@ -42,7 +43,7 @@ public final class MembershipCheck {
   private static final int TICKS_PER_ELECTION_TIMEOUT = 4;
   private static final int MAX_NOTICES_PER_TICK = 8;
 
-  private static final int MIN_VOTER_COUNT_WITH_SILENT_NODE = 5;
+  private static final int MIN_ANSWER_COUNT_WITH_SILENT_NODE = 5;
   private static final int SILENT_NODE_TIMEOUT_TICKS = 2 * TICKS_PER_ELECTION_TIMEOUT;
 
   private final NodeSpec self;
@@ -56,6 +57,9 @@ public final class MembershipCheck {
   private final Set<Integer> respondedIds = new HashSet<>();
   private MembershipView view = new MembershipView(SettledMembership.INITIAL, 0, List.of());
   private long tickCount;
+
+  /** Counts this node, and those of {@link #respondedIds} that know of a catalog. */
+  private int catalogAnswerCount = 1;
 
   /** The consecutive ticks for which the confirmation has lacked one node's response. */
   private int silentTickCount;
@@ -98,6 +102,7 @@ public final class MembershipCheck {
   public void onResponse(int fromNodeId, MembershipResponse response) {
     adoptView(response.view());
     if (response.requestBootId() == identities.getBootId() && respondedIds.add(fromNodeId)) {
+      catalogAnswerCount += response.view().catalogVersion() > 0 ? 1 : 0;
       confirmIfComplete();
     }
   }
@@ -114,7 +119,7 @@ public final class MembershipCheck {
 
   private boolean isDispensable(List<Integer> silentIds) {
     return silentIds.size() == 1
-        && Set.copyOf(getUnconfirmedVoterIds()).size() >= MIN_VOTER_COUNT_WITH_SILENT_NODE;
+        && Math.max(Set.copyOf(getUnconfirmedVoterIds()).size(), catalogAnswerCount) >= MIN_ANSWER_COUNT_WITH_SILENT_NODE;
   }
 
   private List<Integer> getSilentNodeIds() {

@@ -182,7 +182,7 @@ public final class OverrideService {
     ApplyOverride override =
         new ApplyOverride(
             epoch,
-            EpochStart.computeIdFloor(epoch, highestId),
+            EpochStart.computeIdFloor(epoch, knownEpoch, highestId),
             request.nodeIds().stream().filter(id -> !statuses.containsKey(id)).toList(),
             request.acceptsDataLoss() ? request.nodeIds() : List.of(),
             List.copyOf(statuses.keySet()),

@@ -1,10 +1,11 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.catalog.CopyAdoption;
+import dev.pawl.control.node.EpochStarter;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.CatalogWriter;
-import dev.pawl.control.catalog.EpochStart;
 import dev.pawl.control.catalog.Mutation;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -307,7 +308,12 @@ final class ControlLoop implements NodeLoop {
 
   private void onCatalogRequest(
       Responder responder, CatalogRequest<?> request, @Nullable ChangeId changeId) {
-    if (leadership != null) {
+    if (leadership != null && changeId != null && needsSecondVoter(request)) {
+      responder.fail(
+          ErrorCode.UNAVAILABLE,
+          "the catalog has one voter left, and changes only its nodes until it has a second; start"
+              + " or add a node, and remove the lost ones");
+    } else if (leadership != null) {
       leadership.service().onRequest(responder, request, changeId);
     } else {
       int nodeId = settings.spec().id();
@@ -317,6 +323,20 @@ final class ControlLoop implements NodeLoop {
           new Failure(
               ErrorCode.NOT_LEADER, reason, leaderId == nodeId ? Replica.NO_NODE : leaderId));
     }
+  }
+
+  /** After an accepted loss, one disk confirms only the changes that lead to a second voter. */
+  private boolean needsSecondVoter(CatalogRequest<?> request) {
+    Catalog catalog = catalogCopy.getCatalog();
+    if (request instanceof CatalogRequest.AddNodes
+        || request instanceof CatalogRequest.DrainNodes
+        || request instanceof CatalogRequest.RemoveNodes
+        || request instanceof CatalogRequest.SetNodeAddress
+        || catalog.isEmpty()) {
+      return false;
+    }
+    return catalog.getAssignment(Frames.CATALOG_GROUP).settled().size() > 1
+        && getCatalogStatus().membership().getAllVoters().size() == 1;
   }
 
   private void onCatalogChanged(List<Mutation> mutations) {
@@ -352,7 +372,6 @@ final class ControlLoop implements NodeLoop {
     publishedVersion = catalog.getVersion();
     isPublishedAsCurrent = isCurrent;
     host.setDemotionEnabled(catalog.isEnabled(ClusterFeature.DEMOTION));
-    host.setDelayedDemotionEnabled(catalog.isEnabled(ClusterFeature.DELAYED_DEMOTION));
     partitionLoops.publishCatalog(catalog, isCurrent, identities.isInitialBoot());
     if (isCurrent && membershipRevision != catalog.getCounters().routingRevision()) {
       membershipRevision = catalog.getCounters().routingRevision();
@@ -395,7 +414,13 @@ final class ControlLoop implements NodeLoop {
 
     @Override
     public void onCommitted(Catalog catalog, List<Mutation> mutations) {
-      catalogCopy.onCommitted(catalog, mutations);
+      Catalog copy = catalogCopy.getCatalog();
+      // An override commits a deposed leader's entries, even if a fetched copy has replaced them.
+      if (mutations.isEmpty()
+          || catalog.getVersion() <= copy.getVersion()
+          || !CopyAdoption.supersedes(copy, catalog)) {
+        catalogCopy.onCommitted(catalog, mutations);
+      }
     }
 
     @Override
@@ -408,13 +433,11 @@ final class ControlLoop implements NodeLoop {
         }
         writer.update(transaction -> Controller.createCatalog(transaction, identity));
       }
-      writer.update(
-          transaction ->
-              EpochStart.write(
-                  transaction,
-                  writer.getHistoryEpoch(),
-                  overrides.getIdFloor(),
-                  overrides.getAcceptedLossEpoch()));
+      new EpochStarter(overrides, formation, catalogCopy, host, peers)
+          .start(writer, () -> startServices(writer));
+    }
+
+    private void startServices(CatalogWriter writer) {
       writer.update(transaction -> Controller.adoptIdentity(transaction, identities.getIdentity()));
       CatalogService.NodeProbe probe =
           (nodes, onJoinable, onFailure) ->

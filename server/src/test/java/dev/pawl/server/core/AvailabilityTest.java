@@ -233,7 +233,6 @@ class AvailabilityTest {
     assertThat(cluster.callCatalog(new CreateTenant("acme")).name()).isEqualTo("acme");
   }
 
-  /** A node of cluster version 2 waits for its demotion until its stop times out. */
   @Test
   void sixVotersOfAMixedClusterDemoteAStoppingNodeBeforeItExits() {
     TestCluster cluster = new TestCluster(5);
@@ -251,24 +250,32 @@ class AvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(value = "history/04", message = "catalog leader without node 1")
   void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst() {
+    checkCatalogResumesAfterSlowStops(1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "history/04", message = "catalog leader without node 6")
+  void catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheLast() {
+    checkCatalogResumesAfterSlowStops(6);
+  }
+
+  private static void checkCatalogResumesAfterSlowStops(int missingId) {
     TestCluster cluster = TestCluster.createHealthy(6, 2);
     for (int nodeId = 1; nodeId <= 6; nodeId++) {
       cluster.events.runFor(5_000);
       stopAsPlanned(cluster, nodeId);
     }
 
-    IntStream.rangeClosed(2, 6).forEach(cluster::start);
+    IntStream.rangeClosed(1, 6).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
     cluster.events.runFor(30_000);
 
     assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
-        .as("catalog leader without node 1")
+        .as("catalog leader without node %d", missingId)
         .isPositive();
   }
 
   @Test
-  @ExpectedFailure(value = "replication3/02", message = "catalog leader after the restart")
   void catalogOfSixNodesSurvivesARestartImmediatelyAfterTwoPlannedStops() {
     TestCluster cluster = TestCluster.createHealthy(6, 2);
     cluster.events.runFor(3_000);
@@ -283,8 +290,17 @@ class AvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(value = "replication3/06", message = "catalog leader without node 4")
   void catalogOfSixNodesInUnevenZonesResumesWithoutOne() {
+    checkCatalogResumesInUnevenZones(4);
+  }
+
+  @Test
+  @ExpectedFailure(value = "replication3/06", message = "catalog leader without node 6")
+  void catalogOfSixNodesInUnevenZonesResumesWithoutAVoter() {
+    checkCatalogResumesInUnevenZones(6);
+  }
+
+  private static void checkCatalogResumesInUnevenZones(int missingId) {
     TestCluster cluster = new TestCluster(0);
     cluster.zonesByNode.putAll(Map.of(1, "a", 2, "a", 3, "a", 4, "a", 5, "b", 6, "c"));
     IntStream.rangeClosed(1, 6).forEach(cluster::start);
@@ -295,11 +311,11 @@ class AvailabilityTest {
             PARTITION_COUNT));
     cluster.waitUntilHealthy();
 
-    restartAllExcept(cluster, 6, 4);
+    restartAllExcept(cluster, 6, missingId);
     cluster.events.runFor(30_000);
 
     assertThat(cluster.waitUntil(_ -> true).getCatalogLeaderId())
-        .as("catalog leader without node 4")
+        .as("catalog leader without node %d", missingId)
         .isPositive();
   }
 

@@ -4,6 +4,7 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -122,8 +123,9 @@ class DataLossTest {
     assertThat(deploy("fresh").getCurrentVersion().number()).isEqualTo(2);
   }
 
-  @Test
-  void crashedLeadersUnreplicatedChangeDoesNotGetItsLostSuccessorsId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerLeadersUnreplicatedChangeDoesNotGetItsLostSuccessorsId(boolean isDeposed) {
     createCluster(3, 2);
     int survivorId = cluster.getCatalogLeaderId();
     List<Integer> lostIds = Stream.of(1, 2, 3).filter(id -> id != survivorId).toList();
@@ -131,7 +133,7 @@ class DataLossTest {
     cluster.isolate(List.of(survivorId));
     var _ =
         cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
-    cluster.events.runFor(100);
+    cluster.events.runFor(isDeposed ? 3_000 : 100);
     cluster.kill(survivorId);
     cluster.isolate(List.of());
     int lostTenantId = cluster.callCatalog(new CreateTenant("lost")).id();
@@ -369,22 +371,6 @@ class DataLossTest {
   }
 
   @Test
-  void deposedCatalogLeaderDropsItsUncommittedChange() {
-    createCluster(3, 2);
-    int survivorId = cluster.getCatalogLeaderId();
-    ChangeId changeId = cluster.beginChange();
-    cluster.isolate(List.of(survivorId));
-    var _ =
-        cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
-    cluster.events.runFor(3_000);
-    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList());
-    cluster.heal();
-    runPrintedCommand(survivorId);
-
-    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
-  }
-
-  @Test
   void oldDiskOfASoleSurvivorDoesNotOverwriteTheRepairedPartition() {
     createCluster(5, 1);
     List<Integer> lostIds = getReplicaIds(1).subList(1, 3);
@@ -430,7 +416,6 @@ class DataLossTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core2/04", message = "streams after the loss")
   void acceptedLossKeepsACatalogThatTheSurvivorHasFetched() {
     createCluster(3, 1);
     cluster.cutLink(cluster.getCatalogLeaderId(), 3);
@@ -450,7 +435,6 @@ class DataLossTest {
 
   /** The leader is cut off before its followers' disks complete the write. */
   @Test
-  @ExpectedFailure(value = "core2/06", message = "tenants after the loss")
   void deposedCatalogLeaderKeepsAChangeThatItsLostSuccessorCommitted() {
     createCluster(3, 1);
     int survivorId = cluster.getCatalogLeaderId();
@@ -478,7 +462,6 @@ class DataLossTest {
   }
 
   @Test
-  @ExpectedFailure(value = "known/10", message = "acknowledged on one disk")
   void soleSurvivorAcknowledgesNoCatalogChange() {
     createCluster(3, 1);
     List.of(2, 3).forEach(cluster::wipe);
@@ -494,6 +477,140 @@ class DataLossTest {
     assertThat(answer.isDone() && !answer.isCompletedExceptionally())
         .as("acknowledged on one disk")
         .isFalse();
+
+    cluster.start(4);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
+    cluster.events.runFor(700_000);
+    assertThat(cluster.callCatalog(new CreateTenant("later")).name()).isEqualTo("later");
+  }
+
+  /** The binaries exceed the WAL's limit on one entry. */
+  @Test
+  void fetchedCatalogKeepsItsBinariesAndAppliesNoChangeTwice() throws InvalidModuleException {
+    createCluster(3, 1);
+    int leaderId = cluster.getCatalogLeaderId();
+    cluster.cutLink(leaderId, 3);
+    ChangeId changeId = cluster.beginChange();
+    CreateTenant create = new CreateTenant("removed");
+    cluster.await(cluster.submitChange(leaderId, Principal.OPERATOR, create, changeId));
+    cluster.callCatalog(new RemoveTenant("removed"));
+    String text =
+        """
+        (module (memory (export "memory") 1) (data "%d%s") (func (export "on_message")))
+        """;
+    for (int index = 0; index < 18; index++) {
+      byte[] wasm = WatCompiler.compile(text.formatted(index, "x".repeat(4_000_000)));
+      cluster.callCatalog(new CreateTenant("tenant-" + index));
+      cluster.callCatalog(new DeployModule("tenant-" + index, "s", "m", wasm, false));
+    }
+    cluster.events.runFor(5_000);
+    wipeAndStart(List.of(1, 2));
+    cluster.heal();
+    runPrintedCommand(3);
+    List.of(1, 2, 3).forEach(cluster::kill);
+    List.of(1, 2, 3).forEach(cluster::start);
+    cluster.waitUntilHealthy();
+
+    assertThat(((Catalog) cluster.findProcess(1).node.findDefinitions()).getBinaries().size())
+        .isEqualTo(18);
+    assertFails(
+        ChangeId.createExpiredFailure().code(),
+        ChangeId.createExpiredFailure().message(),
+        () ->
+            cluster.await(
+                cluster.submitChange(
+                    cluster.getCatalogLeaderId(), Principal.OPERATOR, create, changeId)));
+  }
+
+  @Test
+  void fetchedCatalogReplacesALongerUncommittedTail() {
+    createCluster(3, 1);
+    int survivorId = cluster.getCatalogLeaderId();
+    List<ChangeId> changeIds = Stream.generate(cluster::beginChange).limit(20).toList();
+    cluster.isolate(List.of(survivorId));
+    for (ChangeId changeId : changeIds) {
+      var _ =
+          cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
+    }
+    cluster.events.runFor(3_000);
+    int successorId = cluster.callNode(survivorId % 3 + 1, new GetNodeStatus()).ledGroupIds().contains(0)
+        ? survivorId % 3 + 1 : (survivorId + 1) % 3 + 1;
+    cluster.heal();
+    cluster.cutLink(successorId, survivorId);
+    cluster.callNode(successorId, new CreateTenant("fetched"));
+    cluster.events.runFor(5_000);
+
+    wipeAndStart(Stream.of(1, 2, 3).filter(id -> id != survivorId).toList());
+    cluster.heal();
+    runPrintedCommand(survivorId);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants())
+        .extracting("name")
+        .containsExactly("acme", "fetched");
+  }
+
+  /** Node 4 has the newer log, and no time to fetch the copy of node 5 before it is elected. */
+  @Test
+  void acceptedLossKeepsACatalogThatAnotherSurvivorHasFetched() {
+    createCluster(5, 1);
+    cluster.cutLink(cluster.getCatalogLeaderId(), 5);
+    cluster.callCatalog(new CreateTenant("logged"));
+    cluster.events.runFor(5_000);
+    cluster.kill(4);
+    cluster.callCatalog(new CreateTenant("fetched"));
+    cluster.events.runFor(5_000);
+    List.of(1, 2, 3).forEach(cluster::wipe);
+    cluster.events.runFor(60_000);
+
+    cluster.start(4);
+    cluster.callNode(4, new ProceedWithout(List.of(1, 2, 3), true));
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(3);
+  }
+
+  @Test
+  void idsOfAForgottenEpochAreNotReusedAfterAnEarlierLoss() {
+    createCluster(3, 2);
+    deploy("kept");
+    cluster.events.runFor(1_000);
+    wipeAndStart(List.of(1, 2));
+    runPrintedCommand(3);
+    SimulatedDisk.Copy staleDisk = cluster.getDisk(3).copy();
+    wipeAndStart(List.of(1, 2));
+    runPrintedCommand(3);
+    List<Long> lostCounters = createObjects();
+
+    continueFromDisk(staleDisk);
+
+    assertAllAbove(createObjects(), lostCounters);
+  }
+
+  @Test
+  @ExpectedFailure(value = "C6", message = "id after the second loss")
+  void idsOfAForgottenEpochThatAllocatedOverOnePerSecondAreNotReused() {
+    createCluster(3, 1);
+    SimulatedDisk.Copy staleDisk = cluster.getDisk(3).copy();
+    wipeAndStart(List.of(1, 2));
+    runPrintedCommand(3);
+    List<Integer> lostIds =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.callCatalog(new CreateTenant("lost-" + index)).id())
+            .toList();
+
+    continueFromDisk(staleDisk);
+
+    assertThat(cluster.callCatalog(new CreateTenant("later")).id())
+        .as("id after the second loss")
+        .isNotIn(lostIds);
+  }
+
+  /** Accepts the loss of everything but {@code disk}, which is a copy of that of node 3. */
+  private void continueFromDisk(SimulatedDisk.Copy disk) {
+    cluster.kill(3);
+    cluster.getDisk(3).restore(disk);
+    wipeAndStart(List.of(1, 2), 3);
+    runPrintedCommand(3);
   }
 
   private void createCluster(int nodeCount, int partitionCount) {

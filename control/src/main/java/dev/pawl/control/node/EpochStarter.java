@@ -1,0 +1,79 @@
+package dev.pawl.control.node;
+
+import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.EpochStart;
+import dev.pawl.control.rpc.PeerMessenger;
+import dev.pawl.protocol.NodeRequest.AwaitCatalog;
+import dev.pawl.protocol.NodeSpec;
+import dev.pawl.replication.ReplicaHost;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Writes the first transaction of the catalog's leader, on the control loop. An election compares
+ * only logs, so a leader that starts a history epoch first reads the newest copy of any running
+ * node, which that node may have fetched.
+ */
+public final class EpochStarter {
+  private static final long CALL_TIMEOUT_MILLIS = 1_000;
+
+  private final OverrideStore overrides;
+  private final Formation formation;
+  private final CatalogCopy catalogCopy;
+  private final ReplicaHost host;
+  private final PeerMessenger peers;
+
+  public EpochStarter(
+      OverrideStore overrides,
+      Formation formation,
+      CatalogCopy catalogCopy,
+      ReplicaHost host,
+      PeerMessenger peers) {
+    this.overrides = overrides;
+    this.formation = formation;
+    this.catalogCopy = catalogCopy;
+    this.host = host;
+    this.peers = peers;
+  }
+
+  /** Runs {@code onStarted} once that transaction is proposed, unless the term ends first. */
+  public void start(CatalogWriter writer, Runnable onStarted) {
+    if (!writer.isOpen()) {
+      return;
+    }
+    List<Integer> nodeIds =
+        formation.getKnownNodes().stream()
+            .map(NodeSpec::id)
+            .filter(id -> !host.isExcluded(id))
+            .toList();
+    if (!EpochStart.isDue(writer) || nodeIds.isEmpty()) {
+      writeFirstTransaction(writer, onStarted);
+      return;
+    }
+    peers.callAll(
+        nodeIds,
+        new AwaitCatalog(0),
+        CALL_TIMEOUT_MILLIS,
+        statuses ->
+            statuses.entrySet().stream()
+                .filter(it -> it.getValue().version() > catalogCopy.getCatalog().getVersion())
+                .max(Comparator.comparingLong(it -> it.getValue().version()))
+                .ifPresentOrElse(
+                    it -> readCopy(it.getKey(), it.getValue().version(), writer, onStarted),
+                    () -> writeFirstTransaction(writer, onStarted)));
+  }
+
+  /** Asks again afterwards, since the peer may have stopped, or its copy may list more nodes. */
+  private void readCopy(int peerId, long version, CatalogWriter writer, Runnable onStarted) {
+    new CatalogDownload(catalogCopy, peers, peerId, () -> start(writer, onStarted)).start(version);
+  }
+
+  private void writeFirstTransaction(CatalogWriter writer, Runnable onStarted) {
+    if (writer.isOpen()) {
+      Catalog copy = catalogCopy.getCatalog();
+      EpochStart.write(writer, copy, overrides.getIdFloor(), overrides.getAcceptedLossEpoch());
+      onStarted.run();
+    }
+  }
+}
