@@ -211,6 +211,24 @@ class DemotionTest {
   }
 
   @Test
+  void fourVotersRestartWithOneOfTwoDemotedReplicasButNotWithNone() {
+    startGroup(6, 6);
+    killAndWaitForVoters(6, 1, 2, 3, 4, 5);
+    killAndWaitForVoters(5, 1, 2, 3, 4);
+    List<SimulatedDisk.Copy> oldDisks = copyDisks();
+    cluster.commitCommands(10);
+    getNodes(1, 2, 3, 4).forEach(TestNode::powerOff);
+
+    getNodes(1, 2).forEach(node -> node.restartWithDisk(oldDisks.get(node.id - 1)));
+    getNodes(3, 4).forEach(TestNode::start);
+    cluster.runFor(5_000);
+    assertThat(cluster.findLeader(GROUP)).isEmpty();
+
+    cluster.getNode(5).start();
+    cluster.healAndConverge(getNodes(1, 2, 3, 4, 5));
+  }
+
+  @Test
   void sixVotersRestartWithFiveOfWhichTwoHaveOldDisksButNotWithFour() {
     startGroup(6, 6);
     List<SimulatedDisk.Copy> oldDisks = copyDisks();

@@ -72,6 +72,16 @@ class StallTest {
   }
 
   @Test
+  void leaderWithAWrongClockHandsOverToAVoterThatStalls() {
+    stallRepeatedly(List.of(preferred, other), 10, 100, 25);
+    leader.setClockSkewMillis(60_000);
+    stallRepeatedly(List.of(preferred, other), 40, 100, 25);
+
+    assertThat(preferred.isLeading(GROUP)).isTrue();
+    assertThat(preferred.getStatus(GROUP).term()).isEqualTo(term + 1);
+  }
+
+  @Test
   void longTurnsCauseNoHandover() {
     for (int turnIndex = 0; turnIndex < 40; turnIndex++) {
       leader.runLongTask(100);

@@ -197,15 +197,49 @@ class PlacementTest {
   @ParameterizedTest
   @CsvSource({"aabbcc, 6", "aaabbc, 5", "aaaaabbc, 5", "aaabbb, 5", "aaaabc, 3", "aaaaaa, 6"})
   void catalogHasNoSixthVoterThatWouldMakeTheLossOfItsZoneFatal(String zones, int expectedCount) {
-    List<Candidate> nodes =
-        IntStream.range(0, zones.length())
-            .mapToObj(
-                index ->
-                    new Candidate(
-                        index + 1, zones.substring(index, index + 1), Availability.AVAILABLE))
-            .toList();
+    assertThat(VoterPlanner.planVoters(createNodes(zones), List.of())).hasSize(expectedCount);
+  }
 
-    assertThat(VoterPlanner.planVoters(nodes, List.of())).hasSize(expectedCount);
+  /** Compares the planner with a search of all sets of voters, for every layout of four zones. */
+  @ParameterizedTest
+  @CsvSource({"5", "6", "7"})
+  void catalogHasTheMostVotersThatSurviveTheLossOfEachZone(int nodeCount) {
+    for (int layout = 0; layout < 1 << (2 * nodeCount); layout++) {
+      String zones = Integer.toString(layout + (1 << (2 * nodeCount)), 4).substring(1);
+      int expectedCount =
+          IntStream.range(1, 1 << nodeCount)
+              .filter(mask -> List.of(3, 5, 6).contains(Integer.bitCount(mask)))
+              .filter(mask -> survivesEachZoneLoss(zones, mask))
+              .map(Integer::bitCount)
+              .max()
+              .orElse(0);
+      List<Integer> voterIds = VoterPlanner.planVoters(createNodes(zones), List.of());
+
+      if (expectedCount == 0) {
+        assertThat(voterIds).as(zones).hasSizeBetween(5, 6);
+      } else {
+        assertThat(voterIds).as(zones).hasSize(expectedCount);
+        int voterMask = voterIds.stream().mapToInt(id -> 1 << (id - 1)).sum();
+        assertThat(survivesEachZoneLoss(zones, voterMask)).as(zones).isTrue();
+      }
+    }
+  }
+
+  private static boolean survivesEachZoneLoss(String zones, int voterMask) {
+    int[] countsByZone = new int[4];
+    for (int index = 0; index < zones.length(); index++) {
+      countsByZone[zones.charAt(index) - '0'] += (voterMask >> index) & 1;
+    }
+    return IntStream.of(countsByZone).allMatch(count -> 2 * count < Integer.bitCount(voterMask));
+  }
+
+  /** Each character of {@code zones} is the zone of one node. */
+  private static List<Candidate> createNodes(String zones) {
+    return IntStream.range(0, zones.length())
+        .mapToObj(
+            index ->
+                new Candidate(index + 1, zones.substring(index, index + 1), Availability.AVAILABLE))
+        .toList();
   }
 
   /** With one zone, the nodes have none. */

@@ -73,6 +73,51 @@ class RestartLimitsTest {
     assertThat(getStatusAfterRecovery().getCatalogLeaderId()).as("catalog leader").isIn(1, 2);
   }
 
+  /** The nodes start with the same disks as in the test of W2, and nothing is lost. */
+  @Test
+  void twoIntactDisksAndAnEmptyOneContinueAfterAPowerLoss() {
+    List.of(1, 2).forEach(cluster::kill);
+    cluster.wipe(3);
+    cluster.events.runFor(10_000);
+
+    List.of(3, 1, 2).forEach(cluster::start);
+
+    assertThat(getStatusAfterRecovery().isHealthy()).isTrue();
+  }
+
+  /** The running nodes have the same disks as in the test of W3, and nothing is lost. */
+  @Test
+  void plainOverrideContinuesFromIntactDisks() {
+    int leaderId = cluster.getCatalogLeaderId();
+    int restartedId = leaderId % 3 + 1;
+    int isolatedId = restartedId % 3 + 1;
+    cluster.isolate(List.of(isolatedId));
+
+    List.of(leaderId, restartedId).forEach(cluster::kill);
+    cluster.start(restartedId);
+    cluster.heal();
+    cluster.events.runFor(10_000);
+    cluster.callNode(isolatedId, new ProceedWithout(List.of(leaderId), false));
+
+    assertThat(getStatusAfterRecovery().getCatalogLeaderId()).isIn(restartedId, isolatedId);
+  }
+
+  /** Nodes 1 and 2 start with the same disks as in the test of D4, and only one of them is old. */
+  @Test
+  void oldDiskAndALaggingOneWaitForTheNodeThatIsDown() {
+    SimulatedDisk.Copy oldDisk = cluster.getDisk(1).copy();
+    cluster.kill(2);
+    cluster.callNode(1, new CreateTenant(TENANT));
+    cluster.kill(3);
+
+    restartWithDisk(1, oldDisk);
+    cluster.start(2);
+
+    assertThat(getStatusAfterRecovery().getCatalogLeaderId()).isZero();
+    cluster.start(3);
+    assertThat(cluster.callCatalog(new ListTenants()).tenants()).hasSize(1);
+  }
+
   private void restartWithDisk(int nodeId, SimulatedDisk.Copy disk) {
     cluster.kill(nodeId);
     cluster.getDisk(nodeId).restore(disk);
