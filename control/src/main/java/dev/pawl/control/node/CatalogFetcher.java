@@ -143,46 +143,8 @@ public final class CatalogFetcher {
     catalogCopy.onTrustedVersion(Math.max(status.version(), announcedVersion));
     if (status.version() > getVersion() && !isFetching) {
       isFetching = true;
-      readPages(peerId, new ReadCatalog(status.version(), 0), Catalog.EMPTY);
+      new CatalogDownload(catalogCopy, peers, peerId, () -> isFetching = false).start(status.version());
     }
-  }
-
-  private void readPages(int peerId, ReadCatalog request, Catalog partial) {
-    read(
-        peerId,
-        request,
-        page -> {
-          Catalog extended = CatalogPages.applyPage(partial, page);
-          if (page.nextOffset() > 0) {
-            readPages(peerId, new ReadCatalog(page.version(), page.nextOffset()), extended);
-          } else {
-            readBinaries(peerId, extended.getReferencedBinaries().iterator(), extended);
-          }
-        });
-  }
-
-  private void readBinaries(int peerId, Iterator<String> hashes, Catalog partial) {
-    Catalog catalog = partial;
-    while (hashes.hasNext() && catalog.getVersion() > getVersion()) {
-      String sha256 = hashes.next();
-      BinaryRow known = catalogCopy.getCatalog().findBinary(sha256);
-      if (known == null) {
-        Catalog before = catalog;
-        read(
-            peerId,
-            new ReadCatalogBinary(before.getVersion(), sha256),
-            page -> readBinaries(peerId, hashes, CatalogPages.applyPage(before, page)));
-        return;
-      }
-      catalog = catalog.apply(List.of(new Mutation(known, false)));
-    }
-    isFetching = false;
-    catalogCopy.onFetched(catalog);
-  }
-
-  private void read(int peerId, NodeRequest<CatalogPage> request, Consumer<CatalogPage> onPage) {
-    peers.call(
-        peerId, Frames.NO_GROUP, request, CALL_TIMEOUT_MILLIS, onPage, _ -> isFetching = false);
   }
 
   private long getVersion() {

@@ -143,7 +143,7 @@ final class Peer {
 
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
-    private final PeerGreeting local = transport.createGreeting();
+    private final PeerGreeting local = transport.createGreeting(transport.getEpochsOfReplacedSecrets());
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
     private boolean hasSentProof;

@@ -1,5 +1,8 @@
 package dev.pawl.server.transport;
 
+import java.util.ArrayList;
+import dev.pawl.protocol.RecordCodec;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeStatus;
 import dev.pawl.protocol.WireReader;
@@ -19,14 +22,15 @@ import java.util.List;
  * connector <- acceptor   HMAC(secret, ACCEPTOR  | both greetings)
  *
  * greeting: | type u8 | version u32 | node id u32 | loop count u32 | cluster id u64 | address | nonce |
- *           | process id u64 |
+ *           | process id u64 | signed epochs, until the end |
  * </pre>
  *
  * @param processId random for each start; 0 from a node that sends none
+ * @param retainedEpochs the newest of a connector's {@link RetainedEpochs}
  * @param frame the encoded greeting
  */
 record PeerGreeting(
-    int nodeId, int loopCount, long clusterId, Address address, long processId, byte[] frame) {
+    int nodeId, int loopCount, long clusterId, Address address, long processId, List<SignedEpoch> retainedEpochs, byte[] frame) {
   /** Distinct from every client frame type. */
   static final int FRAME_TYPE = 0x40;
 
@@ -43,10 +47,10 @@ record PeerGreeting(
   }
 
   static PeerGreeting create(
-      TransportConfig config, int loopCount, long clusterId, long processId) {
+      TransportConfig config, int loopCount, long clusterId, long processId, List<SignedEpoch> retainedEpochs) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
-    byte[] frame =
+    WireWriter writer =
         new WireWriter()
             .writeByte(FRAME_TYPE)
             .writeInt(PROTOCOL_VERSION)
@@ -55,10 +59,17 @@ record PeerGreeting(
             .writeLong(clusterId)
             .writeString(config.address().toString())
             .writeSized(nonce)
-            .writeLong(processId)
-            .toByteArray();
+            .writeLong(processId);
+    List<SignedEpoch> sentEpochs = new ArrayList<>();
+    for (SignedEpoch epoch : retainedEpochs) {
+      byte[] encoded = RecordCodec.encode(SignedEpoch.class, epoch);
+      if (writer.getSize() + encoded.length <= FrameReader.MAX_HANDSHAKE_FRAME_BYTES) {
+        writer.writeRaw(encoded, 0, encoded.length);
+        sentEpochs.add(epoch);
+      }
+    }
     return new PeerGreeting(
-        config.nodeId(), loopCount, clusterId, config.address(), processId, frame);
+        config.nodeId(), loopCount, clusterId, config.address(), processId, sentEpochs, writer.toByteArray());
   }
 
   static PeerGreeting decode(byte[] frame) {
@@ -79,7 +90,11 @@ record PeerGreeting(
       Address address = Address.parse(reader.readString());
       reader.skip(reader.readCount());
       long processId = reader.hasRemaining() ? reader.readLong() : 0;
-      return new PeerGreeting(nodeId, loopCount, clusterId, address, processId, frame);
+      List<SignedEpoch> epochs = new ArrayList<>();
+      while (reader.hasRemaining()) {
+        epochs.add(RecordCodec.read(reader, SignedEpoch.class));
+      }
+      return new PeerGreeting(nodeId, loopCount, clusterId, address, processId, epochs, frame);
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("node " + nodeId + " sent an invalid address");
     }

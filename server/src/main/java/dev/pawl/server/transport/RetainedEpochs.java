@@ -1,5 +1,9 @@
 package dev.pawl.server.transport;
 
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.HashSet;
+import java.util.Set;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
@@ -16,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last epoch that this node signed with each cluster secret, kept in a file. An obsolete node
+ * The last epoch that this node or a peer signed with each cluster secret, kept in a file. An obsolete node
  * that has only a replaced secret can still verify one. A signature reveals no secret, and cannot
  * stop a node that has reached its epoch. Thread-safe.
  */
@@ -30,6 +34,7 @@ public final class RetainedEpochs {
   private final Path file;
   private final List<String> secrets;
   private @Nullable ClusterEpoch storedEpoch;
+  private List<SignedEpoch> storedPeerEpochs = List.of();
   private boolean hasLoggedFailure;
   private volatile List<SignedEpoch> epochsOfReplacedSecrets = List.of();
 
@@ -42,14 +47,18 @@ public final class RetainedEpochs {
     return epochsOfReplacedSecrets;
   }
 
-  /** Blocks to store a changed {@code epoch}. After a failure, the next call tries again. */
-  synchronized void storeEpoch(long clusterId, @Nullable ClusterEpoch epoch) {
-    if (epoch == null || epoch.equals(storedEpoch)) {
+  /** Blocks to store what has changed. After a failure, the next call tries again. */
+  synchronized void storeEpoch(
+      long clusterId, @Nullable ClusterEpoch epoch, List<SignedEpoch> peerEpochs) {
+    if (epoch == null || (epoch.equals(storedEpoch) && peerEpochs.equals(storedPeerEpochs))) {
       return;
     }
     try {
+      Set<String> signatures = new HashSet<>();
       epochsOfReplacedSecrets =
-          readEpochs().stream()
+          Stream.concat(readEpochs().stream(), peerEpochs.stream())
+              .filter(signed -> signatures.add(HexFormat.of().formatHex(signed.signature())))
+              .sorted(Comparator.comparingLong(signed -> -signed.epoch().version()))
               .filter(signed -> !Signatures.isAuthentic(secrets, clusterId, signed))
               .limit(MAX_REPLACED_SECRET_COUNT)
               .toList();
@@ -65,6 +74,7 @@ public final class RetainedEpochs {
           StandardOpenOption.SYNC);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       storedEpoch = epoch;
+      storedPeerEpochs = peerEpochs;
       hasLoggedFailure = false;
     } catch (IOException e) {
       if (!hasLoggedFailure) {

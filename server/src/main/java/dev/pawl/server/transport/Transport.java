@@ -54,6 +54,9 @@ public final class Transport implements AutoCloseable {
   private volatile boolean isClosed;
   private volatile List<SignedEpoch> epochsOfReplacedSecrets = List.of();
 
+  /** From each peer's last greeting, for a node that never had the replaced secrets. */
+  private final Map<Integer, List<SignedEpoch>> retainedEpochsByPeerId = new ConcurrentHashMap<>();
+
   /** Creates a transport whose handler queues each frame on one of {@code loops}. */
   public Transport(TransportConfig config, Pools pools, List<? extends Executor> loops)
       throws IOException {
@@ -108,7 +111,7 @@ public final class Transport implements AutoCloseable {
   /** Stores the node's epoch, and adopts those of replaced secrets. It may block on the disk. */
   public void retainEpoch(RetainedEpochs retainedEpochs) {
     ClusterEpoch epoch = getHandler().findClusterEpoch();
-    retainedEpochs.storeEpoch(getHandler().getClusterId(), epoch);
+    retainedEpochs.storeEpoch(getHandler().getClusterId(), epoch, retainedEpochsByPeerId.values().stream().flatMap(List::stream).toList());
     epochsOfReplacedSecrets = retainedEpochs.getEpochsOfReplacedSecrets();
   }
 
@@ -148,7 +151,11 @@ public final class Transport implements AutoCloseable {
   }
 
   PeerGreeting createGreeting() {
-    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId(), processId);
+    return createGreeting(List.of());
+  }
+
+  PeerGreeting createGreeting(List<SignedEpoch> epochs) {
+    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId(), processId, epochs);
   }
 
   /** Returns whether another process with the id and address of {@code greeting} is connected. */
@@ -227,6 +234,7 @@ public final class Transport implements AutoCloseable {
   }
 
   void acceptPeer(PeerGreeting greeting, Connection connection) {
+    retainedEpochsByPeerId.put(greeting.nodeId(), greeting.retainedEpochs());
     removeHandshake(connection);
     // A node with an empty disk has no catalog yet, and learns the sender's address here.
     getOrAddPeer(greeting.nodeId(), greeting.address());

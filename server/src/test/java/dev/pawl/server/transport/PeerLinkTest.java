@@ -7,6 +7,7 @@ import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
@@ -254,7 +255,7 @@ class PeerLinkTest {
   @Test
   void nodeWithReplacedSecretReceivesEpoch() throws Exception {
     for (String secret : List.of(SECRET, "second secret")) {
-      new RetainedEpochs(directory, List.of(secret)).storeEpoch(0, new ClusterEpoch(5, List.of(1)));
+      new RetainedEpochs(directory, List.of(secret)).storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
     }
     TestNode sender = startNodeWithRotatedSecret();
     TestNode obsolete = startNode(2, SECRET, null, LOOP_COUNT);
@@ -270,10 +271,32 @@ class PeerLinkTest {
   }
 
   @Test
-  @ExpectedFailure(value = "operator2/04", message = "the presented epoch")
   void nodeAddedAfterRotationPresentsEpoch() throws Exception {
-    TestNode sender = startNodeWithRotatedSecret();
+    new RetainedEpochs(directory, List.of(SECRET))
+        .storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
+    TestNode added = startNode(3, "rotated secret", null, LOOP_COUNT);
+    TestNode member = startNodeWithRotatedSecret();
+    member.transport.setPeerAddress(3, added.address);
+    member.transport.createPeerTransport(0).send(3, FRAME);
+    takeNext(added.peerFrames);
+    Path addedDirectory = Files.createDirectory(directory.resolve("added"));
+    added.transport.retainEpoch(new RetainedEpochs(addedDirectory, List.of("rotated secret")));
     TestNode obsolete = startNode(2, SECRET, null, LOOP_COUNT);
+
+    sendFrame(added, obsolete);
+
+    assertThat(takeNext(obsolete.presentedEpochs).version()).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator2/04", message = "the presented epoch")
+  void nodeOfAReplacedAuthorityReceivesEpoch() throws Exception {
+    new RetainedEpochs(directory, List.of(SECRET))
+        .storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
+    TestNode sender =
+        startNode(1, "rotated secret", generateTlsFiles("new", "127.0.0.1"), LOOP_COUNT);
+    sender.transport.retainEpoch(new RetainedEpochs(directory, List.of("rotated secret")));
+    TestNode obsolete = startNode(2, SECRET, generateTlsFiles("old", "127.0.0.1"), LOOP_COUNT);
 
     sendFrame(sender, obsolete);
     takeNext(sender.disconnectedNodeIds);
