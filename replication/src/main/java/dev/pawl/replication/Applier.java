@@ -384,6 +384,10 @@ final class Applier implements Replica {
     appliedEpochs = appliedEpochs.withEntry(entry.term(), entry.index());
     if (entry.type() == EntryTypes.MEMBERSHIP) {
       appliedMembership = Membership.decode(entry.payload());
+    } else if (!entry.isCommand() && entry.type() != EntryTypes.TERM_START) {
+      throw new IllegalStateException(
+          "entry %d of group %d has the unknown type %d"
+              .formatted(entry.index(), group.id, entry.type()));
     }
     flusher.onApplied(entry);
   }

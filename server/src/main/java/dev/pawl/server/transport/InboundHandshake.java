@@ -143,7 +143,7 @@ final class InboundHandshake implements Connection.Listener {
               transport.getConfig().nodeId(),
               transport.getHandler().getClusterId(),
               authentication.principal(),
-              findSignedEpoch());
+              transport.findSignedEpoch());
       connection.writeHandshakeFrame(Frames.encodeReply(requestId, Frames.NO_GROUP, welcome));
       transport.acceptClient(authentication, connection);
     }
@@ -157,13 +157,6 @@ final class InboundHandshake implements Connection.Listener {
             transport.getConfig().clusterSecrets(), handler.getClusterId(), signed)) {
       handler.onClusterEpoch(signed.epoch());
     }
-  }
-
-  private @Nullable SignedEpoch findSignedEpoch() {
-    FrameHandler handler = transport.getHandler();
-    ClusterEpoch epoch = handler.findClusterEpoch();
-    String secret = transport.getConfig().clusterSecrets().getFirst();
-    return epoch == null ? null : Signatures.signEpoch(secret, handler.getClusterId(), epoch);
   }
 
   private void refuseClient(long requestId, Throwable error) {

@@ -1,5 +1,8 @@
 package dev.pawl.server.transport;
 
+import javax.net.ssl.SSLHandshakeException;
+import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayList;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.server.config.Address;
@@ -129,9 +132,13 @@ final class Peer {
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 
-  /** A node that refuses the current secret may be obsolete, and have any of the replaced ones. */
-  private void sendNextEpochNotice() {
-    List<SignedEpoch> epochs = transport.getEpochsOfReplacedSecrets();
+  /** A node that fails the handshake may be obsolete, and have a replaced secret or authority. */
+  private void sendNextEpochNotice(boolean hasRefusedSecret) {
+    List<SignedEpoch> epochs = new ArrayList<>(transport.getEpochsOfReplacedSecrets());
+    SignedEpoch current = hasRefusedSecret ? null : transport.findSignedEpoch();
+    if (current != null) {
+      epochs.add(current);
+    }
     if (!epochs.isEmpty() && !transport.isClosed()) {
       EpochNotice.sendEpoch(
           transport,
@@ -143,6 +150,7 @@ final class Peer {
 
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
+    private final @Nullable SslHandler tls;
     private final PeerGreeting local = transport.createGreeting(transport.getEpochsOfReplacedSecrets());
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
@@ -150,6 +158,7 @@ final class Peer {
 
     Handshake(Connection pending) {
       this.pending = pending;
+      tls = pending.getChannel().pipeline().get(SslHandler.class);
     }
 
     @Override
@@ -159,8 +168,8 @@ final class Peer {
 
     @Override
     public void onClosed(@Nullable String failure) {
-      if (hasSentProof) {
-        sendNextEpochNotice();
+      if (hasSentProof || (tls != null && tls.handshakeFuture().cause() instanceof SSLHandshakeException)) {
+        sendNextEpochNotice(hasSentProof);
       }
       onFailure(Objects.requireNonNullElse(failure, closeReason));
     }

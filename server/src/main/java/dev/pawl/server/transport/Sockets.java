@@ -2,6 +2,7 @@ package dev.pawl.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import dev.pawl.protocol.NodeTrustManager;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
@@ -62,11 +63,13 @@ public final class Sockets implements AutoCloseable {
   private final EventLoopGroup ioThreads;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
+  private final @Nullable SslContext unverifiedTls;
 
   Sockets(int threadCount, @Nullable TlsFiles tls) throws IOException {
     if (tls == null) {
       serverTls = null;
       clientTls = null;
+      unverifiedTls = null;
     } else {
       tls.requireMatchingKey();
       try {
@@ -78,6 +81,12 @@ public final class Sockets implements AutoCloseable {
             SslContextBuilder.forClient()
                 .trustManager(NodeTrustManager.read(tls.caCertificate()))
                 .endpointIdentificationAlgorithm("HTTPS")
+                .protocols(TLS_PROTOCOL)
+                .build();
+        unverifiedTls =
+            SslContextBuilder.forClient()
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_PROTOCOL)
                 .build();
       } catch (IllegalArgumentException | GeneralSecurityException e) {
@@ -129,6 +138,15 @@ public final class Sockets implements AutoCloseable {
 
   /** Connects to a peer, whose certificate must be valid for the host of {@code address}. */
   Future<Channel> connect(Address address, EventLoop ioThread) {
+    return connect(address, ioThread, clientTls);
+  }
+
+  /** Accepts any certificate. Send no secret on the result, and use nothing that it receives. */
+  Future<Channel> connectUnverified(Address address, EventLoop ioThread) {
+    return connect(address, ioThread, unverifiedTls);
+  }
+
+  private Future<Channel> connect(Address address, EventLoop ioThread, @Nullable SslContext tls) {
     Promise<Channel> result = ioThread.newPromise();
     resolver.execute(
         () -> {
@@ -137,7 +155,7 @@ public final class Sockets implements AutoCloseable {
             if (ioThread.isShuttingDown()) {
               return;
             }
-            ChannelFuture connected = connectResolved(address, resolved, ioThread);
+            ChannelFuture connected = connectResolved(address, resolved, ioThread, tls);
             var _ =
                 connected.addListener(
                     _ -> {
@@ -155,8 +173,8 @@ public final class Sockets implements AutoCloseable {
   }
 
   private ChannelFuture connectResolved(
-      Address address, InetSocketAddress resolved, EventLoop ioThread) throws IOException {
-    if (clientTls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
+      Address address, InetSocketAddress resolved, EventLoop ioThread, @Nullable SslContext tls) throws IOException {
+    if (tls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
       throw new IOException("it is not a loopback address, and TLS is not configured");
     }
     return new Bootstrap()
@@ -169,11 +187,11 @@ public final class Sockets implements AutoCloseable {
             createInitializer(
                 OUTBOUND_USER_TIMEOUT_MILLIS,
                 channel -> {
-                  if (clientTls != null) {
+                  if (tls != null) {
                     channel
                         .pipeline()
                         .addLast(
-                            clientTls.newHandler(channel.alloc(), address.host(), address.port()));
+                            tls.newHandler(channel.alloc(), address.host(), address.port()));
                   }
                 }))
         .connect(resolved);

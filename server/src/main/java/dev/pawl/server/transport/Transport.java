@@ -115,6 +115,12 @@ public final class Transport implements AutoCloseable {
     epochsOfReplacedSecrets = retainedEpochs.getEpochsOfReplacedSecrets();
   }
 
+  @Nullable SignedEpoch findSignedEpoch() {
+    ClusterEpoch epoch = getHandler().findClusterEpoch();
+    String secret = config.clusterSecrets().getFirst();
+    return epoch == null ? null : Signatures.signEpoch(secret, getHandler().getClusterId(), epoch);
+  }
+
   List<SignedEpoch> getEpochsOfReplacedSecrets() {
     return epochsOfReplacedSecrets;
   }
@@ -172,10 +178,13 @@ public final class Transport implements AutoCloseable {
       EventLoop ioThread,
       Consumer<Connection> onConnected,
       Consumer<String> onFailure) {
+    awaitConnection(sockets.connect(address, ioThread), onConnected, onFailure);
+  }
+
+  void awaitConnection(
+      Future<Channel> channel, Consumer<Connection> onConnected, Consumer<String> onFailure) {
     var _ =
-        sockets
-            .connect(address, ioThread)
-            .addListener(
+        channel.addListener(
                 (Future<Channel> result) -> {
                   if (!result.isSuccess()) {
                     onFailure.accept(Connection.describe(result.cause()));

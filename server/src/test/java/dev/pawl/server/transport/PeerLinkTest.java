@@ -289,7 +289,6 @@ class PeerLinkTest {
   }
 
   @Test
-  @ExpectedFailure(value = "operator2/04", message = "the presented epoch")
   void nodeOfAReplacedAuthorityReceivesEpoch() throws Exception {
     new RetainedEpochs(directory, List.of(SECRET))
         .storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
@@ -301,9 +300,7 @@ class PeerLinkTest {
     sendFrame(sender, obsolete);
     takeNext(sender.disconnectedNodeIds);
 
-    assertThat(obsolete.presentedEpochs.poll(1, TimeUnit.SECONDS))
-        .as("the presented epoch")
-        .isNotNull();
+    assertThat(takeNext(obsolete.presentedEpochs).version()).isEqualTo(5);
   }
 
   private TestNode startNodeWithRotatedSecret() throws IOException {
