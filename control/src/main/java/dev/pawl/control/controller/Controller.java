@@ -3,6 +3,7 @@ package dev.pawl.control.controller;
 import static dev.pawl.control.placement.MovePlanner.subtract;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.replication.Membership;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -157,6 +158,7 @@ public final class Controller {
     raiseClusterVersion(transaction);
     settleAssignments(transaction);
     removeDrainedNodes(transaction);
+    giveUpLostVoters(transaction.getCatalog());
     List<List<Integer>> layout = updatePlan(transaction.getCatalog());
     if (layout == null) {
       return;
@@ -256,6 +258,21 @@ public final class Controller {
         LOG.info("Removing node {}, which has no replica left", node.getId());
         transaction.put(new NodeRow(node.spec(), NodeState.REMOVED));
       }
+    }
+  }
+
+  /** A group that an accepted loss has reduced must not wait for the replacement timeout. */
+  private void giveUpLostVoters(Catalog catalog) {
+    Membership membership = catalogStatus.get().membership();
+    for (Assignment assignment : catalog.getAssignments()) {
+      Predicate<Integer> isLost =
+          assignment.groupId() == Frames.CATALOG_GROUP
+              ? id -> !membership.isVoter(id) && !membership.demoted().contains(id)
+              : _ -> monitor.hasReducedLeader(assignment);
+      assignment.settled().stream()
+          .filter(id -> monitor.isSilent(id) && assignment.target().contains(id))
+          .filter(isLost)
+          .forEach(monitor::markGivenUp);
     }
   }
 

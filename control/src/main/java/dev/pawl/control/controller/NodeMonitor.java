@@ -1,5 +1,6 @@
 package dev.pawl.control.controller;
 
+import java.util.HashSet;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.placement.Candidate;
@@ -25,6 +26,7 @@ final class NodeMonitor {
   private final long replaceAfterMillis;
   private final Contact noContact;
   private final Map<Integer, Contact> contactsByNode = new HashMap<>();
+  private final Set<Integer> givenUpNodeIds = new HashSet<>();
 
   NodeMonitor(Timers timers, long replaceAfterMillis) {
     this.timers = timers;
@@ -33,6 +35,7 @@ final class NodeMonitor {
   }
 
   void onReport(int nodeId, ControlMessage.Report report) {
+    givenUpNodeIds.remove(nodeId);
     contactsByNode.put(
         nodeId,
         new Contact(
@@ -85,9 +88,14 @@ final class NodeMonitor {
             id -> isUp(id) && getContact(id).reducedPartitions().contains(assignment.groupId()));
   }
 
+  /** Treats a silent node as dead until it reports again. */
+  void markGivenUp(int nodeId) {
+    givenUpNodeIds.add(nodeId);
+  }
+
   Candidate classify(NodeRow node) {
     Candidate.Availability availability;
-    if (getSilenceMillis(node.getId()) >= replaceAfterMillis) {
+    if (getSilenceMillis(node.getId()) >= replaceAfterMillis || givenUpNodeIds.contains(node.getId())) {
       availability = Candidate.Availability.DEAD;
     } else if (!node.isActive()) {
       availability = Candidate.Availability.DRAINING;

@@ -402,6 +402,22 @@ class DataLossTest {
     assertThat(stream.getState("key")).hasSize(8);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void spareNodesReplaceTheLostVotersAtOnce(int nodeCount) {
+    createCluster(nodeCount, 24);
+    List<Integer> lostIds = getReplicaIds(1).stream().filter(id -> id != 1).limit(2).toList();
+    lostIds.forEach(cluster::wipe);
+    cluster.events.runFor(3_000);
+
+    cluster.callNode(1, new ProceedWithout(lostIds, true));
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).doesNotContain(0);
+    assertThat(cluster.callNode(cluster.getCatalogLeaderId(), new CreateTenant("later")).name())
+        .isEqualTo("later");
+  }
+
   @Test
   void secondNodeRepairsMorePartitionsThanItsMoveLimit() {
     createCluster(3, 24);
@@ -480,8 +496,8 @@ class DataLossTest {
 
     cluster.start(4);
     cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4))));
-    cluster.events.runFor(700_000);
-    assertThat(cluster.callCatalog(new CreateTenant("later")).name()).isEqualTo("later");
+    cluster.events.runFor(10_000);
+    assertThat(cluster.callNode(1, new CreateTenant("later")).name()).isEqualTo("later");
   }
 
   /** The binaries exceed the WAL's limit on one entry. */
