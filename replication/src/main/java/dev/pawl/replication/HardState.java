@@ -14,7 +14,7 @@ import java.util.List;
  *     up since. It cannot know whether it had data before, so a joining replica is flagged too.
  * @param initialVoters the voters with which a group with an empty log may start, or empty
  * @param joinVersion the membership version for which this replica was created empty
- * @param lastOwnCommit the term and commit index with which this replica last stopped leading
+ * @param lastOwnCommit part of the stored format, which only earlier releases use
  * @param membershipEntries the recent membership entries, so that a restart need not read the log
  *     for them. Each is saved before it is appended, so some may not be in the log.
  */
@@ -45,11 +45,6 @@ record HardState(
   }
 
   HardState withJoinVersion(long joinVersion) {
-    return new HardState(
-        term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
-  }
-
-  HardState withLastOwnCommit(LogPosition lastOwnCommit) {
     return new HardState(
         term, hasLostData, initialVoters, joinVersion, lastOwnCommit, membershipEntries);
   }

@@ -99,32 +99,6 @@ final class ReplicaLog {
     saveInitialVoters(voters);
   }
 
-  /** Records how far this replica committed in the current term, which it stops leading. */
-  void saveLastOwnCommit() {
-    if (commitIndex < wal.getLastIndex()) {
-      saveHardState(hardState.withLastOwnCommit(new LogPosition(hardState.term(), commitIndex)));
-    }
-  }
-
-  /**
-   * Returns the last entry that a replica of the catalog keeps if it is elected in {@code term}.
-   *
-   * <p>At the start of a history epoch, it drops the commands that it proposed and never committed.
-   * Either nobody has seen them, or a successor whose log is lost has used their indexes, and the
-   * ids that they would issue, for other commands.
-   */
-  long getLastKeptIndex(long term) {
-    LogPosition last = getLastPosition();
-    LogPosition ownCommit = hardState.lastOwnCommit();
-    if (last.term() != ownCommit.term()
-        || HistoryEpochs.getEpochOfTerm(term) == HistoryEpochs.getEpochOfTerm(last.term())) {
-      return last.index();
-    }
-    long termStartIndex = findPossibleMatch(new LogPosition(last.term() - 1, last.index())) + 1;
-    long requiredIndex = Math.max(termStartIndex, latestMembership.position().index());
-    return Math.clamp(Math.max(ownCommit.index(), requiredIndex), commitIndex, last.index());
-  }
-
   void setLostDataFlag() {
     saveHardState(hardState.withLostDataFlag(true));
   }
