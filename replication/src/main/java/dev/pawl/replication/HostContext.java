@@ -47,8 +47,6 @@ final class HostContext {
 
   boolean isFreeSpaceReportEnabled;
 
-  boolean isDelayedDemotionEnabled;
-
   /** The one copy in progress, which bounds their memory and bandwidth. */
   @Nullable HistoryCopy runningHistoryCopy;
 

@@ -158,6 +158,15 @@ final class Peers {
     return true;
   }
 
+  /** A stall of this loop is no gap in the trust, since the monotonic clock has run through it. */
+  void onStall(long stallNanos) {
+    long stallMillis = TimeUnit.NANOSECONDS.toMillis(stallNanos);
+    long nowMillis = getMonotonicMillis();
+    for (Peer peer : peersById.values()) {
+      peer.clockVotedAtMillis = Math.min(peer.clockVotedAtMillis + stallMillis, nowMillis);
+    }
+  }
+
   private void renewClockVotes(List<Integer> nodeIds, IntPredicate isVoteValid, long nowMillis) {
     for (int nodeId : nodeIds) {
       if (nodeId != localNodeId && isVoteValid.test(nodeId)) {

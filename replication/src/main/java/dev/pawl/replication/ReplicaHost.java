@@ -198,11 +198,6 @@ public final class ReplicaHost {
     context.isDemotionEnabled = isEnabled;
   }
 
-  /** Sets whether six voters demote a stopping one only after its exit, which is off by default. */
-  public void setDelayedDemotionEnabled(boolean isEnabled) {
-    context.isDelayedDemotionEnabled = isEnabled;
-  }
-
   /**
    * Sets whether replicas that began with a snapshot copy older history, which is off by default.
    */
@@ -226,6 +221,18 @@ public final class ReplicaHost {
     context.peers.markStopping();
     groupsById.values().forEach(Group::activate);
     return groupsById.values().stream().allMatch(PlannedStop::isPrepared);
+  }
+
+  /**
+   * Sets whether the replicas hand over their leaderships, and get none by a handover, because
+   * clients cannot use this node. They still vote.
+   */
+  public void setLeadershipDeclined(boolean isDeclined) {
+    context.walSyncer.isLeadershipDeclined = isDeclined;
+  }
+
+  public boolean isLeadershipDeclined() {
+    return context.walSyncer.isLeadershipDeclined;
   }
 
   /** Returns whether {@link #prepareStop} was called. */
@@ -327,6 +334,7 @@ public final class ReplicaHost {
     beginEvent();
     long stallNanos = scheduler.getStallMonitor().beginTurn(scheduler.getNowNanos());
     if (stallNanos > 0) {
+      context.peers.onStall(stallNanos);
       groupsById.values().forEach(group -> group.onStall(stallNanos));
     }
     if (scheduler.pollHeartbeat()) {

@@ -253,10 +253,18 @@ class FailoverTest {
     assertThat(replica.isClockTrusted()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
+  void groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode() {
+    checkGroupResumesBesideASkewedClockAndADeadNode(false);
+  }
+
+  @Test
   @ExpectedFailure(value = "core2/07", message = "leader with a trusted clock")
-  void groupResumesAfterItsLeaderStallsBesideASkewedClockAndADeadNode(boolean restarts) {
+  void groupResumesAfterItsLeaderRestartsBesideASkewedClockAndADeadNode() {
+    checkGroupResumesBesideASkewedClockAndADeadNode(true);
+  }
+
+  private void checkGroupResumesBesideASkewedClockAndADeadNode(boolean restarts) {
     other.setClockSkewMillis(7_000);
     cluster.runFor(1_000);
     preferred.kill();

@@ -190,13 +190,8 @@ public final class NodeServer implements AutoCloseable {
   private void runMaintenance() {
     transport.retainEpoch(retainedEpochs);
     // Peer connections outlive the certificate, but no client can connect to this leader anymore.
-    if (certificate != null
-        && certificate.hasJustExpired(Instant.ofEpochMilli(clock.getEpochMillis()))
-        && !node.isStopping()) {
-      LOG.error(
-          "Node {} hands over its leaderships, because tls-certificate has expired",
-          config.nodeId());
-      var _ = node.prepareStop();
+    if (certificate != null) {
+      node.setCertificateExpired(clock.getEpochMillis() > certificate.end().toEpochMilli());
     }
   }
 

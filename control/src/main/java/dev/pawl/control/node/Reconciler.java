@@ -125,6 +125,11 @@ public final class Reconciler {
     return host.prepareStop();
   }
 
+  /** See {@link ReplicaHost#setLeadershipDeclined}. */
+  public void setLeadershipDeclined(boolean isDeclined) {
+    host.setLeadershipDeclined(isDeclined);
+  }
+
   /** Returns whether every stored replica is open, and its lost-data flag is durable. */
   boolean applyDiskEvidence(DiskEvidence evidence) {
     return host.applyDiskEvidence(evidence) && hasOpenedRecovered;

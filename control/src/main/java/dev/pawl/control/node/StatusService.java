@@ -202,7 +202,7 @@ public final class StatusService {
         getGroupIds(replicas, replica -> replica.isSuspended() && !replica.needsSecondVoter()),
         getGroupIds(replicas, ReplicaStatus::needsSecondVoter),
         replicas.stream().anyMatch(ReplicaStatus::isDiskStalled),
-        catalogHost.isStopping(),
+        catalogHost.isStopping() || (catalogHost.isLeadershipDeclined() && !fence.isClosed()),
         catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of());
   }
 

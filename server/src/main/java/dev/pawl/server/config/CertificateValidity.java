@@ -19,7 +19,6 @@ public record CertificateValidity(Instant start, Instant end) {
   private static final Logger LOG = LoggerFactory.getLogger(CertificateValidity.class);
   private static final Duration WARNING_PERIOD = Duration.ofDays(30);
   private static final Duration LOG_INTERVAL = Duration.ofHours(6);
-  private static final Duration EXPIRY_WINDOW = Duration.ofHours(1);
 
   public static CertificateValidity read(TlsFiles tls) throws IOException {
     try {
@@ -42,14 +41,6 @@ public record CertificateValidity(Instant start, Instant end) {
     return now.isBefore(start)
         ? "tls-certificate is not valid before " + start + "; check the clock"
         : null;
-  }
-
-  /**
-   * Returns whether the certificate expired shortly before {@code now}. A wall clock that has
-   * jumped far past {@code end} may be wrong, so it must cause nothing irreversible.
-   */
-  public boolean hasJustExpired(Instant now) {
-    return now.isAfter(end) && now.isBefore(end.plus(EXPIRY_WINDOW));
   }
 
   /** Logs a problem or a near expiry now, every few hours, and when the certificate expires. */

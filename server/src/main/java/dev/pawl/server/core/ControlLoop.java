@@ -93,6 +93,7 @@ final class ControlLoop implements NodeLoop {
   private long publishedVersion;
   private boolean isPublishedAsCurrent;
   private long membershipRevision;
+  private volatile boolean isCertificateExpired;
 
   ControlLoop(
       NodeSettings settings,
@@ -219,6 +220,11 @@ final class ControlLoop implements NodeLoop {
   }
 
   /** Thread-safe. */
+  void setCertificateExpired(boolean isExpired) {
+    isCertificateExpired = isExpired;
+  }
+
+  /** Thread-safe. */
   long getClusterId() {
     return identities.getClusterId();
   }
@@ -283,6 +289,7 @@ final class ControlLoop implements NodeLoop {
       machine.onCommitIndex(getCatalogStatus().commitIndex());
     }
     publishCatalog();
+    setLeadershipDeclined(isCertificateExpired || fence.isClosed());
     peers.flush();
   }
 
@@ -380,6 +387,18 @@ final class ControlLoop implements NodeLoop {
       host.setSettledVoters(Frames.CATALOG_GROUP, assignment.settled());
       host.setTargetMembership(
           Frames.CATALOG_GROUP, assignment.target(), nodeIds, assignment.version());
+    }
+  }
+
+  private void setLeadershipDeclined(boolean isDeclined) {
+    if (isDeclined != host.isLeadershipDeclined()) {
+      host.setLeadershipDeclined(isDeclined);
+      partitionLoops.gather(
+          reconciler -> {
+            reconciler.setLeadershipDeclined(isDeclined);
+            return isDeclined;
+          },
+          _ -> {});
     }
   }
 

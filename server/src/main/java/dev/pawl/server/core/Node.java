@@ -1,5 +1,6 @@
 package dev.pawl.server.core;
 
+import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
@@ -123,6 +124,15 @@ public final class Node {
     CompletableFuture<@Nullable Void> prepared = new CompletableFuture<>();
     controlExecutor.execute(() -> controlLoop.prepareStop(() -> prepared.complete(null)));
     return prepared;
+  }
+
+  /** While no client can connect, the node hands over its leaderships, and still votes. */
+  public void setCertificateExpired(boolean isExpired) {
+    controlLoop.setCertificateExpired(isExpired);
+  }
+
+  EpochFence getFence() {
+    return controlLoop.getFence();
   }
 
   public boolean isStopping() {

@@ -335,13 +335,13 @@ class AvailabilityTest {
   }
 
   @Test
-  @ExpectedFailure(value = "operator3/03", message = "leaders beside the expired node")
   void nodeWithAnExpiredCertificateStillVotes() {
-    TestCluster cluster = TestCluster.createHealthy(3, 2);
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
     cluster.events.runFor(3_000);
-    // NodeServer makes this call when tls-certificate expires.
-    cluster.await(cluster.findProcess(3).node.prepareStop());
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).contains(3);
+    cluster.findProcess(3).node.setCertificateExpired(true);
     cluster.events.runFor(12_000);
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).containsOnly(1, 2);
 
     cluster.kill(2);
     cluster.events.runFor(30_000);
@@ -349,6 +349,19 @@ class AvailabilityTest {
     assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup())
         .as("leaders beside the expired node")
         .containsOnly(1);
+  }
+
+  @Test
+  void nodeBehindTheClusterEpochHandsOverItsLeaderships() {
+    TestCluster cluster = TestCluster.createHealthy(3, PARTITION_COUNT);
+    cluster.events.runFor(3_000);
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).contains(3);
+
+    // Only this node is fenced, as if its peers had the version already.
+    cluster.findProcess(3).node.getFence().recordVersion(1_000);
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.waitUntil(_ -> true).leaderIdsByGroup()).containsOnly(1, 2);
   }
 
   private static void stopAsPlanned(TestCluster cluster, int nodeId) {
