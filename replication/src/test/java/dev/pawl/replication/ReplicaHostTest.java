@@ -4,6 +4,8 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.storage.LogEntry;
+import dev.pawl.storage.Storage;
 import dev.pawl.protocol.MalformedDataException;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,24 @@ class ReplicaHostTest {
     cluster.getNode(1).restart();
 
     cluster.healAndConverge(cluster.getNodes());
+  }
+
+  @Test
+  void entryOfAnUnknownTypeIsNotSkipped() {
+    TestCluster cluster = TestCluster.startGroup(1, 1);
+    TestNode node = cluster.getNode(1);
+    ReplicaStatus status = node.getStatus(GROUP);
+    node.kill();
+    Storage storage = node.disk.createLoopStorage(Runnable::run);
+    storage
+        .openLog(GROUP)
+        .append(new LogEntry(status.lastIndex() + 1, status.term(), (byte) 99, new byte[0]));
+    storage.sync(() -> {});
+    cluster.runFor(1_000);
+
+    node.restart();
+
+    assertThatThrownBy(() -> cluster.runFor(5_000)).hasMessageContaining("unknown type 99");
   }
 
   @Test
