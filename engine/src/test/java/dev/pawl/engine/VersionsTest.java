@@ -2,6 +2,10 @@ package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.log.EntryHeader;
+import dev.pawl.engine.log.EntryWriter;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
@@ -199,7 +203,6 @@ class VersionsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "core2/05", message = "state after the loss")
   void instanceOfALostConfigurationChangeAppliesMessages() {
     fixture.changeCatalog(
         catalog -> catalog.addVersion(1, number -> createVersion(number, "log same", 1)));
@@ -211,6 +214,35 @@ class VersionsTest {
     assertThat(fixture.send(1, "hot", "append c")).isEqualTo("APPLIED");
 
     assertThat(fixture.getState("hot")).as("state after the loss").isEqualTo("abc");
+  }
+
+  @Test
+  void repeatedDeployTakesTheInstancesOfItsLostVersionUnchangedAfterARestart() {
+    deployUpgrade("append b");
+    assertThat(readInstance("hot")).isEqualTo("ab on 2");
+    fixture.flush();
+    fixture.changeCatalog(catalog -> catalog.loseCurrentVersion(1));
+    fixture.restart();
+    assertThat(countLeftBehind()).isOne();
+
+    fixture.changeCatalog(catalog -> catalog.addVersion(1, _ -> createVersion(9, "append b", 9)));
+
+    assertThat(countLeftBehind()).isZero();
+    assertThat(List.of("hot", "idle")).map(this::readInstance).containsOnly("ab on 9");
+  }
+
+  @Test
+  void malformedRecordIsNotReportedAsMalformedInput() {
+    PartitionFixture follower = new PartitionFixture(1 << 20);
+    EntryWriter entry = new EntryWriter();
+    entry.open(new EntryHeader(0, 0, 0, 0));
+    entry.writeIdAndEffects(RecordType.ADD_ROLLOUT_COUNTS, 1, new byte[] {-1});
+    follower.replica.log.clear();
+    follower.replica.log.add(entry.close());
+
+    assertThatThrownBy(follower::restart)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("ADD_ROLLOUT_COUNTS is malformed");
   }
 
   @Test

@@ -37,8 +37,8 @@ public enum ClusterFeature {
   HISTORY_COPIES(3),
   /** Followers report their free space, by which leaders pace their intake. */
   FREE_SPACE_REPORTS(3),
-  /** One of six voters exits from a planned stop without waiting for its demotion. */
-  DELAYED_DEMOTION(3),
+  /** A partition stores the layout of each version that its instances are on. */
+  VERSION_LAYOUTS(3),
   /** The catalog keeps the ids of revoked tokens. */
   REMEMBERED_REVOCATIONS(3),
   /** Partitions take {@link PartitionRequest.RecordCompletion}. */

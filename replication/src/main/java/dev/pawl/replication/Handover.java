@@ -16,6 +16,8 @@ final class Handover {
   /** Leaves time for the demotions, before a stopping node exits in any case. */
   private static final long MAX_PACED_STOP_MILLIS = 10_000;
 
+  private static final int UNTRUSTED_CLOCK_DELAY_IN_ELECTION_TIMEOUTS = 10;
+
   private final Group group;
   private final HostContext host;
   private final Leader leader;
@@ -183,11 +185,21 @@ final class Handover {
         && leader.isCaughtUp(nodeId)
         && leader.isWarm(nodeId)
         && leader.hasAppliedRecentEntries(nodeId)
-        && host.peers.isClockTrusted(nodeId, membership)
+        && (host.peers.isClockTrusted(nodeId, membership) || mayTrustOwnClock(nodeId))
         && !host.peers.isStopping(nodeId)
         && (!membership.voters().contains(host.nodeId)
             || host.peers.isStopping(host.nodeId)
             || !isLessFit(host.peers.get(nodeId)));
+  }
+
+  /** A former leader may still have the vote of a demoted node's clock, which this node lacks. */
+  private boolean mayTrustOwnClock(int nodeId) {
+    Membership membership = group.log.getMembership();
+    return !membership.demoted().isEmpty()
+        && host.getNowNanos() - lastFitNanos
+            >= UNTRUSTED_CLOCK_DELAY_IN_ELECTION_TIMEOUTS * host.electionTimeoutNanos
+        && !host.peers.isClockClose(nodeId)
+        && !host.peers.isClockTrusted(host.nodeId, membership);
   }
 
   private boolean isLessFit(Peer peer) {

@@ -67,6 +67,12 @@ final class Callbacks {
       change(RecordType.ADOPT, stream, module, key, instance);
       return prepareBefore(stream, module, key, firstKept);
     }
+    int resolvedVersion =
+        LostVersions.resolveVersion(leader.state(), module.getDefinition(), version, targetVersion);
+    if (resolvedVersion != version) {
+      change(RecordType.ADOPT, stream, module, key, instance, resolvedVersion);
+      return prepareBefore(stream, module, key, firstKept);
+    }
     switch (module
         .getUpgradePlan(targetVersion)
         .getNextStep(version, Instances.getAttemptedVersion(instance), firstKept)) {

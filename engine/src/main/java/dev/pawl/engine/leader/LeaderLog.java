@@ -205,6 +205,7 @@ final class LeaderLog {
     proposeIfFull();
     appendSubject(stream, key, NO_INPUT);
     apply(entry.advancePosition().writeInstanceRecord(type, moduleId, generation, version));
+    appendNewLayouts(stream);
   }
 
   /** Replaces the state of an instance, which may be absent, in the open entry. */
@@ -221,6 +222,7 @@ final class LeaderLog {
                 newState,
                 Instances.viewTimers(instance, new Slice()),
                 /* isRebuild= */ false));
+    appendNewLayouts(stream);
   }
 
   /** Replaces the state and the timers of an instance with those of {@code copy}. */
@@ -243,6 +245,7 @@ final class LeaderLog {
                 copy.getState(),
                 Slice.of(copy.getEncodedTimers()),
                 /* isRebuild= */ true));
+    appendNewLayouts(stream);
   }
 
   /** Deletes the existing {@code instances} of a key and starts its erasure, atomically. */
@@ -305,6 +308,7 @@ final class LeaderLog {
               state.getPosition(),
               item.attemptedVersion()));
     }
+    appendNewLayouts(stream);
   }
 
   void appendRestoredItem(ActiveStream stream, BackupItem item) {
@@ -364,6 +368,21 @@ final class LeaderLog {
     usage.add(stream.tenant().getId(), stream.id(), isMessage ? 1 : 0, execution.getFuelUsed());
     if (stream.hasRollout()) {
       rolloutCounts.add(stream, execution);
+    }
+    appendNewLayouts(stream);
+  }
+
+  /** Must follow each record that can give an instance a version, in the same entry. */
+  private void appendNewLayouts(ActiveStream stream) {
+    if (!state.getVersionCounts().pollNewVersion()
+        || !loop.directory().getDefinitions().isEnabled(ClusterFeature.VERSION_LAYOUTS)) {
+      return;
+    }
+    for (ActiveModule module : stream.modules()) {
+      byte[] row = LostVersions.encodeNextRow(state, module.getDefinition());
+      if (row != null) {
+        apply(entry.writeIdAndEffects(RecordType.NOTE_LAYOUTS, module.getId(), row));
+      }
     }
   }
 

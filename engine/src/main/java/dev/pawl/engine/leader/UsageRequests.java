@@ -125,11 +125,14 @@ final class UsageRequests {
     for (ActiveModule module : leader.loop().directory().get(streamId).modules()) {
       for (VersionCounts.Count count :
           leader.state().getVersionCounts().listCounts(module.getId())) {
+        int version =
+            LostVersions.resolveVersion(
+                leader.state(), module.getDefinition(), count.getVersion(), module.getCurrentVersion());
         total +=
             module
                 .getUpgradePlan()
                 .countInstancesLeftBehind(
-                    count.getVersion(), count.getInstanceCount(), count.getFailedCount());
+                    version, count.getInstanceCount(), count.getFailedCount());
       }
     }
     return total;

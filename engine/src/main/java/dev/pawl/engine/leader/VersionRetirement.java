@@ -51,6 +51,12 @@ final class VersionRetirement {
   }
 
   private boolean canLeave(ActiveModule module, int version) {
+    int resolvedVersion =
+        LostVersions.resolveVersion(
+            leader.state(), module.getDefinition(), version, module.getCurrentVersion());
+    if (resolvedVersion != version) {
+      return true;
+    }
     return version < request.firstKept()
         && !(module.getUpgradePlan().getNextStep(version, version, request.firstKept())
             instanceof UpgradePlan.Stay);

@@ -93,7 +93,7 @@ public final class RecordCursor extends LogRecord {
         readStream(head);
         readEffects();
       }
-      case DECIDE_CHANGE, NAME_SOURCE, ADD_ROLLOUT_COUNTS -> {
+      case DECIDE_CHANGE, NAME_SOURCE, ADD_ROLLOUT_COUNTS, NOTE_LAYOUTS -> {
         id = reader.readLong();
         readEffects();
       }

@@ -139,5 +139,7 @@ public enum RecordType {
   /** {@code module, generation, version}: records that the upgrade to that version has trapped. */
   NOTE_ATTEMPT,
   /** {@code tenant, stream, effects}: adds a {@code BackupItem}; see {@code RestoredItems}. */
-  RESTORE_ITEM
+  RESTORE_ITEM,
+  /** {@code id u64, effects}: replaces the row of {@code VersionLayouts} of module {@code id}. */
+  NOTE_LAYOUTS
 }

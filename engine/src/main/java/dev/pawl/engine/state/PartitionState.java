@@ -52,6 +52,7 @@ public final class PartitionState {
   private final InstanceCache instances;
   private final UsageTotals totals = new UsageTotals();
   private final VersionCounts versionCounts = new VersionCounts();
+  private final VersionLayouts versionLayouts = new VersionLayouts();
   private final RolloutTotals rolloutTotals = new RolloutTotals();
 
   /** In order of loading. Rows are dropped in the reverse order. */
@@ -109,6 +110,7 @@ public final class PartitionState {
             instances,
             changeResults,
             erasures,
+            versionLayouts,
             versionCounts);
     store.read(view -> Optional.ofNullable(view.get(Table.HEADER.createKey(0))), this::startLoads);
   }
@@ -354,6 +356,10 @@ public final class PartitionState {
 
   public UsageTotals getTotals() {
     return totals;
+  }
+
+  public VersionLayouts getVersionLayouts() {
+    return versionLayouts;
   }
 
   public VersionCounts getVersionCounts() {

@@ -3,6 +3,7 @@ package dev.pawl.engine.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.Format1Entry;
@@ -152,10 +153,14 @@ public final class RecordApplier {
   /** Like {@link #apply}, for a checkpoint whose instance was last seen in {@code slot}. */
   public void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
     state.position += record.getPositionStep();
+    try {
     if (record.isInPlace()) {
       instanceApplier.applyInPlace(record, entry, slot);
     } else {
       instanceApplier.apply(record, entry, slot);
+    }
+    } catch (MalformedDataException e) {
+      throw createMalformedRecordError(record, e);
     }
   }
 
@@ -164,6 +169,20 @@ public final class RecordApplier {
    * unless {@link ColdDeltas} can take the change.
    */
   public void apply(LogRecord record, byte[] entry) {
+    try {
+      applyByType(record, entry);
+    } catch (MalformedDataException e) {
+      throw createMalformedRecordError(record, e);
+    }
+  }
+
+  /** A leader must not take its own record for a client's malformed frame, and replicate it. */
+  private static IllegalStateException createMalformedRecordError(
+      LogRecord record, MalformedDataException cause) {
+    return new IllegalStateException("a record of type " + record.getType() + " is malformed", cause);
+  }
+
+  private void applyByType(LogRecord record, byte[] entry) {
     state.position += record.getPositionStep();
     switch (record.getType()) {
       case MARK -> moveMark(record, record.getChecksum());
@@ -215,6 +234,10 @@ public final class RecordApplier {
           state
               .getRolloutTotals()
               .add((int) record.getId(), record.viewEffects(entry, view).toByteArray());
+      case NOTE_LAYOUTS ->
+          state
+              .getVersionLayouts()
+              .setRow((int) record.getId(), record.viewEffects(entry, view).toByteArray());
       case RESTORE_ITEM ->
           RestoredItems.apply(
               state,

@@ -26,8 +26,8 @@ public final class Streams implements RowKind {
   /** About the memory of a stream with its cursor and its tenant's usage. */
   private static final long STREAM_BYTES = 640;
 
-  /** The same for a module's usage and {@link VersionCounts}. */
-  private static final long MODULE_BYTES = 256;
+  /** The same for a module's usage, {@link VersionCounts} and {@link VersionLayouts}. */
+  private static final long MODULE_BYTES = 320;
 
   private static final ResourceUsage NO_USAGE = new ResourceUsage(null);
 

@@ -27,6 +27,8 @@ enum Table {
   LOGGED_STATES('l'),
   /** By module: the number of its instances on each version. */
   VERSION_COUNTS('v'),
+  /** By module: the layout of each of those versions. */
+  VERSION_LAYOUTS('V'),
   /** By module: the callbacks of both versions of its last rollout. */
   ROLLOUT_TOTALS('g'),
   /** By module, key length, key and page index: the further pages of a state. */

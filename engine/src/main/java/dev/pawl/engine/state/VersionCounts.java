@@ -44,6 +44,14 @@ public final class VersionCounts implements RowKind {
 
   private final Int2ObjectHashMap<List<Count>> countsByModuleId = new Int2ObjectHashMap<>();
   private final IntHashSet changedModuleIds = new IntHashSet();
+  private boolean hasNewVersion;
+
+  /** Returns whether a version has got its first instance since the last call. */
+  public boolean pollNewVersion() {
+    boolean result = hasNewVersion;
+    hasNewVersion = false;
+    return result;
+  }
 
   /** Returns a count for each version that has an instance. */
   public List<Count> listCounts(int moduleId) {
@@ -59,6 +67,7 @@ public final class VersionCounts implements RowKind {
     }
     if (index == counts.size()) {
       counts.add(new Count(version));
+      hasNewVersion = true;
     }
     Count count = counts.get(index);
     count.instanceCount += amount;

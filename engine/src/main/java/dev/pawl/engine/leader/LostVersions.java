@@ -1,0 +1,76 @@
+package dev.pawl.engine.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pawl.engine.state.PartitionState;
+import dev.pawl.engine.state.VersionCounts;
+import dev.pawl.engine.state.VersionLayouts;
+import dev.pawl.engine.state.VersionLayouts.VersionLayout;
+import dev.pawl.protocol.ModuleDefinition;
+import dev.pawl.protocol.ModuleDefinition.Version;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a version for the instances of one that an accepted loss has removed from the catalog. */
+final class LostVersions {
+  private LostVersions() {}
+
+  /** Returns the module's next row of {@link VersionLayouts}, or null if it lacks no version. */
+  static byte @Nullable [] encodeNextRow(PartitionState state, ModuleDefinition module) {
+    List<VersionLayout> layouts = new ArrayList<>();
+    boolean isChanged = false;
+    for (VersionCounts.Count count : state.getVersionCounts().listCounts(module.id())) {
+      VersionLayout stored = state.getVersionLayouts().findLayout(module.id(), count.getVersion());
+      Version version = module.findVersion(count.getVersion()).orElse(null);
+      if (stored != null) {
+        layouts.add(stored);
+      } else if (version != null) {
+        long binaryHash = computeBinaryHash(module.findVersion(version.layout()).orElse(version));
+        layouts.add(new VersionLayout(count.getVersion(), version.layout(), binaryHash));
+        isChanged = true;
+      }
+    }
+    return isChanged ? VersionLayouts.encodeRow(layouts) : null;
+  }
+
+  /**
+   * Returns a version that takes the states of a lost {@code version} unchanged, or else {@code
+   * version}. A layout that is lost too returns with the next deploy of its binary.
+   *
+   * @param targetVersion the newest version to choose, unless only a later one has the layout
+   */
+  static int resolveVersion(
+      PartitionState state, ModuleDefinition module, int version, int targetVersion) {
+    VersionLayout lost =
+        module.findVersion(version).isPresent()
+            ? null
+            : state.getVersionLayouts().findLayout(module.id(), version);
+    if (lost == null) {
+      return version;
+    }
+    return module.versions().stream()
+        .filter(candidate -> !candidate.isExpired() && hasLayout(module, candidate, lost))
+        .map(Version::number)
+        .max(Comparator.comparingInt(number -> number <= targetVersion ? number : 0))
+        .orElse(version);
+  }
+
+  /** Release 0.1.0 gave some binaries two layouts, so a known layout must match by number too. */
+  private static boolean hasLayout(ModuleDefinition module, Version version, VersionLayout lost) {
+    boolean hasSameNumber = version.layout() == lost.layout();
+    return module
+        .findVersion(version.layout())
+        .map(
+            first ->
+                computeBinaryHash(first) == lost.binaryHash()
+                    && (hasSameNumber || module.findVersion(lost.layout()).isEmpty()))
+        .orElse(hasSameNumber);
+  }
+
+  private static long computeBinaryHash(Version version) {
+    return UUID.nameUUIDFromBytes(version.sha256().getBytes(UTF_8)).getMostSignificantBits();
+  }
+}
