@@ -46,8 +46,8 @@ final class Peer {
   /** The local monotonic time at which {@link #clockOffsetMillis} was measured. */
   long clockReadAtMillis;
 
-  /** The local monotonic time at which the local clock was last trusted with this node's vote. */
-  long clockVotedAtMillis;
+  /** The {@link Scheduler} time at which the local clock was last trusted with this node's vote. */
+  long clockVotedAtNanos;
 
   /** The {@link Scheduler} time until which an operator's override excludes this node. */
   long excludedUntilNanos;

@@ -105,7 +105,7 @@ final class Peers {
     clock.onPeerTime(frame.epochMillis());
     peer.hasSentClock = true;
     peer.clockReadAtMillis = getMonotonicMillis();
-    peer.clockVotedAtMillis = peer.clockReadAtMillis;
+    peer.clockVotedAtNanos = scheduler.getNowNanos();
     peer.clockOffsetMillis = frame.epochMillis() - peer.clockReadAtMillis;
     peer.syncDelayNanos = TimeUnit.MILLISECONDS.toNanos(frame.syncDelayMillis());
     peer.stallStatus = frame.stallStatus();
@@ -126,7 +126,7 @@ final class Peers {
     long nowMillis = getMonotonicMillis();
     long localOffsetMillis = clock.getEpochMillis() - nowMillis;
     if (nodeId == localNodeId) {
-      return renewLocalClockTrust(membership, nowMillis, localOffsetMillis);
+      return renewLocalClockTrust(membership, localOffsetMillis);
     }
     if (!hasRecentClock(nodeId, nowMillis)) {
       return false;
@@ -141,36 +141,27 @@ final class Peers {
   /**
    * A peer that falls silent or is demoted keeps its vote while the local clock stays trusted
    * without a gap, and close to that peer's last reading. The time then only continues one that a
-   * quorum has confirmed. Leaders call this at each heartbeat.
+   * quorum has confirmed. Leaders call this at each heartbeat, and a pause of this loop is no gap.
    */
   private boolean renewLocalClockTrust(
-      Membership membership, long nowMillis, long localOffsetMillis) {
+      Membership membership, long localOffsetMillis) {
     IntPredicate isVoteValid =
         voterId ->
-            voterId == localNodeId || isClockVoteValid(get(voterId), nowMillis, localOffsetMillis);
+            voterId == localNodeId || isClockVoteValid(get(voterId), localOffsetMillis);
     if (!membership.hasQuorum(isVoteValid)
         && (membership.demoted().isEmpty()
             || !Membership.hasMajority(membership.getElectorate().getReplicas(), isVoteValid))) {
       return false;
     }
-    renewClockVotes(membership.voters(), isVoteValid, nowMillis);
-    renewClockVotes(membership.demoted(), isVoteValid, nowMillis);
+    renewClockVotes(membership.voters(), isVoteValid);
+    renewClockVotes(membership.demoted(), isVoteValid);
     return true;
   }
 
-  /** A stall of this loop is no gap in the trust, since the monotonic clock has run through it. */
-  void onStall(long stallNanos) {
-    long stallMillis = TimeUnit.NANOSECONDS.toMillis(stallNanos);
-    long nowMillis = getMonotonicMillis();
-    for (Peer peer : peersById.values()) {
-      peer.clockVotedAtMillis = Math.min(peer.clockVotedAtMillis + stallMillis, nowMillis);
-    }
-  }
-
-  private void renewClockVotes(List<Integer> nodeIds, IntPredicate isVoteValid, long nowMillis) {
+  private void renewClockVotes(List<Integer> nodeIds, IntPredicate isVoteValid) {
     for (int nodeId : nodeIds) {
       if (nodeId != localNodeId && isVoteValid.test(nodeId)) {
-        get(nodeId).clockVotedAtMillis = nowMillis;
+        get(nodeId).clockVotedAtNanos = scheduler.getNowNanos();
       }
     }
   }
@@ -186,9 +177,9 @@ final class Peers {
         .toList();
   }
 
-  private boolean isClockVoteValid(Peer peer, long nowMillis, long localOffsetMillis) {
+  private boolean isClockVoteValid(Peer peer, long localOffsetMillis) {
     return peer.hasSentClock
-        && nowMillis - peer.clockVotedAtMillis <= maxClockSkewMillis
+        && TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos() - peer.clockVotedAtNanos) <= maxClockSkewMillis
         && isClose(peer.clockOffsetMillis, localOffsetMillis);
   }
 

@@ -334,7 +334,6 @@ public final class ReplicaHost {
     beginEvent();
     long stallNanos = scheduler.getStallMonitor().beginTurn(scheduler.getNowNanos());
     if (stallNanos > 0) {
-      context.peers.onStall(stallNanos);
       groupsById.values().forEach(group -> group.onStall(stallNanos));
     }
     if (scheduler.pollHeartbeat()) {
