@@ -2,6 +2,6 @@
 
 - **Found by** an independent, model-run test of the clients.
 - **Cause.** Peer connections outlive the certificate.
-- **Fix.** At the expiry the node hands over as for a planned stop, and the status reports it.
-- **Cost and limits.** It does not vote until a restart.
+- **Fix.** At the expiry the node hands over its leaderships, and the status reports it.
+- **Cost and limits.** See `bug-operator3-03.md`.
 - **Test.** `CertificateExpiryTest`, with one node.

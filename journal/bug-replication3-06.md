@@ -1,8 +1,8 @@
-# Six nodes in uneven zones do not restart without one (open)
+# Six nodes in uneven zones did not restart without one
 
 - **Found by** an independent, model-run test of the fixes to replication.
 - **Symptom.** With zones of 4, 1 and 1 nodes, a full restart without one node left every group waiting for it.
-- **Cause.** Since `bug-core-04.md`, that catalog has three voters. Fewer than five confirm their membership with every node.
-- **Fix.** None has been tried. Six voters would restart, but the loss of the large zone would stop them, and could lose catalog changes. That is worse, so the earlier change stays.
-- **Cost and limits.** `pawl cluster proceed-without` ends the wait. Three zones of at least two nodes avoid it.
-- **Test.** `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`, which is expected to fail.
+- **Cause.** Since `bug-core-04.md`, that catalog has three voters. Fewer than five confirmed their membership with every node.
+- **Fix.** Five nodes that have a catalog confirm it without one other, whether or not they vote.
+- **Cost and limits.** The catalog still waits for each of its three voters, which it did not on build b222fc28. No set of voters avoids both that and `bug-core-04.md`. To survive the large zone, the two other nodes must commit alone; a restart without one of them then loses their entries if the other has an old disk. Six voters would lose acknowledged changes with that zone, which is worse than a wait that `proceed-without` ends.
+- **Test.** `AvailabilityTest.catalogOfSixNodesInUnevenZonesResumesWithoutOne`. `PlacementTest.catalogHasTheMostVotersThatSurviveTheLossOfEachZone` compares the planner with an exhaustive search. `catalogOfSixNodesInUnevenZonesResumesWithoutAVoter` is expected to fail.

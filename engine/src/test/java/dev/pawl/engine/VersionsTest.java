@@ -1,11 +1,11 @@
 package dev.pawl.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.pawl.engine.log.RecordType;
+
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.EntryWriter;
+import dev.pawl.engine.log.RecordType;
 import dev.pawl.protocol.DeadLetter;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.ModuleDefinition.Version;
@@ -14,7 +14,6 @@ import dev.pawl.protocol.PartitionRequest.Replay;
 import dev.pawl.protocol.PartitionRequest.ReplayInstance;
 import dev.pawl.protocol.PartitionRequest.ReplayStep;
 import dev.pawl.protocol.PartitionRequest.ResubmitDeadLetter;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

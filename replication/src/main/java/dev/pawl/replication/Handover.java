@@ -121,7 +121,9 @@ final class Handover {
     } else if (host.getNowNanos() - lastFitNanos >= host.electionTimeoutNanos) {
       startToPreferred(
           isFitter,
-          isClockTrusted ? "this disk is slow or full, or clients cannot use this node" : "this clock differs from the majority's");
+          isClockTrusted
+              ? "this disk is slow or full, or clients cannot use this node"
+              : "this clock differs from the majority's");
     }
   }
 

@@ -143,11 +143,9 @@ final class Peers {
    * without a gap, and close to that peer's last reading. The time then only continues one that a
    * quorum has confirmed. Leaders call this at each heartbeat, and a pause of this loop is no gap.
    */
-  private boolean renewLocalClockTrust(
-      Membership membership, long localOffsetMillis) {
+  private boolean renewLocalClockTrust(Membership membership, long localOffsetMillis) {
     IntPredicate isVoteValid =
-        voterId ->
-            voterId == localNodeId || isClockVoteValid(get(voterId), localOffsetMillis);
+        voterId -> voterId == localNodeId || isClockVoteValid(get(voterId), localOffsetMillis);
     if (!membership.hasQuorum(isVoteValid)
         && (membership.demoted().isEmpty()
             || !Membership.hasMajority(membership.getElectorate().getReplicas(), isVoteValid))) {
@@ -179,7 +177,8 @@ final class Peers {
 
   private boolean isClockVoteValid(Peer peer, long localOffsetMillis) {
     return peer.hasSentClock
-        && TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos() - peer.clockVotedAtNanos) <= maxClockSkewMillis
+        && TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos() - peer.clockVotedAtNanos)
+            <= maxClockSkewMillis
         && isClose(peer.clockOffsetMillis, localOffsetMillis);
   }
 

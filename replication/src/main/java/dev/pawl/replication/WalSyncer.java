@@ -71,8 +71,8 @@ final class WalSyncer {
   }
 
   /**
-   * Returns how long a sync takes at present, which keeps rising on a hung disk. A node that refuses
-   * requests counts as slow, so that its leaders hand over, and no peer hands back.
+   * Returns how long a sync takes at present, which keeps rising on a hung disk. A node that
+   * refuses requests counts as slow, so that its leaders hand over, and no peer hands back.
    */
   long getDelayNanos() {
     boolean isRecent = scheduler.getNowNanos() - lastCompletionNanos < sampleLifetimeNanos;

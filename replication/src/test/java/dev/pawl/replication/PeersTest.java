@@ -28,7 +28,7 @@ class PeersTest {
   @Test
   void reportsTheTimeOfAFrameToTheClock() {
     RecordingClock clock = new RecordingClock(new ArrayList<>());
-    Peers peers = new Peers(1, clock, null, null, null, null, 1_000);
+    Peers peers = new Peers(1, clock, null, new Scheduler(clock, 1), null, null, 1_000);
 
     peers.onFrame(2, new FrameReader.Frame(20_000, 0, null, 0, false, List.of()), 0);
 

@@ -4,9 +4,9 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.storage.LogEntry;
 import dev.pawl.storage.Storage;
-import dev.pawl.protocol.MalformedDataException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

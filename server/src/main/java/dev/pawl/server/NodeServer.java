@@ -39,7 +39,6 @@ import dev.pawl.storage.local.LocalPlatform;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -65,7 +65,8 @@ public final class CopyAdoption {
   static void expireEarlierChanges(Transaction transaction) {
     long version = transaction.getVersion();
     transaction.put(
-        new ChangeRow(version, version, Bytes.EMPTY, ChangeId.createExpiredFailure(), 0, version, 0));
+        new ChangeRow(
+            version, version, Bytes.EMPTY, ChangeId.createExpiredFailure(), 0, version, 0));
   }
 
   private static List<BinaryRow> listMissingBinaries(Catalog catalog, Catalog copy) {

@@ -1,9 +1,9 @@
 package dev.pawl.control.catalog;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.pawl.control.catalog.Row.CountersRow;
 import dev.pawl.replication.HistoryEpochs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The catalog's first transaction in a new {@linkplain HistoryEpochs history epoch}. Transactions

@@ -3,7 +3,6 @@ package dev.pawl.control.controller;
 import static dev.pawl.control.placement.MovePlanner.subtract;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.replication.Membership;
 import dev.pawl.control.ControlConfig;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
@@ -22,6 +21,7 @@ import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Frames;
+import dev.pawl.replication.Membership;
 import dev.pawl.replication.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;

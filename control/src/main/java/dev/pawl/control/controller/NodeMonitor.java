@@ -1,12 +1,12 @@
 package dev.pawl.control.controller;
 
-import java.util.HashSet;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.placement.Candidate;
 import dev.pawl.control.rpc.ControlMessage;
 import dev.pawl.control.rpc.Timers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,7 +95,8 @@ final class NodeMonitor {
 
   Candidate classify(NodeRow node) {
     Candidate.Availability availability;
-    if (getSilenceMillis(node.getId()) >= replaceAfterMillis || givenUpNodeIds.contains(node.getId())) {
+    if (getSilenceMillis(node.getId()) >= replaceAfterMillis
+        || givenUpNodeIds.contains(node.getId())) {
       availability = Candidate.Availability.DEAD;
     } else if (!node.isActive()) {
       availability = Candidate.Availability.DRAINING;

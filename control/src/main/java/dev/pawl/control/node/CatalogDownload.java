@@ -1,6 +1,5 @@
 package dev.pawl.control.node;
 
-import java.util.List;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogPages;
 import dev.pawl.control.catalog.Mutation;
@@ -12,6 +11,7 @@ import dev.pawl.protocol.NodeRequest.CatalogPage;
 import dev.pawl.protocol.NodeRequest.ReadCatalog;
 import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**

@@ -1,28 +1,18 @@
 package dev.pawl.control.node;
 
 import dev.pawl.control.catalog.Assignment;
-import dev.pawl.control.catalog.Catalog;
-import dev.pawl.control.catalog.CatalogPages;
-import dev.pawl.control.catalog.Mutation;
-import dev.pawl.control.catalog.Row.BinaryRow;
 import dev.pawl.control.rpc.ClusterIdentity;
 import dev.pawl.control.rpc.PeerMessenger;
 import dev.pawl.control.rpc.Route;
 import dev.pawl.control.rpc.Timers;
 import dev.pawl.protocol.Frames;
-import dev.pawl.protocol.NodeRequest;
 import dev.pawl.protocol.NodeRequest.AwaitCatalog;
-import dev.pawl.protocol.NodeRequest.CatalogPage;
 import dev.pawl.protocol.NodeRequest.CopyStatus;
-import dev.pawl.protocol.NodeRequest.ReadCatalog;
-import dev.pawl.protocol.NodeRequest.ReadCatalogBinary;
 import dev.pawl.protocol.NodeSpec;
 import dev.pawl.replication.Replica;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Keeps the node's {@link CatalogCopy} up to date while replication does not, on the control loop.
@@ -143,7 +133,8 @@ public final class CatalogFetcher {
     catalogCopy.onTrustedVersion(Math.max(status.version(), announcedVersion));
     if (status.version() > getVersion() && !isFetching) {
       isFetching = true;
-      new CatalogDownload(catalogCopy, peers, peerId, () -> isFetching = false).start(status.version());
+      new CatalogDownload(catalogCopy, peers, peerId, () -> isFetching = false)
+          .start(status.version());
     }
   }
 

@@ -119,7 +119,8 @@ public final class MembershipCheck {
 
   private boolean isDispensable(List<Integer> silentIds) {
     return silentIds.size() == 1
-        && Math.max(Set.copyOf(getUnconfirmedVoterIds()).size(), catalogAnswerCount) >= MIN_ANSWER_COUNT_WITH_SILENT_NODE;
+        && Math.max(Set.copyOf(getUnconfirmedVoterIds()).size(), catalogAnswerCount)
+            >= MIN_ANSWER_COUNT_WITH_SILENT_NODE;
   }
 
   private List<Integer> getSilentNodeIds() {

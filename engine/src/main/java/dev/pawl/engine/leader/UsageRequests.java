@@ -127,7 +127,10 @@ final class UsageRequests {
           leader.state().getVersionCounts().listCounts(module.getId())) {
         int version =
             LostVersions.resolveVersion(
-                leader.state(), module.getDefinition(), count.getVersion(), module.getCurrentVersion());
+                leader.state(),
+                module.getDefinition(),
+                count.getVersion(),
+                module.getCurrentVersion());
         total +=
             module
                 .getUpgradePlan()

@@ -3,7 +3,6 @@ package dev.pawl.engine.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.engine.log.Checkpoint;
 import dev.pawl.engine.log.EntryHeader;
 import dev.pawl.engine.log.Format1Entry;
@@ -11,6 +10,7 @@ import dev.pawl.engine.log.LogRecord;
 import dev.pawl.engine.log.RecordCursor;
 import dev.pawl.engine.log.RecordType;
 import dev.pawl.engine.log.Slice;
+import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.replication.Replica;
 import java.util.Arrays;
 
@@ -154,11 +154,11 @@ public final class RecordApplier {
   public void applyCheckpoint(LogRecord record, byte[] entry, int slot) {
     state.position += record.getPositionStep();
     try {
-    if (record.isInPlace()) {
-      instanceApplier.applyInPlace(record, entry, slot);
-    } else {
-      instanceApplier.apply(record, entry, slot);
-    }
+      if (record.isInPlace()) {
+        instanceApplier.applyInPlace(record, entry, slot);
+      } else {
+        instanceApplier.apply(record, entry, slot);
+      }
     } catch (MalformedDataException e) {
       throw createMalformedRecordError(record, e);
     }
@@ -179,7 +179,8 @@ public final class RecordApplier {
   /** A leader must not take its own record for a client's malformed frame, and replicate it. */
   private static IllegalStateException createMalformedRecordError(
       LogRecord record, MalformedDataException cause) {
-    return new IllegalStateException("a record of type " + record.getType() + " is malformed", cause);
+    return new IllegalStateException(
+        "a record of type " + record.getType() + " is malformed", cause);
   }
 
   private void applyByType(LogRecord record, byte[] entry) {

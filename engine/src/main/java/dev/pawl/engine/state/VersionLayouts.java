@@ -1,14 +1,12 @@
 package dev.pawl.engine.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import dev.pawl.storage.KeyValue;
 import dev.pawl.storage.WriteBatch;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layouts of the versions that instances are on. An accepted loss may remove a version from the

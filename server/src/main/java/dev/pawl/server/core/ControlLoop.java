@@ -1,11 +1,10 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.catalog.CopyAdoption;
-import dev.pawl.control.node.EpochStarter;
 import dev.pawl.control.catalog.Assignment;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.control.catalog.CatalogMachine;
 import dev.pawl.control.catalog.CatalogWriter;
+import dev.pawl.control.catalog.CopyAdoption;
 import dev.pawl.control.catalog.Mutation;
 import dev.pawl.control.catalog.Row.NodeRow;
 import dev.pawl.control.catalog.Row.StreamRow;
@@ -17,6 +16,7 @@ import dev.pawl.control.node.CatalogFetcher;
 import dev.pawl.control.node.CatalogSource;
 import dev.pawl.control.node.DiskMarks;
 import dev.pawl.control.node.EpochFence;
+import dev.pawl.control.node.EpochStarter;
 import dev.pawl.control.node.Formation;
 import dev.pawl.control.node.IdentityStore;
 import dev.pawl.control.node.MembershipCheck;

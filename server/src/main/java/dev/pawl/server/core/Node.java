@@ -1,7 +1,7 @@
 package dev.pawl.server.core;
 
-import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.catalog.Catalog;
+import dev.pawl.control.node.EpochFence;
 import dev.pawl.control.node.ReplicaEventLog;
 import dev.pawl.control.placement.Loops;
 import dev.pawl.control.rpc.Responder;

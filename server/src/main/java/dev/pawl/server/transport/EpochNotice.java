@@ -7,7 +7,11 @@ import dev.pawl.server.config.Address;
 import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
-/** Presents an epoch in a client's handshake, to a node that cannot be a peer of this one. Its certificate is not checked, since it may be from a replaced authority. The notice has no token, and every tenant's client gets a signed epoch too. */
+/**
+ * Presents an epoch in a client's handshake, to a node that cannot be a peer of this one. Its
+ * certificate is not checked, since it may be from a replaced authority. The notice has no token,
+ * and every tenant's client gets a signed epoch too.
+ */
 record EpochNotice(Connection connection) implements Connection.Listener {
   /** A failure is ignored, because the next refused peer handshake sends another notice. */
   static void sendEpoch(

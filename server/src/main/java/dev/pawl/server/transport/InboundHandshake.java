@@ -6,7 +6,6 @@ import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.Failure;
 import dev.pawl.protocol.Frames;
 import dev.pawl.protocol.MalformedDataException;
-import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.Hello;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeRequest.Welcome;

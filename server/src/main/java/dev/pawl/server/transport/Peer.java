@@ -1,17 +1,17 @@
 package dev.pawl.server.transport;
 
-import javax.net.ssl.SSLHandshakeException;
-import io.netty.handler.ssl.SslHandler;
-import java.util.ArrayList;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,7 +151,8 @@ final class Peer {
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
     private final @Nullable SslHandler tls;
-    private final PeerGreeting local = transport.createGreeting(transport.getEpochsOfReplacedSecrets());
+    private final PeerGreeting local =
+        transport.createGreeting(transport.getEpochsOfReplacedSecrets());
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
     private boolean hasSentProof;
@@ -168,7 +169,8 @@ final class Peer {
 
     @Override
     public void onClosed(@Nullable String failure) {
-      if (hasSentProof || (tls != null && tls.handshakeFuture().cause() instanceof SSLHandshakeException)) {
+      if (hasSentProof
+          || (tls != null && tls.handshakeFuture().cause() instanceof SSLHandshakeException)) {
         sendNextEpochNotice(hasSentProof);
       }
       onFailure(Objects.requireNonNullElse(failure, closeReason));

@@ -1,15 +1,15 @@
 package dev.pawl.server.transport;
 
-import java.util.ArrayList;
-import dev.pawl.protocol.RecordCodec;
-import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.MalformedDataException;
+import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.protocol.NodeStatus;
+import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,7 +30,13 @@ import java.util.List;
  * @param frame the encoded greeting
  */
 record PeerGreeting(
-    int nodeId, int loopCount, long clusterId, Address address, long processId, List<SignedEpoch> retainedEpochs, byte[] frame) {
+    int nodeId,
+    int loopCount,
+    long clusterId,
+    Address address,
+    long processId,
+    List<SignedEpoch> retainedEpochs,
+    byte[] frame) {
   /** Distinct from every client frame type. */
   static final int FRAME_TYPE = 0x40;
 
@@ -47,7 +53,11 @@ record PeerGreeting(
   }
 
   static PeerGreeting create(
-      TransportConfig config, int loopCount, long clusterId, long processId, List<SignedEpoch> retainedEpochs) {
+      TransportConfig config,
+      int loopCount,
+      long clusterId,
+      long processId,
+      List<SignedEpoch> retainedEpochs) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     WireWriter writer =
@@ -69,7 +79,13 @@ record PeerGreeting(
       }
     }
     return new PeerGreeting(
-        config.nodeId(), loopCount, clusterId, config.address(), processId, sentEpochs, writer.toByteArray());
+        config.nodeId(),
+        loopCount,
+        clusterId,
+        config.address(),
+        processId,
+        sentEpochs,
+        writer.toByteArray());
   }
 
   static PeerGreeting decode(byte[] frame) {

@@ -1,9 +1,5 @@
 package dev.pawl.server.transport;
 
-import java.util.Comparator;
-import java.util.HexFormat;
-import java.util.HashSet;
-import java.util.Set;
 import dev.pawl.protocol.MalformedDataException;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.protocol.NodeRequest.SignedEpoch;
@@ -13,16 +9,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last epoch that this node or a peer signed with each cluster secret, kept in a file. An obsolete node
- * that has only a replaced secret can still verify one. A signature reveals no secret, and cannot
- * stop a node that has reached its epoch. Thread-safe.
+ * The last epoch that this node or a peer signed with each cluster secret, kept in a file. An
+ * obsolete node that has only a replaced secret can still verify one. A signature reveals no
+ * secret, and cannot stop a node that has reached its epoch. Thread-safe.
  */
 public final class RetainedEpochs {
   private static final Logger LOG = LoggerFactory.getLogger(RetainedEpochs.class);

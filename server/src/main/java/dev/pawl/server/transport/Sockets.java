@@ -2,7 +2,6 @@ package dev.pawl.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import dev.pawl.protocol.NodeTrustManager;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.OpenFiles;
@@ -27,6 +26,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -173,7 +173,8 @@ public final class Sockets implements AutoCloseable {
   }
 
   private ChannelFuture connectResolved(
-      Address address, InetSocketAddress resolved, EventLoop ioThread, @Nullable SslContext tls) throws IOException {
+      Address address, InetSocketAddress resolved, EventLoop ioThread, @Nullable SslContext tls)
+      throws IOException {
     if (tls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
       throw new IOException("it is not a loopback address, and TLS is not configured");
     }
@@ -190,8 +191,7 @@ public final class Sockets implements AutoCloseable {
                   if (tls != null) {
                     channel
                         .pipeline()
-                        .addLast(
-                            tls.newHandler(channel.alloc(), address.host(), address.port()));
+                        .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
                   }
                 }))
         .connect(resolved);

@@ -4,7 +4,6 @@ import static dev.pawl.server.core.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.control.catalog.Catalog;
 import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.CreateTenant;
@@ -13,6 +12,7 @@ import dev.pawl.protocol.CatalogRequest.DescribeStream;
 import dev.pawl.protocol.CatalogRequest.DrainNodes;
 import dev.pawl.protocol.CatalogRequest.ListStreams;
 import dev.pawl.protocol.CatalogRequest.ListTenants;
+import dev.pawl.protocol.CatalogRequest.RemoveTenant;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.ClusterStatus;
 import dev.pawl.protocol.ClusterStatus.Blocker;
@@ -549,8 +549,10 @@ class DataLossTest {
           cluster.submitChange(survivorId, Principal.OPERATOR, new CreateTenant("tail"), changeId);
     }
     cluster.events.runFor(3_000);
-    int successorId = cluster.callNode(survivorId % 3 + 1, new GetNodeStatus()).ledGroupIds().contains(0)
-        ? survivorId % 3 + 1 : (survivorId + 1) % 3 + 1;
+    int successorId =
+        cluster.callNode(survivorId % 3 + 1, new GetNodeStatus()).ledGroupIds().contains(0)
+            ? survivorId % 3 + 1
+            : (survivorId + 1) % 3 + 1;
     cluster.heal();
     cluster.cutLink(successorId, survivorId);
     cluster.callNode(successorId, new CreateTenant("fetched"));

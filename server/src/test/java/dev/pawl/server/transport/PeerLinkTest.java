@@ -7,7 +7,6 @@ import static dev.pawl.server.transport.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
 import dev.pawl.protocol.NodeRequest.ClusterEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.config.ClusterDirectory;
@@ -15,8 +14,8 @@ import dev.pawl.server.config.ClusterDirectory.NewNode;
 import dev.pawl.server.config.TlsFiles;
 import dev.pawl.server.local.Polling;
 import dev.pawl.server.transport.TestNode.PeerFrame;
-import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -255,7 +253,8 @@ class PeerLinkTest {
   @Test
   void nodeWithReplacedSecretReceivesEpoch() throws Exception {
     for (String secret : List.of(SECRET, "second secret")) {
-      new RetainedEpochs(directory, List.of(secret)).storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
+      new RetainedEpochs(directory, List.of(secret))
+          .storeEpoch(0, new ClusterEpoch(5, List.of(1)), List.of());
     }
     TestNode sender = startNodeWithRotatedSecret();
     TestNode obsolete = startNode(2, SECRET, null, LOOP_COUNT);
