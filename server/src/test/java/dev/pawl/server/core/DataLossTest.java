@@ -510,12 +510,13 @@ class DataLossTest {
     CreateTenant create = new CreateTenant("removed");
     cluster.await(cluster.submitChange(leaderId, Principal.OPERATOR, create, changeId));
     cluster.callCatalog(new RemoveTenant("removed"));
-    String text =
-        """
-        (module (memory (export "memory") 1) (data "%d%s") (func (export "on_message")))
-        """;
     for (int index = 0; index < 18; index++) {
-      byte[] wasm = WatCompiler.compile(text.formatted(index, "x".repeat(4_000_000)));
+      String text =
+          """
+        (module (memory (export "memory") 1) (data "%d%s") (func (export "on_message")))
+        """
+              .formatted(index, "x".repeat(4_000_000));
+      byte[] wasm = WatCompiler.compile(text);
       cluster.callCatalog(new CreateTenant("tenant-" + index));
       cluster.callCatalog(new DeployModule("tenant-" + index, "s", "m", wasm, false));
     }
