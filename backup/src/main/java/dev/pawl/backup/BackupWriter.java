@@ -73,7 +73,7 @@ final class BackupWriter {
               indexes,
               progress.getDoneBytes(),
               upload.getCopiedBytes(),
-              cut.getUnusedEpoch()));
+              cut.getUnusedEpoch(), cut.getRecordedMillis()));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.pawl.backup;
+import java.time.Instant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -36,6 +37,7 @@ public final class Backups {
 
   private static final int THREAD_COUNT = 8;
   private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(5);
 
   /** It doubles, so the attempts outlast the handovers that follow a node's restart. */
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(2);
@@ -72,8 +74,8 @@ public final class Backups {
    * @param isFull whether to share no object with earlier backups
    */
   public Summary createBackup(ClusterAccess cluster, boolean isFull) {
-    Optional<Manifest> previous = findLastManifest();
     BackupWriter writer = new BackupWriter(cluster, context, random.nextInt());
+    Optional<Manifest> previous = findLastManifest();
     if (!isFull) {
       previous.ifPresent(writer::reuseBackup);
     }
@@ -160,6 +162,15 @@ public final class Backups {
 
   /** Deletes all but the last {@code keptCount} backups, and returns the deleted ids. */
   public List<String> deleteOldBackups(ClusterAccess cluster, int keptCount) {
+    return deleteOldBackups(cluster, keptCount, null);
+  }
+
+  /**
+   * Like the other {@code deleteOldBackups}.
+   *
+   * @param fullId a full backup that must be all that remains, or null. A running backup then fails
+   */
+  public List<String> deleteOldBackups(ClusterAccess cluster, int keptCount, @Nullable String fullId) {
     List<String> restoringTenants =
         new ArrayList<>(cluster.callCatalog(new ExportCatalog()).restoringTenants());
     findLastManifest()
@@ -170,7 +181,7 @@ public final class Backups {
           "the latest backup is complete, but no older one was deleted: it lacks tenant %s, whose restore is unfinished"
               .formatted(restoringTenants.getFirst()));
     }
-    return repository.deleteOldBackups(keptCount, leases, cluster.getEpochMillis());
+    return repository.deleteOldBackups(keptCount, fullId, leases, cluster.getEpochMillis());
   }
 
   /**
@@ -180,12 +191,20 @@ public final class Backups {
    * @param tenant the only tenant to restore, or null for all
    */
   public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant) {
-    long clusterKey = cluster.callCatalog(new ExportCatalog()).partitioner().hashKey0();
+    return restoreBackup(cluster, id, tenant, /* resetsTime= */ false);
+  }
+
+  /** With {@code resetsTime}, callbacks get the cluster's time even if the backup's is later. */
+  public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant, boolean resetsTime) {
+    CatalogBackup target = cluster.callCatalog(new ExportCatalog());
+    long clusterKey = target.partitioner().hashKey0();
     String scope =
         Sha256.computeHex((clusterKey + "/" + requireNonNullElse(tenant, "")).getBytes(UTF_8));
     String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
     try {
-      int tenantCount = restoreTenants(cluster, id, tenant);
+      Manifest manifest = repository.readManifest(id);
+      long minTimeMillis = resetsTime ? 0 : computeMinTimeMillis(manifest, target, cluster.getEpochMillis());
+      int tenantCount = restoreTenants(cluster, id, manifest, tenant, minTimeMillis);
       leases.releaseLeases(scope);
       return tenantCount;
     } catch (RuntimeException e) {
@@ -196,8 +215,22 @@ public final class Backups {
     }
   }
 
-  private int restoreTenants(ClusterAccess cluster, String id, @Nullable String tenant) {
-    Manifest manifest = repository.readManifest(id);
+  /** All tenants of a partition share its time, and a skip would fire the others' timers early. */
+  private static long computeMinTimeMillis(Manifest manifest, CatalogBackup target, long nowMillis) {
+    if (target.partitioner().hashKey0() == manifest.catalog().partitioner().hashKey0()) {
+      return 0;
+    } else if (target.tenants().isEmpty()) {
+      return manifest.recordedMillis();
+    } else if (manifest.recordedMillis() - nowMillis > MAX_CLOCK_SKEW.toMillis()) {
+      throw new PawlException(
+          ErrorCode.CONFIRMATION_REQUIRED,
+          "the backup's instances have seen the time %s, which is ahead of this machine's; restore into a cluster with no tenant, wait until then, or let their time go back with --reset-time"
+              .formatted(Instant.ofEpochMilli(manifest.recordedMillis())));
+    }
+    return 0;
+  }
+
+  private int restoreTenants(ClusterAccess cluster, String id, Manifest manifest, @Nullable String tenant, long minTimeMillis) {
     List<SavedTenant> tenants =
         manifest.catalog().tenants().stream()
             .filter(saved -> tenant == null || saved.name().equals(tenant))
@@ -214,7 +247,7 @@ public final class Backups {
     Runnable stopRenewals = catalog.startRenewals();
     try {
       ItemTranslator translator = catalog.createObjects(scan, origins);
-      cluster.callPartitions(new SkipCounters(manifest.unusedEpoch()));
+      cluster.callPartitions(new SkipCounters(manifest.unusedEpoch(), minTimeMillis));
       context.progress().startPhase("restoring", manifest.sizeBytes());
       context
           .workers()

@@ -56,6 +56,10 @@ final class ClusterCut implements AutoCloseable {
     return holders.stream().mapToLong(CutHolder::unusedEpoch).max().orElseThrow();
   }
 
+  long getRecordedMillis() {
+    return holders.stream().mapToLong(CutHolder::recordedMillis).max().orElseThrow();
+  }
+
   /** Passes the encoded items of a partition to {@code consumer}, and then releases its cut. */
   void readPartition(int partition, Consumer<byte[]> consumer) {
     BackupPage page = cluster.await(callHolder(partition, new ReadCut(id, Bytes.EMPTY)));

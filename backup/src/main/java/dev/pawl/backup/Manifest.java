@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  * @param sizeBytes of all partitions' items and all binaries
  * @param copiedBytes what this backup has added to its target, besides this manifest
  * @param unusedEpoch a history epoch above the generations and output ids of every partition
+ * @param recordedMillis the latest time that a callback may have seen
  */
 record Manifest(
     long createdAtMillis,
@@ -30,7 +31,8 @@ record Manifest(
     List<StoredObject> indexes,
     long sizeBytes,
     long copiedBytes,
-    long unusedEpoch) {
+    long unusedEpoch,
+    long recordedMillis) {
   private static final byte[] MAGIC = "PAWLBACK".getBytes(UTF_8);
 
   /**

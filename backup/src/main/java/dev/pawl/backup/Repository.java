@@ -1,4 +1,6 @@
 package dev.pawl.backup;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -164,9 +166,9 @@ final class Repository {
 
   /**
    * Deletes all but the last {@code keptCount} backups, and then the objects that none of those
-   * needs, unless a later backup has started. Returns the deleted ids.
+   * needs, unless a later backup has started and {@code fullId} is null. Returns the deleted ids.
    */
-  List<String> deleteOldBackups(int keptCount, RestoreLeases leases, long nowMillis) {
+  List<String> deleteOldBackups(int keptCount, @Nullable String fullId, RestoreLeases leases, long nowMillis) {
     List<String> ids = listIds();
     List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
     Set<String> unusedNames = listDataNames();
@@ -179,9 +181,14 @@ final class Repository {
     oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
     // A restore writes its lease and then reads its manifest, and this does the opposite.
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
-    if (!ids.isEmpty()
-        && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0)) {
+    if (fullId != null || (!ids.isEmpty()
+        && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0))) {
       deleteUnusedObjects(unusedNames, ids);
+    }
+    if (fullId != null && !(listIds().equals(List.of(fullId)) && Collections.disjoint(unusedNames, listDataNames()))) {
+      throw new PawlException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "another backup ran meanwhile, so the target may still have the data of earlier ones; run the command again");
     }
     leases.deleteExpiredLeases(nowMillis);
     store.purgeDeletedObjects(MANIFESTS, MANIFEST_NAME.asMatchPredicate());

@@ -89,7 +89,7 @@ final class BackupCommand {
         printer.printRecord(createRow(backup));
         if (keptCount != null) {
           backups
-              .deleteOldBackups(ClusterAccess.of(client), keptCount)
+              .deleteOldBackups(ClusterAccess.of(client), keptCount, isFull && keptCount == 1 ? backup.id() : null)
               .forEach(id -> getErr().println("Deleted backup " + id + "."));
         }
       }
@@ -106,6 +106,9 @@ final class BackupCommand {
     @Option(names = "--tenant", paramLabel = "NAME", description = "Restores only this tenant.")
     private @Nullable String tenant;
 
+    @Option(names = "--reset-time", description = "Lets the instances' time go back, if the backup's is ahead. Their timers keep their deadlines.")
+    private boolean resetsTime;
+
     @Override
     void run(PawlClient client, Printer printer) {
       try (ObjectStore store = ObjectStore.open(target.location)) {
@@ -113,7 +116,7 @@ final class BackupCommand {
         String id = backups.resolveId(backup.id);
         int tenantCount;
         try (Progress _ = Progress.start(getErr(), backups::describeProgress)) {
-          tenantCount = backups.restoreBackup(ClusterAccess.of(client), id, tenant);
+          tenantCount = backups.restoreBackup(ClusterAccess.of(client), id, tenant, resetsTime);
         }
         printer.printOutcome(
             "Restored %s from backup %s."

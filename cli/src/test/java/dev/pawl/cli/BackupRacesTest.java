@@ -255,6 +255,57 @@ class BackupRacesTest {
   }
 
   @Test
+  void fullBackupDeletesEarlierDataThatARunningBackupWouldShare() {
+    String firstId = backups.createBackup(access, false).id();
+    String fullId = backups.createBackup(access, true).id();
+    ObjectStore slowStore =
+        intercept(
+            ObjectStore.class,
+            store,
+            name -> name.toString().matches("manifests/00000003.+"),
+            () -> backups.deleteOldBackups(access, 1, fullId));
+
+    Throwable failure = catchThrowable(() -> new Backups(slowStore).createBackup(access, false));
+
+    assertThat(store.listNames("data/")).noneMatch(name -> name.contains(firstId));
+    assertThat(failure).hasMessageContaining("deleted");
+    backups.verifyBackup(backups.resolveId(null));
+  }
+
+  @Test
+  void fullBackupReportsThatALaterOneMayShareEarlierData() {
+    String fullId = backups.createBackup(access, true).id();
+    backups.createBackup(access, false);
+
+    assertThatThrownBy(() -> backups.deleteOldBackups(access, 1, fullId)).hasMessageContaining("run the command again");
+  }
+
+  @Test
+  void restoreKeepsATimeThatIsAheadUnlessOtherTenantsShareIt() throws IOException {
+    long aheadMillis = access.getEpochMillis() + Duration.ofHours(1).toMillis();
+    access.callPartitions(new SkipCounters(0, aheadMillis));
+    String id = backups.createBackup(access, false).id();
+    stopCluster();
+    startCluster();
+    run("tenant", "create", "other");
+    assertThatThrownBy(() -> backups.restoreBackup(access, id, null)).hasMessageContaining("--reset-time");
+    backups.restoreBackup(access, id, null, true);
+    assertThat(readCallbackMillis()).isLessThan(aheadMillis);
+    run("tenant", "remove", "acme");
+    run("tenant", "remove", "other");
+
+    backups.restoreBackup(access, id, null);
+
+    assertThat(readCallbackMillis()).isGreaterThanOrEqualTo(aheadMillis);
+  }
+
+  private long readCallbackMillis() throws IOException {
+    deploy("acme/clock/m", "export function onMessage(m, c) { console.log('now'); }");
+    send("acme/clock");
+    return client.getAdmin().readLogs("acme", "clock").getFirst().timeMillis();
+  }
+
+  @Test
   void leaseOfAnAbandonedRestoreExpires() {
     String id = backups.createBackup(access, false).id();
     backups.createBackup(access, false);

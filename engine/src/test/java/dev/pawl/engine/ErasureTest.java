@@ -188,6 +188,22 @@ class ErasureTest {
   }
 
   @Test
+  void deliveryOfAStoredMessageRequestsAPurgeThatKeepsHistory() {
+    fixture.isForwardFrameLost = _ -> true;
+    fixture.send(1, "other", "send next d log secret");
+    fixture.flush();
+    long storedMillis = fixture.epochMillis;
+    fixture.isFlushEnabled = false;
+    fixture.isForwardFrameLost = _ -> false;
+    fixture.runFor(5_000);
+
+    WriteBatch batch = fixture.beginFlush();
+
+    assertThat(batch.getRowPurgeMillis()).isBetween(storedMillis, fixture.epochMillis);
+    assertThat(batch.getPurgeMillis()).isEqualTo(WriteBatch.NO_PURGE);
+  }
+
+  @Test
   void removalOfAStreamRequestsAPurge() {
     fixture.send(1, KEY, "size 9000; append secret; timer 1 50000; emit secret");
     fixture.flush();

@@ -135,6 +135,19 @@ class TimeTest {
   }
 
   @Test
+  void restoreDoesNotEndTheHoldOfAnEarlierRestore() {
+    fixture.changeCatalog(catalog -> catalog.finishRestore(1, fixture.epochMillis));
+    fixture.send(1, "silent", "timer 2 100");
+    fixture.changeCatalog(catalog -> catalog.finishRestore(2, fixture.epochMillis));
+
+    fixture.runFor(5_000);
+    assertThat(fixture.readOutputs()).isEmpty();
+
+    fixture.runFor(7_000);
+    assertThat(fixture.readOutputs()).hasSize(1);
+  }
+
+  @Test
   void restoreHoldsNoTimerOfAnEarlierRestore() {
     fixture.changeCatalog(catalog -> catalog.finishRestore(1, fixture.epochMillis - 3_600_000));
     fixture.send(1, "silent", "timer 2 100");

@@ -665,7 +665,7 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   record TakeCut(long backupId, Pause pause) implements PartitionRequest<CutHolder> {}
 
   /** {@code unusedEpoch} is a history epoch above the cut's generations and output ids. */
-  record CutHolder(int nodeId, long unusedEpoch) {}
+  record CutHolder(int nodeId, long unusedEpoch, long recordedMillis) {}
 
   /** Confirms that the pause has lasted, and ends it. Every partition must have taken its cut. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
@@ -685,9 +685,10 @@ public sealed interface PartitionRequest<R extends Record> extends Request<R> {
   /**
    * Makes generations and output ids skip to the history epoch of the present time, and at least to
    * {@code minEpoch}. So a restore reuses none that its original has issued, even after the backup.
+   * The time of callbacks skips to at least {@code minTimeMillis}.
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = IDEMPOTENT)
-  record SkipCounters(long minEpoch) implements PartitionRequest<Done> {}
+  record SkipCounters(long minEpoch, long minTimeMillis) implements PartitionRequest<Done> {}
 
   /** Adds items to streams that are being restored, atomically. They have this cluster's ids. */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)

@@ -17,6 +17,7 @@ public final class WriteBatch {
   private final List<Consumer<StoreReader.View>> updates = new ArrayList<>();
   private long expectedUpdateBytes;
   private long purgeMillis = NO_PURGE;
+  private long rowPurgeMillis = NO_PURGE;
 
   public void put(byte[] key, byte[] value) {
     put(key, value, 0, value.length);
@@ -55,6 +56,15 @@ public final class WriteBatch {
   /** Returns the earliest time that {@link #requestPurge} was given, for the state store. */
   public long getPurgeMillis() {
     return purgeMillis;
+  }
+
+  /** Like {@link #requestPurge}, but the log's entries keep their age. */
+  public void requestRowPurge(long deletedMillis) {
+    rowPurgeMillis = Math.min(rowPurgeMillis, deletedMillis);
+  }
+
+  public long getRowPurgeMillis() {
+    return rowPurgeMillis;
   }
 
   /** Runs the pending updates, for the state store. */

@@ -95,6 +95,12 @@ final class LeaderLog {
     return entry;
   }
 
+  /** Ends the open entry. The next has a time of at least {@code minMillis}. */
+  void advanceTime(long minMillis) {
+    propose();
+    clock.advanceTo(minMillis, loop.scheduler().getNowNanos());
+  }
+
   /** Returns the time that a new entry would have. */
   long readTimeMillis() {
     return replica.isClockTrusted() ? estimateTimeMillis() : state.getTimeMillis();

@@ -34,6 +34,14 @@ final class RecordedClock {
     return getSlewedMillis(nowNanos);
   }
 
+  /** No later reading is below {@code minMillis}. */
+  void advanceTo(long minMillis, long nowNanos) {
+    if (minMillis > getSlewedMillis(nowNanos)) {
+      originMillis = minMillis;
+      originNanos = nowNanos;
+    }
+  }
+
   private long getSlewedMillis(long nowNanos) {
     long elapsedNanos = Math.max(0, nowNanos - originNanos);
     return originMillis + TimeUnit.NANOSECONDS.toMillis(elapsedNanos - elapsedNanos / SLEW_DIVISOR);

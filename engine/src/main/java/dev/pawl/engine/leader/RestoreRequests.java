@@ -51,7 +51,7 @@ final class RestoreRequests {
     instances = leader.state().getInstances();
   }
 
-  void skipCounters(Call call, long minEpoch) {
+  void skipCounters(Call call, long minEpoch, long minTimeMillis) {
     if (minEpoch > HistoryEpochs.MAX_EPOCH) {
       throw new PawlException(ErrorCode.INVALID_ARGUMENT, "epoch " + minEpoch + " is too high");
     } else if (!leader.replica().isClockTrusted()) {
@@ -59,6 +59,7 @@ final class RestoreRequests {
           ErrorCode.UNAVAILABLE, "the clock of the partition's leader disagrees with its peers");
     }
     long epoch = HistoryEpochs.getEpochOfTime(leader.loop().clock().getEpochMillis());
+    leader.log().advanceTime(minTimeMillis);
     leader.log().append(RecordType.START_TERM, 0, 0, 0, Math.max(minEpoch, epoch));
     call.replyAfterCommit(new Done());
   }

@@ -1,4 +1,6 @@
 package dev.pawl.engine.leader;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
 
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.metrics.EngineMetrics;
@@ -33,8 +35,10 @@ public final class StreamDirectory {
   private final Map<StreamName, StreamDefinition> streamsByName = new HashMap<>();
   private @Nullable Definitions definitions;
   private long revision = -1;
-  private int finishedStreamId;
-  private int previousFinishedStreamId;
+
+  /** The recent restores and the one before them, by the id of each one's last stream. */
+  private final TreeMap<Integer, Long> restoreEpochsByStreamId = new TreeMap<>();
+
   private boolean isWarm;
 
   StreamDirectory(ModuleProvider provider, EngineMetrics metrics, Scheduler scheduler) {
@@ -47,10 +51,7 @@ public final class StreamDirectory {
     this.definitions = definitions;
     if (definitions.getRevision() != revision) {
       revision = definitions.getRevision();
-      if (definitions.getFinishedStreamId() != finishedStreamId) {
-        previousFinishedStreamId = finishedStreamId;
-        finishedStreamId = definitions.getFinishedStreamId();
-      }
+      recordRestore(definitions.getFinishedStreamId(), definitions.getRestoreEpoch());
       streamsById.clear();
       streamsByName.clear();
       metrics.getRollouts().dropOutdated(definitions);
@@ -59,9 +60,19 @@ public final class StreamDirectory {
     }
   }
 
-  /** A node that has not seen the last restore finish counts all restored streams as its. */
-  boolean isFromLastRestore(ActiveStream stream) {
-    return stream.definition().isRestored() && stream.id() > previousFinishedStreamId;
+  private void recordRestore(int finishedStreamId, long epoch) {
+    restoreEpochsByStreamId.put(finishedStreamId, epoch);
+    long minEpoch = epoch - TimeUnit.MILLISECONDS.toSeconds(TimerHold.MAX_HOLD_MILLIS) - 1;
+    long outdatedCount = restoreEpochsByStreamId.values().stream().filter(it -> it < minEpoch).count();
+    for (; outdatedCount > 1; outdatedCount--) {
+      restoreEpochsByStreamId.pollFirstEntry();
+    }
+  }
+
+  /** Returns the epoch of the stream's restore or, if this node has missed that, of a later one. */
+  @Nullable Long findRestoreEpoch(ActiveStream stream) {
+    var restore = stream.definition().isRestored() ? restoreEpochsByStreamId.ceilingEntry(stream.id()) : null;
+    return restore == null ? null : restore.getValue();
   }
 
   /** Returns the revision of the definitions, or -1 before the first. */

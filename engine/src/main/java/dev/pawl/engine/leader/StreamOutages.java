@@ -49,10 +49,10 @@ final class StreamOutages {
 
   /** A restore ends an outage that began with its backup. Its epoch is the second of its end. */
   private long getRestoreHoldEndNanos(ActiveStream stream) {
-    if (!leader.loop().directory().isFromLastRestore(stream)) {
+    Long restoreEpoch = leader.loop().directory().findRestoreEpoch(stream);
+    if (restoreEpoch == null) {
       return Long.MIN_VALUE;
     }
-    long restoreEpoch = leader.loop().directory().getDefinitions().getRestoreEpoch();
     long ageMillis =
         leader.loop().clock().getEpochMillis() - TimeUnit.SECONDS.toMillis(restoreEpoch + 1);
     return Math.abs(ageMillis) < TimerHold.MAX_HOLD_MILLIS

@@ -44,6 +44,9 @@ public final class Outboxes implements RowKind {
   /** Queues whose rows the next flush deletes. */
   private final List<OutboxQueue> emptiedQueues = new ArrayList<>();
 
+  /** The first delivery of a stored message since the last flush. */
+  private long deliveryMillis = WriteBatch.NO_PURGE;
+
   private @Nullable Consumer<OutboxQueue> appendListener;
   private CountListener countListener = NO_COUNT_LISTENER;
 
@@ -112,8 +115,11 @@ public final class Outboxes implements RowKind {
   }
 
   /** Applies a {@link RecordType#TRIM_OUTBOX}. */
-  void trim(StreamState stream, long recordId, long value) {
+  void trim(StreamState stream, long recordId, long value, long nowMillis) {
     OutboxQueue queue = getQueue(stream, recordId);
+    if (queue.hasRows()) {
+ deliveryMillis = Math.min(deliveryMillis, nowMillis);
+}
     if (value == TRIM_ALL) {
       erasures.requestPurge(WriteBatch.UNKNOWN_TIME);
       removeFirst(stream, queue, queue.getCount(), queue.getChargedBytes());
@@ -159,6 +165,9 @@ public final class Outboxes implements RowKind {
     emptiedQueues.forEach(queue -> queue.collectChanges(batch));
     emptiedQueues.clear();
     getQueues().forEach(queue -> queue.collectChanges(batch));
+    // An erasure of a delivered message's destination does not reach this partition.
+    batch.requestRowPurge(deliveryMillis);
+    deliveryMillis = WriteBatch.NO_PURGE;
   }
 
   @Override

@@ -28,12 +28,15 @@ record StorePurger(
 
   /** Returns the time of the erasure that a batch completes, or {@link WriteBatch#NO_PURGE}. */
   long registerPurge(WriteBatch batch) {
-    if (batch.getPurgeMillis() == WriteBatch.NO_PURGE) {
+    long requestedMillis = Math.min(batch.getPurgeMillis(), batch.getRowPurgeMillis());
+    if (requestedMillis == WriteBatch.NO_PURGE) {
       return WriteBatch.NO_PURGE;
     }
-    long erasedMillis = Math.min(batch.getPurgeMillis(), clock.getEpochMillis());
-    onErasure.accept(erasedMillis);
-    return erasedMillis;
+    long nowMillis = clock.getEpochMillis();
+    if (batch.getPurgeMillis() != WriteBatch.NO_PURGE) {
+      onErasure.accept(Math.min(batch.getPurgeMillis(), nowMillis));
+    }
+    return Math.min(requestedMillis, nowMillis);
   }
 
   private void purgeDueGroups() {
