@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class Repository {
-  private static final String MANIFESTS = "manifests/";
+  static final String MANIFESTS = "manifests/";
   private static final String DATA = "data/";
   private static final int NUMBER_LENGTH = 8;
   private static final String ID_PATTERN = "(\\d{8}-[0-9a-f]{8})";
@@ -173,10 +173,12 @@ final class Repository {
     List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
     Set<String> unusedNames = listDataNames();
     List<String> keptIds = ids.subList(oldIds.size(), ids.size());
+    Set<String> usedNames = new HashSet<>();
     for (String id : keptIds) {
-      listReferencedNames(readManifest(id)).forEach(unusedNames::remove);
-      unusedNames.remove(getMarkerName(id));
+      usedNames.addAll(listReferencedNames(readManifest(id)));
+      usedNames.add(getMarkerName(id));
     }
+    unusedNames.removeAll(usedNames);
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
     oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
     // A restore writes its lease and then reads its manifest, and this does the opposite.
@@ -191,9 +193,18 @@ final class Repository {
           "another backup ran meanwhile, so the target may still have the data of earlier ones; run the command again");
     }
     leases.deleteExpiredLeases(nowMillis);
-    store.purgeDeletedObjects(MANIFESTS, MANIFEST_NAME.asMatchPredicate());
-    store.purgeDeletedObjects(DATA, DATA_NAME.asMatchPredicate());
+    if (keptIds.size() == keptCount) {
+      purgeOlderObjects(MANIFESTS, MANIFEST_NAME, keptIds.getFirst(), usedNames);
+      purgeOlderObjects(DATA, DATA_NAME, keptIds.getFirst(), usedNames);
+    }
     return oldIds;
+  }
+
+  /** An object that a kept backup needs was deleted by mistake, and must stay recoverable. */
+  private void purgeOlderObjects(String directory, Pattern pattern, String firstKeptId, Set<String> usedNames) {
+    store.purgeDeletedObjects(
+        directory,
+        name -> !usedNames.contains(name) && extractIds(List.of(name), pattern).anyMatch(id -> id.compareTo(firstKeptId) < 0));
   }
 
   private static void refuseDeletion(String leaseName) {

@@ -12,19 +12,22 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the backups that are being restored from deletion. A lease is an empty object, {@code
- * restores/ID.START_MILLIS.SCOPE}. That of an interrupted restore stays, for the restore's next
+ * manifests/restore.ID.START_MILLIS.SCOPE}. That of an interrupted restore stays, for the restore's next
  * run.
  */
 record RestoreLeases(ObjectStore store) {
   static final Duration LIFETIME = Duration.ofHours(24);
 
-  private static final String DIRECTORY = "restores/";
+  /** A new directory would belong to the user of the restore, and be closed to the backups'. */
+  private static final String DIRECTORY = Repository.MANIFESTS;
+
+  private static final String PREFIX = DIRECTORY + "restore.";
   private static final Pattern NAME =
-      Pattern.compile(DIRECTORY + "([0-9a-f-]+)\\.(\\d{1,18})\\.(.*)");
+      Pattern.compile(Pattern.quote(PREFIX) + "([0-9a-f-]+)\\.(\\d{1,18})\\.(.*)");
 
   /** Returns the lease's name. {@code scope} is the same in every run of one restore. */
   String acquireLease(String id, String scope, long nowMillis) {
-    String name = DIRECTORY + id + "." + nowMillis + "." + scope;
+    String name = PREFIX + id + "." + nowMillis + "." + scope;
     runIfWritable(() -> store.writeObject(name, new byte[0]));
     return name;
   }

@@ -1,4 +1,5 @@
 package dev.pawl.cli;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -252,6 +253,29 @@ class BackupRacesTest {
     finishRestore.execute();
     assertThat(countInstances("acme/gps/counter")).isOne();
     assertThat(backups.deleteOldBackups(access, 1)).containsExactly(id);
+    assertThat(directory.resolve("target").toFile().list()).containsOnly("data", "manifests");
+  }
+
+  @Test
+  void retentionPurgesOnlyHiddenObjectsThatNoKeptBackupNeeds() {
+    backups.createBackup(access, false);
+    backups.createBackup(access, false);
+    List<String> names = store.listNames("data/");
+    List<String> purgedNames = new ArrayList<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("purgeDeletedObjects")) {
+            @SuppressWarnings("unchecked")
+            Predicate<String> isPurged = (Predicate<String>) arguments[1];
+            names.stream().filter(isPurged).forEach(purgedNames::add);
+          }
+          return method.invoke(store, arguments);
+        };
+    Class<?>[] types = {ObjectStore.class};
+
+    new Backups((ObjectStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler)).deleteOldBackups(access, 1);
+
+    assertThat(purgedNames).isNotEmpty().doesNotContainAnyElementsOf(store.listNames("data/"));
   }
 
   @Test
@@ -310,10 +334,10 @@ class BackupRacesTest {
     String id = backups.createBackup(access, false).id();
     backups.createBackup(access, false);
     long startMillis = access.getEpochMillis() - Duration.ofHours(25).toMillis();
-    store.writeObject("restores/" + id + "." + startMillis + ".scope", new byte[0]);
+    store.writeObject("manifests/restore." + id + "." + startMillis + ".scope", new byte[0]);
 
     assertThat(backups.deleteOldBackups(access, 1)).containsExactly(id);
-    assertThat(store.listNames("restores/")).isEmpty();
+    assertThat(store.listNames("manifests/")).hasSize(1);
   }
 
   @Test

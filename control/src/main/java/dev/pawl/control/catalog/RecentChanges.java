@@ -1,4 +1,5 @@
 package dev.pawl.control.catalog;
+import java.util.Objects;
 
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.protocol.ChangeId;
@@ -36,10 +37,10 @@ public final class RecentChanges {
     return changeId.position() < getForgottenVersion();
   }
 
-  /** Returns whether a change has added a version to a module since {@code changeId} was issued. */
+  /** Returns whether a change may have added a version to a module since {@code changeId} was issued. */
   public boolean hasLaterVersion(int moduleId, ChangeId changeId) {
     return rowsByVersion.tailMap(changeId.position(), false).values().stream()
-        .anyMatch(row -> row.versionedModuleId() == moduleId);
+        .anyMatch(row -> row.failure() == null && Objects.requireNonNullElse(row.versionedModuleId(), moduleId) == moduleId);
   }
 
   /**
