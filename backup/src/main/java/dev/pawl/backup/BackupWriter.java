@@ -73,7 +73,8 @@ final class BackupWriter {
               indexes,
               progress.getDoneBytes(),
               upload.getCopiedBytes(),
-              cut.getUnusedEpoch(), cut.getRecordedMillis()));
+              cut.getUnusedEpoch(),
+              cut.getRecordedMillis()));
     }
   }
 

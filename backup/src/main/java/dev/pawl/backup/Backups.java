@@ -1,5 +1,4 @@
 package dev.pawl.backup;
-import java.time.Instant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -15,6 +14,7 @@ import dev.pawl.protocol.StreamOrigin;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -170,7 +170,8 @@ public final class Backups {
    *
    * @param fullId a full backup that must be all that remains, or null. A running backup then fails
    */
-  public List<String> deleteOldBackups(ClusterAccess cluster, int keptCount, @Nullable String fullId) {
+  public List<String> deleteOldBackups(
+      ClusterAccess cluster, int keptCount, @Nullable String fullId) {
     List<String> restoringTenants =
         new ArrayList<>(cluster.callCatalog(new ExportCatalog()).restoringTenants());
     findLastManifest()
@@ -195,7 +196,8 @@ public final class Backups {
   }
 
   /** With {@code resetsTime}, callbacks get the cluster's time even if the backup's is later. */
-  public int restoreBackup(ClusterAccess cluster, String id, @Nullable String tenant, boolean resetsTime) {
+  public int restoreBackup(
+      ClusterAccess cluster, String id, @Nullable String tenant, boolean resetsTime) {
     CatalogBackup target = cluster.callCatalog(new ExportCatalog());
     long clusterKey = target.partitioner().hashKey0();
     String scope =
@@ -203,7 +205,8 @@ public final class Backups {
     String leaseName = leases.acquireLease(id, scope, cluster.getEpochMillis());
     try {
       Manifest manifest = repository.readManifest(id);
-      long minTimeMillis = resetsTime ? 0 : computeMinTimeMillis(manifest, target, cluster.getEpochMillis());
+      long minTimeMillis =
+          resetsTime ? 0 : computeMinTimeMillis(manifest, target, cluster.getEpochMillis());
       int tenantCount = restoreTenants(cluster, id, manifest, tenant, minTimeMillis);
       leases.releaseLeases(scope);
       return tenantCount;
@@ -216,7 +219,8 @@ public final class Backups {
   }
 
   /** All tenants of a partition share its time, and a skip would fire the others' timers early. */
-  private static long computeMinTimeMillis(Manifest manifest, CatalogBackup target, long nowMillis) {
+  private static long computeMinTimeMillis(
+      Manifest manifest, CatalogBackup target, long nowMillis) {
     if (target.partitioner().hashKey0() == manifest.catalog().partitioner().hashKey0()) {
       return 0;
     } else if (target.tenants().isEmpty()) {
@@ -230,7 +234,12 @@ public final class Backups {
     return 0;
   }
 
-  private int restoreTenants(ClusterAccess cluster, String id, Manifest manifest, @Nullable String tenant, long minTimeMillis) {
+  private int restoreTenants(
+      ClusterAccess cluster,
+      String id,
+      Manifest manifest,
+      @Nullable String tenant,
+      long minTimeMillis) {
     List<SavedTenant> tenants =
         manifest.catalog().tenants().stream()
             .filter(saved -> tenant == null || saved.name().equals(tenant))

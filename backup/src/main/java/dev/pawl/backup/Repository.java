@@ -1,6 +1,4 @@
 package dev.pawl.backup;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +10,7 @@ import dev.pawl.protocol.RecordCodec;
 import dev.pawl.protocol.Sha256;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backups in one target. An id is a rising number and a random suffix.
@@ -168,7 +168,8 @@ final class Repository {
    * Deletes all but the last {@code keptCount} backups, and then the objects that none of those
    * needs, unless a later backup has started and {@code fullId} is null. Returns the deleted ids.
    */
-  List<String> deleteOldBackups(int keptCount, @Nullable String fullId, RestoreLeases leases, long nowMillis) {
+  List<String> deleteOldBackups(
+      int keptCount, @Nullable String fullId, RestoreLeases leases, long nowMillis) {
     List<String> ids = listIds();
     List<String> oldIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
     Set<String> unusedNames = listDataNames();
@@ -183,11 +184,15 @@ final class Repository {
     oldIds.forEach(id -> store.deleteObject(MANIFESTS + id));
     // A restore writes its lease and then reads its manifest, and this does the opposite.
     leases.findOtherLease(keptIds, nowMillis).ifPresent(Repository::refuseDeletion);
-    if (fullId != null || (!ids.isEmpty()
-        && extractIds(unusedNames, DATA_NAME).allMatch(id -> id.compareTo(ids.getLast()) <= 0))) {
+    if (fullId != null
+        || (!ids.isEmpty()
+            && extractIds(unusedNames, DATA_NAME)
+                .allMatch(id -> id.compareTo(ids.getLast()) <= 0))) {
       deleteUnusedObjects(unusedNames, ids);
     }
-    if (fullId != null && !(listIds().equals(List.of(fullId)) && Collections.disjoint(unusedNames, listDataNames()))) {
+    if (fullId != null
+        && !(listIds().equals(List.of(fullId))
+            && Collections.disjoint(unusedNames, listDataNames()))) {
       throw new PawlException(
           ErrorCode.OUTCOME_UNKNOWN,
           "another backup ran meanwhile, so the target may still have the data of earlier ones; run the command again");
@@ -201,10 +206,14 @@ final class Repository {
   }
 
   /** An object that a kept backup needs was deleted by mistake, and must stay recoverable. */
-  private void purgeOlderObjects(String directory, Pattern pattern, String firstKeptId, Set<String> usedNames) {
+  private void purgeOlderObjects(
+      String directory, Pattern pattern, String firstKeptId, Set<String> usedNames) {
     store.purgeDeletedObjects(
         directory,
-        name -> !usedNames.contains(name) && extractIds(List.of(name), pattern).anyMatch(id -> id.compareTo(firstKeptId) < 0));
+        name ->
+            !usedNames.contains(name)
+                && extractIds(List.of(name), pattern)
+                    .anyMatch(id -> id.compareTo(firstKeptId) < 0));
   }
 
   private static void refuseDeletion(String leaseName) {

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the backups that are being restored from deletion. A lease is an empty object, {@code
- * manifests/restore.ID.START_MILLIS.SCOPE}. That of an interrupted restore stays, for the restore's next
- * run.
+ * manifests/restore.ID.START_MILLIS.SCOPE}. That of an interrupted restore stays, for the restore's
+ * next run.
  */
 record RestoreLeases(ObjectStore store) {
   static final Duration LIFETIME = Duration.ofHours(24);

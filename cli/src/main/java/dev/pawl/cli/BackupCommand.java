@@ -89,7 +89,10 @@ final class BackupCommand {
         printer.printRecord(createRow(backup));
         if (keptCount != null) {
           backups
-              .deleteOldBackups(ClusterAccess.of(client), keptCount, isFull && keptCount == 1 ? backup.id() : null)
+              .deleteOldBackups(
+                  ClusterAccess.of(client),
+                  keptCount,
+                  isFull && keptCount == 1 ? backup.id() : null)
               .forEach(id -> getErr().println("Deleted backup " + id + "."));
         }
       }
@@ -106,7 +109,10 @@ final class BackupCommand {
     @Option(names = "--tenant", paramLabel = "NAME", description = "Restores only this tenant.")
     private @Nullable String tenant;
 
-    @Option(names = "--reset-time", description = "Lets the instances' time go back, if the backup's is ahead. Their timers keep their deadlines.")
+    @Option(
+        names = "--reset-time",
+        description =
+            "Lets the instances' time go back, if the backup's is ahead. Their timers keep their deadlines.")
     private boolean resetsTime;
 
     @Override

@@ -1,5 +1,4 @@
 package dev.pawl.cli;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,6 +35,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -273,7 +273,8 @@ class BackupRacesTest {
         };
     Class<?>[] types = {ObjectStore.class};
 
-    new Backups((ObjectStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler)).deleteOldBackups(access, 1);
+    new Backups((ObjectStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler))
+        .deleteOldBackups(access, 1);
 
     assertThat(purgedNames).isNotEmpty().doesNotContainAnyElementsOf(store.listNames("data/"));
   }
@@ -301,7 +302,8 @@ class BackupRacesTest {
     String fullId = backups.createBackup(access, true).id();
     backups.createBackup(access, false);
 
-    assertThatThrownBy(() -> backups.deleteOldBackups(access, 1, fullId)).hasMessageContaining("run the command again");
+    assertThatThrownBy(() -> backups.deleteOldBackups(access, 1, fullId))
+        .hasMessageContaining("run the command again");
   }
 
   @Test
@@ -312,7 +314,8 @@ class BackupRacesTest {
     stopCluster();
     startCluster();
     run("tenant", "create", "other");
-    assertThatThrownBy(() -> backups.restoreBackup(access, id, null)).hasMessageContaining("--reset-time");
+    assertThatThrownBy(() -> backups.restoreBackup(access, id, null))
+        .hasMessageContaining("--reset-time");
     backups.restoreBackup(access, id, null, true);
     assertThat(readCallbackMillis()).isLessThan(aheadMillis);
     run("tenant", "remove", "acme");

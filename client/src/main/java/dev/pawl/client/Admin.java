@@ -495,9 +495,17 @@ public final class Admin {
     int partition = getPartition(target.streamId(), key);
     Long generation = ifGeneration;
     if (generation == null && change != Change.EVICT) {
-      generation =
-          call(partition, new GetInstance(target.streamId(), module, key, /* omitsState= */ true))
-              .generation();
+      try {
+        generation =
+            call(partition, new GetInstance(target.streamId(), module, key, /* omitsState= */ true))
+                .generation();
+      } catch (PawlException e) {
+        if (idempotentChange == null || e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+        // The partition must return the first result, or remember this refusal.
+        generation = Long.MAX_VALUE;
+      }
     }
     var request =
         new ChangeInstance(target.streamId(), module, key, change, generation, target.moduleId());

@@ -56,7 +56,9 @@ record IdempotentChange(PawlClient client, String idempotencyKey, String secret)
     R result = steps.get();
     try {
       if (recordsCompletion) {
-        callPartition(partition, completion, changeId);
+        // The results of the steps may have made the claim's position expire.
+        ChangeId later = await(client.call(partition, new BeginPartitionChange()));
+        callPartition(partition, completion, later.withNonce(digest));
       }
     } catch (PawlException e) {
       // The change has succeeded. A repeat is told that it may have.

@@ -1,10 +1,10 @@
 package dev.pawl.control.catalog;
-import java.util.Objects;
 
 import dev.pawl.control.catalog.Row.ChangeRow;
 import dev.pawl.protocol.ChangeId;
 import dev.pawl.protocol.Failure;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -37,10 +37,16 @@ public final class RecentChanges {
     return changeId.position() < getForgottenVersion();
   }
 
-  /** Returns whether a change may have added a version to a module since {@code changeId} was issued. */
+  /**
+   * Returns whether a change may have added a version to a module since {@code changeId} was
+   * issued.
+   */
   public boolean hasLaterVersion(int moduleId, ChangeId changeId) {
     return rowsByVersion.tailMap(changeId.position(), false).values().stream()
-        .anyMatch(row -> row.failure() == null && Objects.requireNonNullElse(row.versionedModuleId(), moduleId) == moduleId);
+        .anyMatch(
+            row ->
+                row.failure() == null
+                    && Objects.requireNonNullElse(row.versionedModuleId(), moduleId) == moduleId);
   }
 
   /**

@@ -246,7 +246,8 @@ public sealed interface Row
    * @param reply the encoded result, unless there is a {@code failure}
    * @param awaitedVersion the version that must be in force before the change is answered
    * @param forgottenVersion the newest change whose row was deleted, as of {@code version}
-   * @param versionedModuleId the module to which the change added a version, 0 for none, or null if a release that does not record it wrote the row
+   * @param versionedModuleId the module to which the change added a version, 0 for none, or null if
+   *     a release that does not record it wrote the row
    */
   record ChangeRow(
       long version,

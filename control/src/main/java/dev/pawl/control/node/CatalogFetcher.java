@@ -70,7 +70,8 @@ public final class CatalogFetcher {
 
   private void onTick() {
     isolation.onTick(POLL_INTERVAL_MILLIS, !catalogCopy.getLeaderLink().isSilent());
-    catalogCopy.setIsolated(isolation.isIsolated(catalogCopy.getCatalog()));
+    boolean isCatchingUp = catalogCopy.isIsolated() && getVersion() < announcedVersion;
+    catalogCopy.setIsolated(isCatchingUp || isolation.isIsolated(catalogCopy.getCatalog()));
     long version = catalogCopy.getReplicaVersion();
     boolean isStalled = version < announcedVersion && version == replicatedVersion;
     stalledMillis = isStalled ? stalledMillis + POLL_INTERVAL_MILLIS : 0;

@@ -65,7 +65,10 @@ final class Namesakes {
         && result instanceof Deployment(ModuleDefinition module, boolean isChanged)
         && isChanged
         && catalog.getRecentChanges().hasLaterVersion(module.id(), changeId)) {
-      throw new PawlException(ErrorCode.GENERATION_MISMATCH, "module %s may have got a new version after this request began, so the request left it unchanged".formatted(module.name()));
+      throw new PawlException(
+          ErrorCode.GENERATION_MISMATCH,
+          "module %s may have got a new version after this request began, so the request left it unchanged"
+              .formatted(module.name()));
     }
   }
 

@@ -82,7 +82,10 @@ final class BackupRequests {
 
   private void answerWaitingCalls() {
     CutHolder holder =
-        new CutHolder(leader.replica().getLeaderId(), leader.state().getUnusedEpoch(), leader.state().getTimeMillis());
+        new CutHolder(
+            leader.replica().getLeaderId(),
+            leader.state().getUnusedEpoch(),
+            leader.state().getTimeMillis());
     callsAwaitingCut.forEach(call -> call.replyAfterCommit(holder));
     callsAwaitingCut.clear();
   }

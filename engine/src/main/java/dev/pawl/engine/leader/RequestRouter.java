@@ -223,7 +223,8 @@ final class RequestRouter {
       case TakeCut request -> backups.takeCut(call, request.backupId(), request.pause());
       case ResumeForwarding request -> backups.resumeForwarding(call, request.backupId());
       case ReadCut _, HoldCut _ -> throw BackupRequests.createInterruptedError();
-      case SkipCounters request -> restores.skipCounters(call, request.minEpoch(), request.minTimeMillis());
+      case SkipCounters request ->
+          restores.skipCounters(call, request.minEpoch(), request.minTimeMillis());
       case RestoreItems request -> restores.restoreItems(call, request.items());
       case AwaitRevision request -> housekeeping.awaitRevision(call, request.revision());
     }

@@ -1,6 +1,4 @@
 package dev.pawl.engine.leader;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
 
 import dev.pawl.engine.ModuleProvider;
 import dev.pawl.engine.metrics.EngineMetrics;
@@ -17,6 +15,7 @@ import dev.pawl.protocol.StreamDefinition;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +61,9 @@ public final class StreamDirectory {
 
   private void recordRestore(int finishedStreamId, long epoch) {
     restoreEpochsByStreamId.put(finishedStreamId, epoch);
-    long minEpoch = epoch - TimeUnit.MILLISECONDS.toSeconds(TimerHold.MAX_HOLD_MILLIS) - 1;
-    long outdatedCount = restoreEpochsByStreamId.values().stream().filter(it -> it < minEpoch).count();
+    long minEpoch = epoch - TimerHold.MAX_HOLD_MILLIS / 1_000 - 1;
+    long outdatedCount =
+        restoreEpochsByStreamId.values().stream().filter(it -> it < minEpoch).count();
     for (; outdatedCount > 1; outdatedCount--) {
       restoreEpochsByStreamId.pollFirstEntry();
     }
@@ -71,7 +71,8 @@ public final class StreamDirectory {
 
   /** Returns the epoch of the stream's restore or, if this node has missed that, of a later one. */
   @Nullable Long findRestoreEpoch(ActiveStream stream) {
-    var restore = stream.definition().isRestored() ? restoreEpochsByStreamId.ceilingEntry(stream.id()) : null;
+    var restore =
+        stream.definition().isRestored() ? restoreEpochsByStreamId.ceilingEntry(stream.id()) : null;
     return restore == null ? null : restore.getValue();
   }
 

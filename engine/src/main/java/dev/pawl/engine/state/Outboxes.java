@@ -118,8 +118,8 @@ public final class Outboxes implements RowKind {
   void trim(StreamState stream, long recordId, long value, long nowMillis) {
     OutboxQueue queue = getQueue(stream, recordId);
     if (queue.hasRows()) {
- deliveryMillis = Math.min(deliveryMillis, nowMillis);
-}
+      deliveryMillis = Math.min(deliveryMillis, nowMillis);
+    }
     if (value == TRIM_ALL) {
       erasures.requestPurge(WriteBatch.UNKNOWN_TIME);
       removeFirst(stream, queue, queue.getCount(), queue.getChargedBytes());

@@ -194,7 +194,9 @@ public final class RecordApplier {
       }
       case DROP_FORWARD_MARKS -> dropForwardMarks((int) record.getId());
       case TRIM_OUTBOX ->
-          state.getOutboxes().trim(editStream(record), record.getId(), record.getValue(), state.getTimeMillis());
+          state
+              .getOutboxes()
+              .trim(editStream(record), record.getId(), record.getValue(), state.getTimeMillis());
       case KEY_SEQUENCE -> sequenceRows.apply(record, entry);
       case CLAIM_IDEMPOTENCY_KEY -> {
         if (marks.find(record.getStreamId(), record.getId()) == SourceMarks.NO_SLOT) {

@@ -38,6 +38,7 @@ import dev.pawl.protocol.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -340,6 +341,28 @@ class EnforcementTest {
     cluster.events.runFor(10_000);
 
     assertThat(attempt).as("authentication with the revoked token").isCompletedExceptionally();
+  }
+
+  @Test
+  void reconnectingNodeNeverAcceptsARevokedToken() {
+    createCluster(3);
+    int nodeId = findOtherNode(true);
+    cluster.isolate(List.of(nodeId));
+    cluster.callNode(leaderId, new RevokeToken(token.id()));
+    cluster.events.runFor(20_000);
+
+    cluster.heal();
+    for (int peerId = 1; peerId <= 3; peerId++) {
+      if (peerId != nodeId) {
+        cluster.cutDirection(nodeId, peerId);
+      }
+    }
+
+    for (int step = 0; step < 500; step++) {
+      cluster.events.runFor(10);
+      assertThat(cluster.findProcess(nodeId).node.authenticate(tokenRequest.secret()).state())
+          .isNotEqualTo(Future.State.SUCCESS);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.pawl.client.Admin;
 import dev.pawl.client.PawlClient;
 import dev.pawl.engine.state.ChangeResults;
 import dev.pawl.protocol.PartitionRequest.Change;
@@ -15,6 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -319,6 +322,42 @@ class AdministrationApiTest extends HttpTestBase {
         .isEqualTo(422);
 
     assertThat(admin.callSuccessfully("GET", path + "/k", "")).isEqualTo(expected);
+  }
+
+  @Test
+  void repeatedDeleteGetsItsFirstResult() throws Exception {
+    Caller admin = createTenant("repeated-delete");
+    String path = "/modules/echo/instances/k";
+    assertThat(admin.call("DELETE", path, "", "Idempotency-Key", "early").statusCode())
+        .isEqualTo(404);
+    admin.callSuccessfully("POST", "/messages", MESSAGE);
+
+    assertThat(admin.call("DELETE", path, "", "Idempotency-Key", "early").statusCode())
+        .isEqualTo(404);
+    admin.callSuccessfully("DELETE", path, "", "Idempotency-Key", "late");
+    admin.callSuccessfully("DELETE", path, "", "Idempotency-Key", "late");
+  }
+
+  @Test
+  void changeWithMoreStepsThanAPartitionRemembersRecordsItsCompletion() throws Exception {
+    createTenant("many-steps").callSuccessfully("POST", "/messages", MESSAGE);
+    try (PawlClient client = cluster.connect()) {
+      Admin admin = client.getAdmin().withIdempotencyKey("k", "secret");
+      Supplier<String> steps =
+          () -> {
+            IntStream.range(0, 1_100)
+                .parallel()
+                .forEach(
+                    _ ->
+                        client
+                            .getAdmin()
+                            .changeInstance("many-steps", "gps", "echo", "k", Change.EVICT, null));
+            return "applied";
+          };
+
+      assertThat(admin.applyOnce("many-steps", "gps", new byte[0], true, steps)).isNotNull();
+      assertThat(admin.applyOnce("many-steps", "gps", new byte[0], true, steps)).isNull();
+    }
   }
 
   @Test
