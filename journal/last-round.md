@@ -59,7 +59,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [heap-division](bug-D6.md) | partly fixed | `HeapPlanTest.budgetsFitFromTheDocumentedMemoryOn`, `HeapPlanTest.budgetsFitInASmallHeap` (fails) |
 | [history/04](bug-history-04.md) | partly fixed | `AvailabilityTest.catalogOfSixNodesThatWereStoppedInTurnResumesWithoutTheFirst`, `AvailabilityTest.catalogOfSixNodesThatWereStoppedSlowlyResumesWithoutTheFirst` (fails) |
 | [J8](bug-J8.md) | open, argued to have no fix | None |
-| [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` (fails) |
+| [J17](bug-J17.md) | partly fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
 | [kafka4/01](bug-kafka4-01.md) | open, not tried | `DetectorExamplesTest.lateReportKeepsAShortDriveBetweenTwoStops` (fails) |
 | [kafka4/02](bug-kafka4-02.md) (backlog-distance) | open, not tried | `VehicleDistanceTest.backlogOfALapAfterOneLiveRowIsInserted` (fails) |
 | [known/01](bug-known-01.md) | partly fixed | `OldDiskTest.twoOldDisksWaitUntilTheCurrentOnesReturn`, `OldDiskTest.twoOldDisksWaitIfTheirOnlyWitnessHasLostItsDisk` (fails) |
@@ -124,7 +124,7 @@ A test that is marked "(fails)" is an expected failure. "Partly fixed" means tha
 | [clients2/12](bug-clients2-12.md) | fixed | `RecreatedStreamTest.deadLetterOfOldRecordHasTheCurrentTimestamp` |
 | [clients2/13](bug-clients2-13.md) | fixed | `DeposedLeaderTest.currentEpochIsNotReportedAsLost` |
 | [clients2/15](bug-clients2-15.md) | fixed | `SinkRecoveryTest.outputsAreNotRepeatedAfterTheCursorTopicLosesItsEnd` |
-| [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` (fails) |
+| [clients2/16](bug-J17.md) (J17) | fixed | `AdministrationApiTest.resetThatIsRepeatedWithItsIdempotencyKeyAppliesOnce`, `AdministrationApiTest.erasureThatIsRepeatedWithItsIdempotencyKeyAppliesOnce` |
 | [clients/01](bug-clients-01.md) | fixed | `TenantShareTest.aTenantGetsAShareOfTheMemoryForUnreadResponses` |
 | [clients/02](bug-clients-02.md) | fixed | `RoutingTest.callsDoNotTimeOutWhileShortRepliesQueueOnTheLink` |
 | [clients/03](bug-clients-03.md) | fixed | `CommandTargetTest.delayedRequestLeavesAReplacementUnchanged` |

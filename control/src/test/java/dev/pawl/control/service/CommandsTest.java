@@ -30,6 +30,7 @@ import dev.pawl.protocol.StreamDefinition;
 import dev.pawl.protocol.StreamOrigin;
 import dev.pawl.protocol.TokenSecrets;
 import dev.pawl.sandbox.ExecutionLevel;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -57,6 +58,21 @@ class CommandsTest {
   void invalidNameIsRefused(String name) {
     assertFails(ErrorCode.INVALID_ARGUMENT, () -> createTenant(name));
     assertFails(ErrorCode.INVALID_ARGUMENT, () -> deploy("acme", name, 1, false));
+  }
+
+  @Test
+  @ExpectedFailure(value = "admin6/03", message = "the revocation is remembered")
+  void revocationBeforeClusterVersion3IsRemembered() {
+    setClusterVersion(2);
+    var request = new CreateToken("acme", Principal.Role.SEND, SECRET);
+    var token = commit(it -> new TenantCommands(it, OPERATOR).createToken(request, null, 0));
+    commit(it -> new TenantCommands(it, OPERATOR).revokeToken(token.id()));
+
+    setClusterVersion(3);
+
+    assertThat(Revocations.containsToken(catalog, token))
+        .as("the revocation is remembered")
+        .isTrue();
   }
 
   @Test
