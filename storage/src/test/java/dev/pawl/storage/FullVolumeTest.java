@@ -37,6 +37,18 @@ class FullVolumeTest {
   }
 
   @Test
+  void segmentsFitTheReserveEvenIfTheLogBudgetExceedsTheVolume() {
+    SimulatedNode busyNode = new SimulatedNode(1);
+    busyNode.getDisk().setConfig(StorageConfig.DEFAULT.withLogBytes(8L << 30));
+
+    busyNode.appendEntries(1, 1, 20, 1 << 20);
+    busyNode.syncLogs();
+    busyNode.runFor(SECOND);
+
+    assertThat(busyNode.listFiles("data/wal", ".wal")).allMatch(path -> busyNode.getDisk().readFile(path).length < 16 << 20);
+  }
+
+  @Test
   void entriesOnAFullVolumeDelayIntakeOnlyBriefly() {
     node.getDisk().setFreeBytes(0);
     node.runFor(SECOND);
