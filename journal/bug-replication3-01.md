@@ -4,5 +4,5 @@
 - **Symptom.** After a rolling restart and the replacement of every node, replays and rebuilds were incomplete.
 - **Cause.** A new replica got its leader's untrimmed log, which lacks the inputs from when that leader was a deferred follower. Only a snapshot started a copy of the history.
 - **Fix.** An empty follower starts with a snapshot if the log has entries of an earlier term.
-- **Cost and limits.** A small partition's move costs a flush and a snapshot. Its history arrives shortly after the replica is normal, and `cluster status --wait` does not wait for a rebuilt replica's copy.
+- **Cost and limits.** A small partition's move costs a flush and a snapshot.
 - **Test.** `HistoryCopyTest.moveCopiesInputsThatTheLeadersUntrimmedLogLacks`.

@@ -53,9 +53,14 @@ final class HistoryCopy {
   void onHeartbeatInterval() {
     HostContext host = group.host;
     if (successor != null && host.getNowNanos() >= retryNanos) {
-      boolean isConnected = host.peers.get(sourceIds.get(sourceIndex)).isConnected;
+      Peer source = host.peers.get(sourceIds.get(sourceIndex));
+      boolean mayAnswer =
+          source.isConnected
+              && !source.hasHistoryTimedOut
+              && source.syncDelayNanos < host.maxStallNanos;
       if (attemptCount
-          >= (isConnected ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT)) {
+          >= (mayAnswer ? MAX_CONNECTED_ATTEMPT_COUNT : MAX_DISCONNECTED_ATTEMPT_COUNT)) {
+        source.hasHistoryTimedOut |= mayAnswer;
         sourceIds.remove(/* index */ sourceIndex);
         attemptCount = 0;
       }
@@ -72,6 +77,7 @@ final class HistoryCopy {
   }
 
   void onResponse(int senderId, HistoryResponse response) {
+    group.host.peers.get(senderId).hasHistoryTimedOut = false;
     if (successor == null
         || response.successor().index() != successor.index()
         || senderId != sourceIds.get(sourceIndex)) {

@@ -17,6 +17,9 @@ final class Peer {
   /** The {@link Scheduler} time of the last such report to the node. */
   long freeSpaceReportNanos;
 
+  /** Whether a {@link HistoryCopy} has timed out on the node, which has sent no history since. */
+  boolean hasHistoryTimedOut;
+
   /** How long the node's last frame waited in {@link DeferredFrames}. */
   long frameAgeNanos;
 

@@ -45,7 +45,8 @@ class FullVolumeTest {
     busyNode.syncLogs();
     busyNode.runFor(SECOND);
 
-    assertThat(busyNode.listFiles("data/wal", ".wal")).allMatch(path -> busyNode.getDisk().readFile(path).length < 16 << 20);
+    assertThat(busyNode.listFiles("data/wal", ".wal"))
+        .allMatch(path -> busyNode.getDisk().readFile(path).length < 16 << 20);
   }
 
   @Test

@@ -238,8 +238,8 @@ public final class Controller {
       return assignment.isReachedBy(catalogStatus.get());
     }
     // The replica that leaves may have history that no other has.
-    if (assignment.target().stream().anyMatch(id -> monitor.isCopyingHistory(id, assignment))
-        && assignment.getHostIds().stream().noneMatch(monitor::isSilent)) {
+    if (assignment.target().stream()
+        .anyMatch(id -> monitor.isCopyingHistory(id, assignment) && !monitor.isSilent(id))) {
       return false;
     }
     Predicate<Integer> hasArrived = nodeId -> monitor.hasArrived(nodeId, assignment);

@@ -48,7 +48,9 @@ public final class Wal implements Closeable {
     recovery = WalRecovery.recover(directory, context.damageCounter());
     metrics = new WalMetrics(context.clock());
     // A segment is allocated at once, so it must be small beside the volume's reserve.
-    SparePool spares = new SparePool(directory, Math.min(config.logBytes(), context.volume().getTotalBytes() / 8), metrics);
+    SparePool spares =
+        new SparePool(
+            directory, Math.min(config.logBytes(), context.volume().getTotalBytes() / 8), metrics);
     writerThread = context.threads().createPool("wal-writer", 1);
     reclaimerThread = context.threads().createPool("wal-reclaimer", 1);
     tasks = context.tasks();

@@ -1,0 +1,77 @@
+package dev.pawl.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.protocol.CatalogRequest.AddNodes;
+import dev.pawl.protocol.CatalogRequest.RemoveNodes;
+import dev.pawl.storage.StorageConfig;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What waits for a replica that copies 30 MB of history onto a slow disk. */
+class HistoryCopyWaitTest {
+  private static final long DISK_LATENCY_NANOS = 100_000_000;
+
+  private final TestCluster cluster = new TestCluster(0);
+
+  @BeforeEach
+  void writeHistory() {
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      cluster.getDisk(nodeId).setConfig(StorageConfig.DEFAULT.withLogBytes(4 << 20));
+      cluster.start(nodeId);
+    }
+    cluster.callNode(1, TestCluster.createInit(1, 1, 2, 3));
+    cluster.waitUntilHealthy();
+    TestStream stream =
+        new TestStream(
+            cluster,
+            "acme",
+            "s",
+            "(module (memory (export \"memory\") 1) (func (export \"on_message\")))");
+    for (int sequence = 0; sequence < 600; sequence++) {
+      assertThat(stream.sendMessages(sequence, List.of("key"), "x".repeat(50_000))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "operator5/07", message = "files of copied history")
+  void statusIsHealthyOnlyOnceAReplacedDiskHasItsHistory() {
+    cluster.wipe(3);
+    cluster.getDisk(3).setExtraLatencyNanos(DISK_LATENCY_NANOS);
+    cluster.start(3);
+
+    cluster.waitUntilHealthy();
+
+    checkCopyIsComplete(3);
+  }
+
+  @Test
+  void moveBesideADeadNodeKeepsTheFormerReplicaUntilTheCopyIsComplete() {
+    cluster.kill(3);
+    cluster.getDisk(4).setExtraLatencyNanos(DISK_LATENCY_NANOS);
+    cluster.callCatalog(new AddNodes(List.of(TestCluster.getSpec(4), TestCluster.getSpec(5))));
+    cluster.callCatalog(new RemoveNodes(List.of(2, 3)));
+
+    cluster.waitUntil(status -> status.members().size() == 3);
+
+    checkCopyIsComplete(4);
+  }
+
+  private void checkCopyIsComplete(int nodeId) {
+    long fileCount = countHistoryFiles(nodeId);
+    cluster.events.runFor(60_000);
+    assertThat(fileCount)
+        .as("files of copied history")
+        .isPositive()
+        .isEqualTo(countHistoryFiles(nodeId));
+  }
+
+  private long countHistoryFiles(int nodeId) {
+    return cluster.getDisk(nodeId).listFiles(SimulatedDisk.DIRECTORY).stream()
+        .filter(path -> path.toString().endsWith(".history"))
+        .count();
+  }
+}
