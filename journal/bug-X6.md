@@ -1,5 +1,5 @@
 # X6: the soak test fails its check of isolation
 
 - **Found by:** `pawl verify soak`, in which a tenant's p99 rose from 7 ms to 1.85 s.
-- **State:** Not reached. Whether a tenant is starved is unknown.
+- **State:** Open, as a miss of latency. In a run of 40 s with seed 2, on a machine that other work overloaded, every message of the honest tenant applied once, so it was not starved. Its p99 was 7.8 s, and the cause is not traced. The check depends on timing, so it is not in CI.
 - **Test:** `SoakTest.hostileTenantsAtMostDoubleTheLatencyOfAnHonestOne`, an expected failure. It depends on timing, so it only reports. On a loaded machine, the p99 rose from 7 ms to 146 ms.

@@ -119,11 +119,15 @@ final class Partition implements StateMachine {
     }
     boolean wasWaiting = isWaitingToApply;
     long previousMillis = state.getTimeMillis();
+    long previousStallCount = state.getOutageNotes().getStallCount();
     isWaitingToApply = !applier.applyEntry(payload);
     if (!isWaitingToApply) {
       throttle.onEntryApplied();
     }
     timerHold.onEntryApplied(previousMillis, loop.clock());
+    if (state.getOutageNotes().getStallCount() != previousStallCount) {
+      timerHold.onStallNoteApplied(loop.clock());
+    }
     if (wasWaiting) {
       // A replica that catches up may wait at the end of every turn, so this is its only chance.
       evict();

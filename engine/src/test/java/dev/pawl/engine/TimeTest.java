@@ -125,6 +125,27 @@ class TimeTest {
     assertRetriedReportPrecedesTimers(5_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void newLeaderHoldsTimersForTheOutageOfAStream(long handoverDelayMillis) {
+    fixture.send(1, "reporting", REPORT);
+    fixture.send(1, "silent", "timer 2 6000");
+    var limit = new Quotas.Limit(Quotas.Kind.MESSAGES_PER_SECOND, 0);
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT.withLimits(List.of(limit))));
+    assertThat(fixture.send(1, "reporting", REPORT)).startsWith("QUOTA_EXCEEDED");
+    // Another tenant's entries show the new leader that the partition had no outage.
+    for (int index = 0; index < 31; index++) {
+      fixture.advanceMillis(200);
+      assertThat(fixture.send(2, "k", "append a")).isEqualTo("APPLIED");
+    }
+    fixture.changeCatalog(catalog -> catalog.setQuotas(Quotas.DEFAULT));
+    fixture.advanceMillis(handoverDelayMillis);
+
+    fixture.restart();
+
+    assertRetriedReportPrecedesTimers(5_000);
+  }
+
   @Test
   void restoreIsAnOutageOfItsStreams() {
     fixture.send(1, "reporting", "timer 1 100");

@@ -1,5 +1,9 @@
 package dev.pawl.engine.leader;
 
+import dev.pawl.engine.log.RecordType;
+import dev.pawl.engine.state.OutageNotes;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -20,6 +24,18 @@ final class StreamOutages {
   StreamOutages(LeaderContext leader, StorageQuotas quotas) {
     this.leader = leader;
     this.quotas = quotas;
+    OutageNotes notes = leader.state().getOutageNotes();
+    notes
+        .getStartMillisByStreamId()
+        .forEach((id, millis) -> startNanosByStreamId.put(id, convertToNanos(millis)));
+    notes
+        .getHoldEndMillisByStreamId()
+        .forEach((id, millis) -> holdEndNanosByStreamId.put(id, convertToNanos(millis)));
+  }
+
+  private Long convertToNanos(long recordedMillis) {
+    return getNowNanos()
+        + TimeUnit.MILLISECONDS.toNanos(recordedMillis - leader.log().estimateTimeMillis());
   }
 
   /**
@@ -63,7 +79,9 @@ final class StreamOutages {
   /** Notices the ends of outages that no message or timer meets, and forgets past holds. */
   void pollOutages() {
     if (getNowNanos() < nextPollNanos
-        || (startNanosByStreamId.isEmpty() && holdEndNanosByStreamId.isEmpty())) {
+        || (startNanosByStreamId.isEmpty()
+            && holdEndNanosByStreamId.isEmpty()
+            && getNotedStreamIds().isEmpty())) {
       return;
     }
     nextPollNanos = getNowNanos() + POLL_INTERVAL_NANOS;
@@ -76,6 +94,42 @@ final class StreamOutages {
       }
     }
     holdEndNanosByStreamId.values().removeIf(endNanos -> endNanos <= getNowNanos());
+    if (leader.state().getWakeups().hasTimers() && leader.canRunCallbacks()) {
+      appendNotes();
+    }
+  }
+
+  /** Logs the starts and ends of the outages that are long enough for a hold. */
+  private void appendNotes() {
+    for (int streamId : List.copyOf(getNotedStreamIds())) {
+      if (!startNanosByStreamId.containsKey(streamId)) {
+        long endNanos = holdEndNanosByStreamId.getOrDefault(streamId, (Long) getNowNanos());
+        appendNote(OutageNotes.STREAM_HOLD, streamId, endNanos - getNowNanos());
+      }
+    }
+    startNanosByStreamId.forEach(
+        (streamId, startNanos) -> {
+          long outageNanos = getNowNanos() - startNanos;
+          if (TimerHold.getHoldNanos(TimeUnit.NANOSECONDS.toMillis(outageNanos)) > 0
+              && !getNotedStreamIds().contains(streamId)) {
+            appendNote(OutageNotes.STREAM_OUTAGE, streamId, outageNanos);
+          }
+        });
+  }
+
+  private void appendNote(int kind, int streamId, long durationNanos) {
+    leader
+        .log()
+        .append(
+            RecordType.NOTE_REVISION,
+            0,
+            streamId,
+            kind,
+            TimeUnit.NANOSECONDS.toMillis(durationNanos));
+  }
+
+  private Set<Integer> getNotedStreamIds() {
+    return leader.state().getOutageNotes().getStartMillisByStreamId().keySet();
   }
 
   private long getNowNanos() {

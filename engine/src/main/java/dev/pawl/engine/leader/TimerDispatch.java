@@ -8,9 +8,11 @@ import dev.pawl.engine.schedule.Task;
 import dev.pawl.engine.state.InstanceCache;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.ModuleWakeups;
+import dev.pawl.engine.state.OutageNotes;
 import dev.pawl.engine.state.Wakeup;
 import dev.pawl.engine.state.Wakeups;
 import dev.pawl.protocol.Failure;
+import dev.pawl.replication.GatedAction;
 import dev.pawl.sandbox.Callback;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class TimerDispatch {
   private final StorageQuotas quotas;
   private final StreamOutages outages;
   private final Wakeups wakeups;
+  private final StallNote stallNote = new StallNote();
 
   TimerDispatch(
       LeaderContext leader,
@@ -50,6 +53,7 @@ final class TimerDispatch {
 
   void dispatchDueWakeups() {
     outages.pollOutages();
+    stallNote.appendIfStalled();
     long maxDeadlineMillis = updateMaxDeadlineMillis();
     if (maxDeadlineMillis == Long.MIN_VALUE) {
       return;
@@ -123,6 +127,32 @@ final class TimerDispatch {
    */
   private long getWaitMillis() {
     return wakeups.getEarliestMillis() - leader.log().estimateTimeMillis();
+  }
+
+  /** Logs a stall once. A note that is slow to commit causes no further one. */
+  private final class StallNote implements GatedAction {
+    private boolean isNoted;
+    private boolean isUncommitted;
+
+    void appendIfStalled() {
+      if (!wakeups.hasTimers() || !leader.replica().isStalled()) {
+        isNoted = false;
+      } else if (!isNoted && !isUncommitted && !leader.replica().isHandingOver()) {
+        isNoted = isUncommitted = true;
+        leader.log().append(RecordType.NOTE_REVISION, 0, 0, OutageNotes.STALL, 0);
+        leader.log().releaseAfterCommit(this);
+      }
+    }
+
+    @Override
+    public void onCommitted() {
+      isUncommitted = false;
+    }
+
+    @Override
+    public void onOutcomeUnknown() {
+      isUncommitted = false;
+    }
   }
 
   /** Handles a module's wake-ups up to a time, and then returns the module to the schedule. */

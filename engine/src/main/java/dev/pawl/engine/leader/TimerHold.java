@@ -79,6 +79,15 @@ public final class TimerHold {
     }
   }
 
+  /** A follower cannot see that its leader does not commit, until the leader's note commits. */
+  public void onStallNoteApplied(Clock clock) {
+    if (availableEpochMillis != 0) {
+      extend(
+          clock.getMonotonicNanos(),
+          clock.getEpochMillis() - state.getTimeMillis() + MIN_OUTAGE_MILLIS);
+    }
+  }
+
   /** A new leader cannot tell how long its predecessor was silent, so it assumes the longest. */
   public void onLeadershipGained(long nowNanos, long epochMillis) {
     extend(nowNanos, getGapMillis(nowNanos, epochMillis) + DETECTION_MILLIS);

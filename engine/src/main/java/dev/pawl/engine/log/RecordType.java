@@ -69,7 +69,10 @@ public enum RecordType {
    * also appends one.
    */
   START_TERM,
-  /** Changes nothing; its entry carries a newer catalog revision or elapsed time. */
+  /**
+   * Changes nothing; its entry carries a newer catalog revision or elapsed time. It may describe an
+   * outage; see {@code OutageNotes}.
+   */
   NOTE_REVISION,
   /**
    * Stores the digest {@code value} as the sequence of the ephemeral source {@code id}, if that is

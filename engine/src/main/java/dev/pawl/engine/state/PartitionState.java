@@ -47,6 +47,7 @@ public final class PartitionState {
   private final Wakeups wakeups;
   private final SourceMarks marks;
   private final SourceNames sourceNames;
+  private final OutageNotes outageNotes = new OutageNotes();
   private final RetainedLog retained;
   private final Outboxes outboxes;
   private final InstanceCache instances;
@@ -323,6 +324,10 @@ public final class PartitionState {
 
   public Wakeups getWakeups() {
     return wakeups;
+  }
+
+  public OutageNotes getOutageNotes() {
+    return outageNotes;
   }
 
   public SourceNames getSourceNames() {

@@ -255,7 +255,8 @@ public final class RecordApplier {
         }
       }
       case START_TERM -> state.startTerm(record.getId(), record.getValue());
-      case SUBJECT, NOTE_REVISION -> {}
+      case NOTE_REVISION -> state.getOutageNotes().apply(record, state.timeMillis);
+      case SUBJECT -> {}
     }
   }
 

@@ -1,0 +1,52 @@
+package dev.pawl.engine.state;
+
+import dev.pawl.engine.log.LogRecord;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The outages that leaders have logged, so that a successor holds timers for them. A note is a
+ * {@code NOTE_REVISION} whose id is one of the constants; older nodes ignore it. Notes are not
+ * flushed, and affect no replicated state. A stream has at most one entry in each map.
+ */
+public final class OutageNotes {
+  /** The leader does not commit. The note's own commit ends that outage. */
+  public static final int STALL = 1;
+
+  /** The stream has taken no message for {@code value} milliseconds. */
+  public static final int STREAM_OUTAGE = 2;
+
+  /** The stream's outage has ended, and its timers wait for {@code value} milliseconds. */
+  public static final int STREAM_HOLD = 3;
+
+  private final Map<Integer, Long> startMillisByStreamId = new TreeMap<>();
+  private final Map<Integer, Long> holdEndMillisByStreamId = new TreeMap<>();
+  private long stallCount;
+
+  void apply(LogRecord note, long timeMillis) {
+    switch ((int) note.getId()) {
+      case STALL -> stallCount++;
+      case STREAM_OUTAGE ->
+          startMillisByStreamId.put(note.getStreamId(), timeMillis - note.getValue());
+      case STREAM_HOLD -> {
+        startMillisByStreamId.remove(note.getStreamId());
+        holdEndMillisByStreamId.values().removeIf(endMillis -> endMillis <= timeMillis);
+        holdEndMillisByStreamId.put(note.getStreamId(), timeMillis + note.getValue());
+      }
+      default -> {}
+    }
+  }
+
+  public long getStallCount() {
+    return stallCount;
+  }
+
+  /** Returns the recorded times at which the open outages began. */
+  public Map<Integer, Long> getStartMillisByStreamId() {
+    return startMillisByStreamId;
+  }
+
+  public Map<Integer, Long> getHoldEndMillisByStreamId() {
+    return holdEndMillisByStreamId;
+  }
+}
