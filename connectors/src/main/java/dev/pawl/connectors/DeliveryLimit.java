@@ -28,17 +28,18 @@ final class DeliveryLimit {
     return position < durablePosition;
   }
 
-  /** Takes one step toward {@code readPosition}, or throws the failure of an earlier write. */
-  void advanceTo(long readPosition) {
+  /** Takes one step toward {@code position}, or throws the failure of an earlier write. */
+  void moveTo(long position) {
     if (!latestWrite.isDone()) {
       return;
     }
     KafkaCluster.await(latestWrite);
     durablePosition = writtenPosition;
-    if (readPosition > writtenPosition
+    if (position != writtenPosition
         && PartitionLog.hasElapsed(writtenAtNanos, MIN_WRITE_INTERVAL)) {
-      latestWrite = writer.apply(readPosition);
-      writtenPosition = readPosition;
+      latestWrite = writer.apply(position);
+      writtenPosition = position;
+      durablePosition = Math.min(durablePosition, position);
       writtenAtNanos = System.nanoTime();
     }
   }

@@ -119,7 +119,8 @@ final class KafkaSink {
           return;
         }
       } catch (PawlException e) {
-        throw e.getCode() == ErrorCode.CURSOR_EXPIRED ? addRemedy(e) : e;
+        boolean isOtherScope = e.getCode() == ErrorCode.INVALID_ARGUMENT && committedCursor != null;
+        throw isOtherScope || e.getCode() == ErrorCode.CURSOR_EXPIRED ? addRemedy(e) : e;
       }
     }
   }

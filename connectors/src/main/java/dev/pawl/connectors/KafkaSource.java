@@ -293,6 +293,8 @@ final class KafkaSource implements ConsumerRebalanceListener {
       TopicPartition partition, Checkpoint checkpoint, StreamBindings bindings) {
     PartitionProgress progress =
         new PartitionProgress(options.name(), new PartitionLog(kafka, partition), checkpoint);
+    // The bounds of a removed stream would skip or reject records before any send could fail.
+    context.streamIdsByRoute().clear();
     rereadConsumer.remove(partition);
     consumer.seek(partition, LogPosition.toKafkaOffset(progress.getReadPosition(), ""));
     buffers.put(partition, new PartitionBuffer(context, progress, bindings));

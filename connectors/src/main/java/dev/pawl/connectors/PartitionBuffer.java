@@ -114,7 +114,7 @@ final class PartitionBuffer {
 
   /** Steps every sender, and returns whether less than {@code capacityBytes} is buffered. */
   boolean advance(long capacityBytes) {
-    bindings.getDeliveryLimit().advanceTo(progress.getReadPosition());
+    bindings.getDeliveryLimit().moveTo(computeDeliveryLimit());
     boolean isShared = !(context.router() instanceof RecordRouter.Fixed);
     boolean mustDropRecords = isShared && bufferedBytes >= capacityBytes;
     Map<String, TenantUsage> usageByTenant = computeTenantUsage();
@@ -160,6 +160,20 @@ final class PartitionBuffer {
       bufferedBytes += Math.min(usage.sentBytes, maxSentBytes);
     }
     return bufferedBytes < capacityBytes;
+  }
+
+  /** The records that wait for a fixed stream stay above it, so they survive a crash. */
+  private long computeDeliveryLimit() {
+    if (context.router() instanceof RecordRouter.Fixed && !activeSenders.isEmpty()) {
+      StreamSender sender = activeSenders.iterator().next();
+      if (!sender.isSending()) {
+        DeliveryProgress.Bounds bounds =
+            bindings.getBounds(sender.getRoute()).mergeWith(sender.getBounds());
+        return Math.max(bounds.settledEnd(), bounds.unknownEnd());
+      }
+    }
+    // After a rewind, the read position is below records that were delivered.
+    return Math.max(progress.getReadPosition(), bindings.getDeliveredEnd());
   }
 
   long getBufferedBytes() {

@@ -9,6 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -50,6 +54,18 @@ final class PartitionLog {
 
   TopicPartition getPartition() {
     return partition;
+  }
+
+  /** Compaction drops records without moving the log's start. */
+  boolean mayBeCompacted() {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+    try (Admin admin = kafka.createAdmin()) {
+      return KafkaCluster.await(admin.describeConfigs(List.of(topic)).all()).values().stream()
+          .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value())
+          .anyMatch(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    } catch (AuthorizationException _) {
+      return true;
+    }
   }
 
   long fetchStartOffset() {

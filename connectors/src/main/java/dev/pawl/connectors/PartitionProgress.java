@@ -148,7 +148,12 @@ final class PartitionProgress {
     }
     long markPosition = mark.getAsLong();
     long minOffset = Math.min(Math.max(startOffset, start.firstOffset()), checkpoint.getOffset());
+    boolean mayBeCompacted =
+        minOffset < checkpoint.getOffset()
+            && markPosition + 1 < checkpoint.position()
+            && log.mayBeCompacted();
     if (markPosition >= 0
+        && !mayBeCompacted
         && LogPosition.getOffset(markPosition) + 1 >= minOffset
         && log.hasPosition(markPosition + 1)) {
       return checkpoint
@@ -157,18 +162,19 @@ final class PartitionProgress {
     }
     // A reset raises the first offset past records that were applied.
     long firstAppliedOffset = start.isFirstOffsetAssumed() ? start.firstOffset() : 0;
-    if (minOffset > firstAppliedOffset) {
+    long lossEndOffset = mayBeCompacted ? checkpoint.getOffset() : minOffset;
+    if (lossEndOffset > firstAppliedOffset) {
       lossListener.accept(checkpoint, latestHistoryId);
       long markEnd = markPosition < 0 ? 0 : LogPosition.getOffset(markPosition) + 1;
       throw new PawlException(
           ErrorCode.CURSOR_EXPIRED,
-          ("after a restore or a loss, Pawl may lack the offsets {%s=%d} to %d, which Kafka does not"
+          ("after a restore or a loss, Pawl may lack the offsets {%s=%d} to %d, which Kafka may not"
                   + " retain or a reset has skipped; reset that partition's offset of group '%s' to %d"
                   + " to go on without them, as docs/kafka.md describes")
               .formatted(
                   log.getPartition(),
-                  Math.max(firstAppliedOffset, markEnd < minOffset ? markEnd : 0),
-                  minOffset - 1,
+                  Math.max(firstAppliedOffset, markEnd < lossEndOffset ? markEnd : 0),
+                  lossEndOffset - 1,
                   group,
                   minOffset));
     }

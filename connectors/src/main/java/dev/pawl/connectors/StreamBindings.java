@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.pawl.connectors.DeliveryProgress.Bounds;
 import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Partitioner;
+import dev.pawl.protocol.StreamOrigin;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * progress:      (OWNER_ID|open|closed) DELIVERY_PROGRESS
  * limit:         OWNER_ID DELIVERY_LIMIT
- * TENANT/STREAM: STREAM_FINGERPRINT,CLUSTER_FINGERPRINT,SETTLED,UNKNOWN...      latest first
+ * TENANT/STREAM: STREAM_FINGERPRINT,CLUSTER_FINGERPRINT,STREAM_ID,SETTLED,UNKNOWN...  latest first
  * </pre>
  *
  * <p>Unless the progress is closed, later records may have been delivered: up to the limit if both
@@ -55,15 +56,15 @@ final class StreamBindings {
   }
 
   /** {@code earlierBounds} cover the records that were delivered before the stream had the name. */
-  private record Binding(long streamFingerprint, long clusterFingerprint, Bounds earlierBounds) {
+  private record Binding(long streamFingerprint, long clusterFingerprint, int streamId, Bounds earlierBounds) {
     static Binding parse(String text) {
-      String[] fields = text.split(",", 3);
+      String[] fields = text.split(",", 4);
       return new Binding(
-          Long.parseLong(fields[0]), Long.parseLong(fields[1]), Bounds.parse(fields[2]));
+          Long.parseLong(fields[0]), Long.parseLong(fields[1]), Integer.parseInt(fields[2]), Bounds.parse(fields[3]));
     }
 
     String encode() {
-      return streamFingerprint + "," + clusterFingerprint + "," + earlierBounds.encode();
+      return streamFingerprint + "," + clusterFingerprint + "," + streamId + "," + earlierBounds.encode();
     }
 
     boolean isMissing() {
@@ -114,6 +115,14 @@ final class StreamBindings {
     deliveryLimit =
         new DeliveryLimit(position -> writer.writeValue(LIMIT_KEY, ownerId + " " + position));
     KafkaCluster.await(progressWrite);
+  }
+
+  Bounds getBounds(Route route) {
+    return progress.getBounds(route);
+  }
+
+  long getDeliveredEnd() {
+    return progress.defaultBounds().settledEnd();
   }
 
   DeliveryLimit getDeliveryLimit() {
@@ -169,7 +178,7 @@ final class StreamBindings {
       }
       missingNameCount++;
     }
-    return tryStoreBinding(route, new Binding(NO_STREAM, 0, Bounds.NONE));
+    return tryStoreBinding(route, new Binding(NO_STREAM, 0, 0, Bounds.NONE));
   }
 
   /**
@@ -184,7 +193,7 @@ final class StreamBindings {
     // A restored stream has a new id, but keeps the hash function of its original.
     long streamFingerprint = partitioner.computeKeyHash(streamId, Bytes.EMPTY, 0, 0);
     long clusterFingerprint = partitioner.computeKeyHash(0, Bytes.EMPTY, 0, 0);
-    boolean isRestored = partitioner.findOrigin(streamId) != null;
+    StreamOrigin origin = partitioner.findOrigin(streamId);
     List<Binding> bindings = bindingsByRoute.getOrDefault(route, List.of());
     Optional<Binding> known =
         bindings.stream()
@@ -195,21 +204,44 @@ final class StreamBindings {
       bounds = known.get().earlierBounds();
     } else if (hasMarks
         || bindings.isEmpty()
-        || (isRestored && bindings.stream().allMatch(Binding::isMissing))) {
+        || (origin != null && !hasPredecessor(bindings, origin, streamId))) {
       bounds = Bounds.NONE;
-    } else if (!isRestored
+    } else if (origin == null
         && !bindings.getFirst().isMissing()
         && bindings.getFirst().clusterFingerprint() != clusterFingerprint) {
       // This stream replaces one that was lost with its cluster, and that the backup lacks.
       bounds = bindings.getFirst().earlierBounds();
     } else if (tryCompleteRecovery()) {
       bounds = progress.getBounds(route).mergeWith(senderBounds);
+      // A restored stream starts where the first successor of its original did.
+      for (Binding binding : bindings) {
+        if (origin != null && !binding.isMissing() && !hasPredecessor(List.of(binding), origin, streamId)
+            && binding.earlierBounds().settledEnd() > 0) {
+          bounds = binding.earlierBounds();
+        }
+      }
     } else {
       return null;
     }
-    return tryStoreBinding(route, new Binding(streamFingerprint, clusterFingerprint, bounds))
+    return tryStoreBinding(route, new Binding(streamFingerprint, clusterFingerprint, streamId, bounds))
         ? bounds
         : null;
+  }
+
+  /** Returns whether a stream in {@code bindings} is older than the original of a restored one. */
+  private static boolean hasPredecessor(List<Binding> bindings, StreamOrigin origin, int streamId) {
+    long clusterFingerprint =
+        new Partitioner(origin.hashKey0(), origin.hashKey1(), 1).computeKeyHash(0, Bytes.EMPTY, 0, 0);
+    return bindings.stream()
+        .filter(binding -> binding.clusterFingerprint() == clusterFingerprint)
+        .anyMatch(binding -> binding.streamId() < streamId - origin.idOffset());
+  }
+
+  /** Returns whether a stream named {@code route} may have applied the record at {@code position}. */
+  boolean mayBeApplied(Route route, long position) {
+    Bounds bounds = progress.getBounds(route);
+    return position < Math.max(bounds.settledEnd(), bounds.unknownEnd())
+        && !bindingsByRoute.getOrDefault(route, List.of()).stream().allMatch(Binding::isMissing);
   }
 
   private boolean tryStoreBinding(Route route, Binding binding) {

@@ -106,6 +106,10 @@ final class StreamSender {
     return queue.isEmpty();
   }
 
+  boolean isSending() {
+    return state instanceof Sending;
+  }
+
   boolean isClosed() {
     return state instanceof Closed;
   }
@@ -190,7 +194,11 @@ final class StreamSender {
       for (PendingRecord pending = queue.peekUnsent();
           pending != null && pending.position <= resolving.lastPosition();
           pending = queue.peekUnsent()) {
-        context.deadLetters().write(pending.record, e.getCode() + ": " + e.getMessage());
+        String prefix =
+            bindings.mayBeApplied(route, pending.position)
+                ? "OUTCOME_UNKNOWN: an earlier read may have applied this record; "
+                : "";
+        context.deadLetters().write(pending.record, prefix + e.getCode() + ": " + e.getMessage());
         queue.removeUnsent();
       }
       return new Closed(System.nanoTime());

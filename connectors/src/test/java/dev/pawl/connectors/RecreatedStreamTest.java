@@ -4,6 +4,7 @@ import static dev.pawl.connectors.InputFeeder.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pawl.protocol.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -150,6 +151,27 @@ class RecreatedStreamTest extends ConnectorTestBase {
       waitUntil(
           topic + " refuses writes", () -> catchThrowable(producer.send(record)::get) != null);
     }
+  }
+
+  @Test
+  void appliedRecordThatANarrowerTokenReadsAgainHasAnUnknownOutcome() throws Exception {
+    Route route = createStream("narrow");
+    TopicPartition partition = createPartitionWithWaitingRecords("narrow");
+    writeRounds(partition, route + "/", 1, 1);
+    ChildJvm source = startNamedSource("narrow", "narrow", BY_PREFIX, 1);
+    waitForRounds(route, 1);
+    source.stop();
+    writeRounds(partition, route + "/", 2, 2);
+    String token = client.getAdmin().createToken("narrow-refused", Principal.Role.SEND).secret();
+
+    startConnector(
+        "source", "narrow", "narrow", BY_PREFIX, "--dead-letter-topic=dead-letters", "--threads=1", "--token=" + token);
+
+    waitUntil("both rounds are dead letters", () -> readDeadLettersOf("narrow").size() == 2 * KEY_COUNT);
+    List<String> errors =
+        readDeadLettersOf("narrow").stream().map(letter -> getHeader(letter, "pawl-error")).toList();
+    assertThat(errors.subList(0, KEY_COUNT)).allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
+    assertThat(errors.subList(KEY_COUNT, 2 * KEY_COUNT)).noneMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
   }
 
   @Test

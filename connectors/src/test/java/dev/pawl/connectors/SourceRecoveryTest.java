@@ -1,0 +1,119 @@
+package dev.pawl.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pawl.backup.Backups;
+import dev.pawl.backup.ClusterAccess;
+import dev.pawl.backup.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Connectors continue, or say why they cannot, after their stream or input has changed. */
+class SourceRecoveryTest extends ConnectorTestBase {
+  @Test
+  void runningSourceGivesARestoredStreamTheRecordsOfAnInterimOne() throws Exception {
+    Route route = createStream("interim");
+    TopicPartition partition = createPartition("interim");
+    String backupId = createBackup();
+    client.getAdmin().removeTenant("interim");
+    createStream("interim");
+    startNamedSource("interim", "interim", BY_PREFIX, 1);
+    writeRounds(partition, route + "/", 1, 1);
+    waitForCommitAtEnd("interim", partition);
+    client.getAdmin().removeTenant("interim");
+    createStream("interim");
+    writeRounds(partition, route + "/", 2, 2);
+    waitForCommitAtEnd("interim", partition);
+
+    replaceTenant(backupId, "interim");
+
+    waitForRounds(route, 1, 2);
+  }
+
+  @Test
+  void restoreIsReportedForACompactedTopicUntilTheOffsetIsReset() throws Exception {
+    Route route = createStream("compacted");
+    kafka.createTopic(
+        new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    TopicPartition partition = new TopicPartition("compacted", 0);
+    String backupId = createBackup();
+    writeRounds(partition, route + "/", 1, 1);
+    runSourceToEnd(partition, BY_PREFIX);
+    replaceTenant(backupId, "compacted");
+
+    checkFailure(startSource("compacted", BY_PREFIX), "{compacted-0=0} to 49");
+
+    kafka.commitOffset("compacted", partition, new OffsetAndMetadata(0));
+    startSource("compacted", BY_PREFIX);
+    waitForRounds(route, 1);
+  }
+
+  @Test
+  void compressedOversizedRecordDoesNotStopTheSource() throws Exception {
+    Route route = createStream("oversized");
+    TopicPartition partition = createPartition("oversized");
+    try (var producer = kafka.getClients().createProducer(Map.of("compression.type", "gzip"))) {
+      producer.send(new ProducerRecord<>("oversized", new byte[15 << 20])).get();
+    }
+    writeRounds(partition, route + "/", 1, 1);
+
+    startSource("oversized", BY_PREFIX);
+
+    waitForRounds(route, 1);
+    assertThat(readDeadLetters(1)).isNotEmpty();
+  }
+
+  @Test
+  void recordsThatWaitForARemovedStreamSurviveACrash() throws Exception {
+    Route route = createStream("waiting");
+    TopicPartition partition = createPartition("waiting");
+    writeRounds(partition, "", 1, 1);
+    try (ChildJvm _ = startNamedSource("waiting", "waiting", "--stream=" + route, 1)) {
+      waitForCommitAtEnd("waiting", partition);
+      client.getAdmin().removeTenant("waiting");
+      writeRounds(partition, "", 2, 2);
+      waitUntil("the source backs off", () -> getLogText().contains("in 3200 ms"));
+    }
+    createStream("waiting");
+
+    startSource("waiting", "--stream=" + route);
+
+    waitForRounds(route, 2);
+  }
+
+  @Test
+  void sinkOfARestoredStreamNamesTheRemedy() throws Exception {
+    Route route = createStream("remedy");
+    TopicPartition partition = createPartition("remedy");
+    kafka.createTopic("remedy-outputs", 1);
+    String backupId = createBackup();
+    writeRounds(partition, "", 1, 1);
+    ChildJvm sink = startConnector("sink", "remedy", "remedy-outputs", "--stream=" + route);
+    runSourceToEnd(partition, "--stream=" + route);
+    waitUntil("the subscription is committed", () -> readUncommittedOutputs(route).isEmpty());
+    sink.stop();
+    replaceTenant(backupId, "remedy");
+
+    checkFailure(
+        startConnector("sink", "remedy", "remedy-outputs", "--stream=" + route),
+        "use another --name");
+  }
+
+  private Backups openBackups() throws Exception {
+    return new Backups(ObjectStore.open(testDirectory.resolve("backups").toString()));
+  }
+
+  private String createBackup() throws Exception {
+    return openBackups().createBackup(ClusterAccess.of(client), false).id();
+  }
+
+  private void replaceTenant(String backupId, String tenant) throws Exception {
+    client.getAdmin().removeTenant(tenant);
+    openBackups().restoreBackup(ClusterAccess.of(client), backupId, tenant);
+  }
+}
