@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 
 /** Copies records that Pawl cannot take to a Kafka topic. The source's thread calls it. */
@@ -45,7 +45,9 @@ final class DeadLetterWriter implements AutoCloseable {
   /** Kafka limits compressed sizes, so it may refuse {@code letter} and accept its original. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback keeps the failure for flush.
   private void sendLetter(
-      String origin, ProducerRecord<byte[], byte[]> letter, @Nullable ProducerRecord<byte[], byte[]> fallback) {
+      String origin,
+      ProducerRecord<byte[], byte[]> letter,
+      @Nullable ProducerRecord<byte[], byte[]> fallback) {
     producer.send(
         letter,
         (_, error) -> {

@@ -56,15 +56,25 @@ final class StreamBindings {
   }
 
   /** {@code earlierBounds} cover the records that were delivered before the stream had the name. */
-  private record Binding(long streamFingerprint, long clusterFingerprint, int streamId, Bounds earlierBounds) {
+  private record Binding(
+      long streamFingerprint, long clusterFingerprint, int streamId, Bounds earlierBounds) {
     static Binding parse(String text) {
       String[] fields = text.split(",", 4);
       return new Binding(
-          Long.parseLong(fields[0]), Long.parseLong(fields[1]), Integer.parseInt(fields[2]), Bounds.parse(fields[3]));
+          Long.parseLong(fields[0]),
+          Long.parseLong(fields[1]),
+          Integer.parseInt(fields[2]),
+          Bounds.parse(fields[3]));
     }
 
     String encode() {
-      return streamFingerprint + "," + clusterFingerprint + "," + streamId + "," + earlierBounds.encode();
+      return streamFingerprint
+          + ","
+          + clusterFingerprint
+          + ","
+          + streamId
+          + ","
+          + earlierBounds.encode();
     }
 
     boolean isMissing() {
@@ -215,7 +225,9 @@ final class StreamBindings {
       bounds = progress.getBounds(route).mergeWith(senderBounds);
       // A restored stream starts where the first successor of its original did.
       for (Binding binding : bindings) {
-        if (origin != null && !binding.isMissing() && !hasPredecessor(List.of(binding), origin, streamId)
+        if (origin != null
+            && !binding.isMissing()
+            && !hasPredecessor(List.of(binding), origin, streamId)
             && binding.earlierBounds().settledEnd() > 0) {
           bounds = binding.earlierBounds();
         }
@@ -223,7 +235,8 @@ final class StreamBindings {
     } else {
       return null;
     }
-    return tryStoreBinding(route, new Binding(streamFingerprint, clusterFingerprint, streamId, bounds))
+    return tryStoreBinding(
+            route, new Binding(streamFingerprint, clusterFingerprint, streamId, bounds))
         ? bounds
         : null;
   }
@@ -231,13 +244,16 @@ final class StreamBindings {
   /** Returns whether a stream in {@code bindings} is older than the original of a restored one. */
   private static boolean hasPredecessor(List<Binding> bindings, StreamOrigin origin, int streamId) {
     long clusterFingerprint =
-        new Partitioner(origin.hashKey0(), origin.hashKey1(), 1).computeKeyHash(0, Bytes.EMPTY, 0, 0);
+        new Partitioner(origin.hashKey0(), origin.hashKey1(), 1)
+            .computeKeyHash(0, Bytes.EMPTY, 0, 0);
     return bindings.stream()
         .filter(binding -> binding.clusterFingerprint() == clusterFingerprint)
         .anyMatch(binding -> binding.streamId() < streamId - origin.idOffset());
   }
 
-  /** Returns whether a stream named {@code route} may have applied the record at {@code position}. */
+  /**
+   * Returns whether a stream named {@code route} may have applied the record at {@code position}.
+   */
   boolean mayBeApplied(Route route, long position) {
     Bounds bounds = progress.getBounds(route);
     return position < Math.max(bounds.settledEnd(), bounds.unknownEnd())

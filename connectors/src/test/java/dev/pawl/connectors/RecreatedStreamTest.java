@@ -165,13 +165,23 @@ class RecreatedStreamTest extends ConnectorTestBase {
     String token = client.getAdmin().createToken("narrow-refused", Principal.Role.SEND).secret();
 
     startConnector(
-        "source", "narrow", "narrow", BY_PREFIX, "--dead-letter-topic=dead-letters", "--threads=1", "--token=" + token);
+        "source",
+        "narrow",
+        "narrow",
+        BY_PREFIX,
+        "--dead-letter-topic=dead-letters",
+        "--threads=1",
+        "--token=" + token);
 
-    waitUntil("both rounds are dead letters", () -> readDeadLettersOf("narrow").size() == 2 * KEY_COUNT);
+    waitUntil(
+        "both rounds are dead letters", () -> readDeadLettersOf("narrow").size() == 2 * KEY_COUNT);
     List<String> errors =
-        readDeadLettersOf("narrow").stream().map(letter -> getHeader(letter, "pawl-error")).toList();
+        readDeadLettersOf("narrow").stream()
+            .map(letter -> getHeader(letter, "pawl-error"))
+            .toList();
     assertThat(errors.subList(0, KEY_COUNT)).allMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
-    assertThat(errors.subList(KEY_COUNT, 2 * KEY_COUNT)).noneMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
+    assertThat(errors.subList(KEY_COUNT, 2 * KEY_COUNT))
+        .noneMatch(error -> error.startsWith("OUTCOME_UNKNOWN"));
   }
 
   @Test
