@@ -93,6 +93,15 @@ final class CatalogRestore {
           "the backup's modules need cluster version %d; upgrade every node, and check max-cluster-version"
               .formatted(requiredVersion));
     }
+    // The catalog checks this too, but only after a running restore has been discarded below.
+    for (SavedTenant tenant : current.tenants()) {
+      if (tenantNames.contains(tenant.name())) {
+        throw new PawlException(
+            ErrorCode.ALREADY_EXISTS,
+            "tenant %s exists; a restore needs a cluster that lacks its tenants"
+                .formatted(tenant.name()));
+      }
+    }
     clusterDefaults = current.defaultQuotas();
     includesSettings = isWholeBackup && current.tenants().isEmpty();
     lacksClusterSubscription =

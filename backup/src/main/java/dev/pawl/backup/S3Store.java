@@ -1,5 +1,6 @@
 package dev.pawl.backup;
 
+import software.amazon.awssdk.utils.Md5Utils;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -53,11 +54,13 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void writeObject(String name, byte[] content) {
+    // Amazon requires a checksum in a bucket whose Object Lock has a default retention period.
+    String md5 = Md5Utils.md5AsBase64(content);
     var response =
         callSdk(
             () ->
                 client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name),
+                    request -> request.bucket(bucket).key(prefix + name).contentMD5(md5),
                     RequestBody.fromBytes(content)));
     if (response.versionId() != null) {
       isVersioned = true;

@@ -1,5 +1,9 @@
 package dev.pawl.backup;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.HttpServer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -56,6 +60,39 @@ class ObjectStoreTest {
       server.destroyForcibly().waitFor();
       System.setProperties(savedProperties);
     }
+  }
+
+  @Test
+  void uploadHasTheChecksumThatObjectLockRequires() throws IOException {
+    Properties savedProperties = (Properties) System.getProperties().clone();
+    List<String> checksums = new CopyOnWriteArrayList<>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    server.start();
+    configureSdk(server.getAddress().getPort());
+    try (ObjectStore store = ObjectStore.open("s3://locked")) {
+      store.writeObject("data/1", "abc".getBytes(UTF_8));
+    } finally {
+      server.stop(0);
+      System.setProperties(savedProperties);
+    }
+
+    assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+  }
+
+  private static void configureSdk(int port) {
+    System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + port);
+    System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.accessKeyId", "key");
+    System.setProperty("aws.secretAccessKey", "secret");
   }
 
   private static void checkVersionedBucket() throws InterruptedException {
@@ -122,10 +159,7 @@ class ObjectStoreTest {
         command.add("-" + service + option + sockets.getLast().getLocalPort());
       }
     }
-    System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + sockets.getFirst().getLocalPort());
-    System.setProperty("aws.region", "us-east-1");
-    System.setProperty("aws.accessKeyId", "key");
-    System.setProperty("aws.secretAccessKey", "secret");
+    configureSdk(sockets.getFirst().getLocalPort());
     for (ServerSocket socket : sockets) {
       socket.close();
     }

@@ -1,5 +1,6 @@
 package dev.pawl.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -99,6 +100,7 @@ public final class OutputConsumer implements AutoCloseable {
       cursor.requireScope(partitioner, options.streamId(), options.shard());
       sequences = cursor.copySequences();
       checkedPositions = cursor.copyCheckedPositions();
+      requireCursorSubscription(cursor);
     }
     OutputWatcher watcher = options.watcher();
     registration =
@@ -112,6 +114,24 @@ public final class OutputConsumer implements AutoCloseable {
       ReadOutputs request = createRequest(index, 0);
       scheduler.executeAfter(() -> startRead(index, request, 0, /* isFirst= */ true), 0);
     }
+  }
+
+  /** A position that stands for a committed cursor would skip outputs in any other subscription. */
+  private void requireCursorSubscription(Cursor cursor) {
+    int readId = cursor.decodeSubscriptionId(requireNonNullElse(options.subscription(), ""));
+    if (readId == PartitionRequest.UNCHECKED || !hasUnknownStart()) {
+      return;
+    }
+    if (committer == null) {
+      throw new PawlException(
+          ErrorCode.INVALID_ARGUMENT, "the cursor needs the subscription under which it was read");
+    }
+    committer.bindSubscription(readId);
+  }
+
+  private boolean hasUnknownStart() {
+    return Arrays.stream(partitionIndexes)
+        .anyMatch(index -> sequences[index] == PartitionRequest.STORED_CURSOR);
   }
 
   /**
@@ -199,8 +219,7 @@ public final class OutputConsumer implements AutoCloseable {
   }
 
   private Cursor createCursor(long minSequence) {
-    if (Arrays.stream(partitionIndexes)
-        .anyMatch(index -> sequences[index] == PartitionRequest.STORED_CURSOR)) {
+    if (hasUnknownStart()) {
       awaitFirstReads();
       for (Read read : finishedReads) {
         if (!read.page().isCompletedExceptionally()) {

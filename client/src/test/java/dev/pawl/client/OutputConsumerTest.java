@@ -1,5 +1,7 @@
 package dev.pawl.client;
 
+import dev.pawl.protocol.PartitionRequest;
+import dev.pawl.protocol.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.protocol.Bytes;
@@ -34,6 +36,28 @@ class OutputConsumerTest extends FakeClusterTestBase {
 
     received.sort(Comparator.comparingInt(Output::partition));
     assertThat(getIds(received)).isEqualTo(getIds(cluster.getOutputs()));
+  }
+
+  @Test
+  void refusesACursorThatStandsForTheCommitsOfADeletedSubscription() {
+    sendMessages(200);
+    Partitioner partitioner = client.getRouting().partitioner();
+    long[] sequences = new long[partitioner.partitionCount()];
+    sequences[0] = PartitionRequest.STORED_CURSOR;
+    int deletedId = 2;
+    ConsumerOptions options =
+        TO_END.withCursor(
+            new Cursor(
+                Cursor.computeScope(partitioner, 1),
+                Cursor.computeSubscriptionTag(deletedId, "alerts"),
+                Shard.ALL,
+                sequences,
+                new long[sequences.length]));
+
+    assertFails(
+        () -> readAll(client.createConsumer(options.withSubscription("alerts"))),
+        ErrorCode.NOT_FOUND);
+    assertFails(() -> client.createConsumer(options), ErrorCode.INVALID_ARGUMENT);
   }
 
   @Test

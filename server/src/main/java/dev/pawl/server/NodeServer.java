@@ -42,7 +42,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -131,7 +130,7 @@ public final class NodeServer implements AutoCloseable {
               loop,
               storage.createLoopStorage(loop),
               transport.createPeerTransport(loopIndex),
-              loopIndex == 0 ? secureRandom : new SplittableRandom(secureRandom.nextLong())));
+              loopIndex == 0 ? secureRandom : new BufferedSecureRandom()));
     }
     return new Node(
         createNodeSettings(config), secureRandom.nextLong(), new Environment(), resources);

@@ -113,11 +113,7 @@ public final class NodeCommand {
     List<Address> addresses = credentials.addresses();
     Path root = cluster.getDataDirectory();
     if (root != null) {
-      // The client.properties of a copy still lists the original's addresses.
-      List<NodeConfig> nodes = new ClusterDirectory(root).readNodeConfigs();
-      if (!nodes.isEmpty()) {
-        addresses = nodes.stream().map(NodeConfig::address).toList();
-      }
+      addresses = new ClusterDirectory(root).listNodeAddresses();
     }
     SortedSet<Integer> missingIds =
         AddressChange.setAddress(credentials.withAddresses(addresses), nodeId, address);

@@ -173,9 +173,23 @@ public record ClusterDirectory(Path root) {
     return exists() ? findLastNodeId(readNodeConfigs()) + 1 : 1;
   }
 
+  /**
+   * Returns the addresses of this cluster's nodes. The credentials supply those of nodes whose files
+   * are elsewhere, unless they contradict the files, as a copy's do that still list the original.
+   */
+  public List<Address> listNodeAddresses() throws IOException {
+    List<NodeConfig> configs = readNodeConfigs();
+    List<Address> configured = configs.stream().map(NodeConfig::address).toList();
+    List<Address> listed = readCredentials().addresses();
+    return configs.isEmpty()
+            || (listed.containsAll(configured) && listed.size() <= findLastNodeId(configs))
+        ? listed
+        : configured;
+  }
+
   /** Puts a node's new address into the credentials, and into its files if they are here. */
   public void setAddress(int nodeId, Address address) throws IOException {
-    Set<Address> addresses = new LinkedHashSet<>(readCredentials().addresses());
+    Set<Address> addresses = new LinkedHashSet<>(listNodeAddresses());
     Path file = getConfigFile(nodeId);
     if (Files.exists(file)) {
       Address oldAddress = NodeConfig.read(file).address();
@@ -186,11 +200,6 @@ public record ClusterDirectory(Path root) {
         requireTrustedAuthority(config);
         writeNodeFiles(config, settings);
       }
-    }
-    // The file of a copy still lists the original's addresses.
-    List<Address> nodeAddresses = readNodeConfigs().stream().map(NodeConfig::address).toList();
-    if (!nodeAddresses.isEmpty()) {
-      addresses.retainAll(nodeAddresses);
     }
     addresses.add(address);
     updateAddresses(addresses);

@@ -12,8 +12,8 @@ import java.util.random.RandomGenerator;
  * @param transport reaches the loop with the same index on a peer, connecting on demand; each frame
  *     must arrive at {@link Node#onPeerFrame} with the sender's {@link Node#getClusterId} as of the
  *     send
- * @param random used by this loop alone; that of loop 0 generates secrets, so outside a simulation
- *     it is a {@link java.security.SecureRandom}
+ * @param random used by this loop alone; it generates secrets or the seeds of all tenants'
+ *     callbacks, so outside a simulation it is cryptographic
  */
 public record LoopResources(
     Executor executor, Storage storage, PeerTransport transport, RandomGenerator random) {}

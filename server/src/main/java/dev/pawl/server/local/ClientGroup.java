@@ -1,5 +1,10 @@
 package dev.pawl.server.local;
 
+import dev.pawl.protocol.WireWriter;
+import dev.pawl.server.transport.Signatures;
+import org.jspecify.annotations.Nullable;
+import java.util.HexFormat;
+import java.util.UUID;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pawl.server.config.Address;
 import java.io.BufferedOutputStream;
@@ -27,9 +32,10 @@ import java.util.TreeMap;
 public final class ClientGroup implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final int GREETING_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_VALUE_BYTES = 64 << 20;
 
-  private record Greeting(int clientIndex, int clientCount) {}
+  private record Greeting(int clientIndex, int clientCount, String proof) {}
 
   private final int clientIndex;
   private final int clientCount;
@@ -46,8 +52,8 @@ public final class ClientGroup implements AutoCloseable {
     return new ClientGroup(0, 1);
   }
 
-  /** Client 0 listens at {@code coordinator}, and the others connect to it. */
-  public static ClientGroup join(Address coordinator, int clientIndex, int clientCount)
+  /** Client 0 listens at {@code coordinator}, and admits the clients that have its token. */
+  public static ClientGroup join(Address coordinator, int clientIndex, int clientCount, String token)
       throws IOException {
     var group = new ClientGroup(clientIndex, clientCount);
     var address = new InetSocketAddress(coordinator.host(), coordinator.port());
@@ -55,8 +61,8 @@ public final class ClientGroup implements AutoCloseable {
       if (address.isUnresolved()) {
         throw new IOException("the host is unknown");
       } else if (clientIndex == 0) {
-        group.acceptClients(address);
-      } else if (!Polling.waitUntil(JOIN_TIMEOUT, () -> group.tryConnect(address))) {
+        group.acceptClients(address, token);
+      } else if (!Polling.waitUntil(JOIN_TIMEOUT, () -> group.tryConnect(address, token))) {
         throw new IOException("client 0 did not listen within " + JOIN_TIMEOUT.toSeconds() + " s");
       }
       return group;
@@ -123,15 +129,25 @@ public final class ClientGroup implements AutoCloseable {
   }
 
   // Sockets come from channels, so that an interrupt ends a wait.
-  private void acceptClients(InetSocketAddress address) throws IOException {
-    int timeoutMillis = (int) JOIN_TIMEOUT.toMillis();
+  private void acceptClients(InetSocketAddress address, String token) throws IOException {
+    long deadlineNanos = System.nanoTime() + JOIN_TIMEOUT.toNanos();
     try (ServerSocketChannel listener = ServerSocketChannel.open().bind(address, clientCount)) {
-      listener.socket().setSoTimeout(timeoutMillis);
       while (socketsByClient.size() < clientCount - 1) {
+        long remainingMillis = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+        if (remainingMillis <= 0) {
+          throw new SocketTimeoutException();
+        }
+        listener.socket().setSoTimeout((int) remainingMillis);
         Socket socket = listener.socket().accept();
         try {
-          socket.setSoTimeout(timeoutMillis);
-          addClient(socket, readValue(socket, Greeting.class));
+          Greeting greeting = authenticateClient(socket, token);
+          if (greeting == null) {
+            socket.close();
+          } else {
+            addClient(socket, greeting);
+            writeValues(socket, List.of(true));
+            deadlineNanos = System.nanoTime() + JOIN_TIMEOUT.toNanos();
+          }
         } catch (IOException e) {
           socket.close();
           throw e;
@@ -141,6 +157,42 @@ public final class ClientGroup implements AutoCloseable {
       throw new IOException(
           "of %d other clients, only %s joined within %d s"
               .formatted(clientCount - 1, socketsByClient.keySet(), JOIN_TIMEOUT.toSeconds()),
+          e);
+    }
+  }
+
+  /** Returns null unless the peer proves that it has {@code token}. */
+  private static @Nullable Greeting authenticateClient(Socket socket, String token) {
+    String nonce = UUID.randomUUID().toString();
+    try {
+      socket.setSoTimeout(GREETING_TIMEOUT_MILLIS);
+      writeValues(socket, List.of(nonce));
+      Greeting greeting = readValue(socket, Greeting.class);
+      // A nonce allows one attempt, so the time of the comparison reveals nothing of use.
+      return greeting != null && computeProof(token, nonce).equals(greeting.proof())
+          ? greeting
+          : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static String computeProof(String token, String nonce) {
+    return HexFormat.of()
+        .formatHex(
+            Signatures.computeMac(
+                token, new WireWriter().writeString("CLIENT_GROUP").writeString(nonce)));
+  }
+
+  private void greetCoordinator(Socket socket, String token) throws IOException {
+    try {
+      String proof = computeProof(token, readValue(socket, String.class));
+      writeValues(socket, List.of(new Greeting(clientIndex, clientCount, proof)));
+      var _ = readValue(socket, Boolean.class);
+    } catch (IOException e) {
+      throw new IOException(
+          "client 0 did not admit this client; all need the same token and --client-count: "
+              + e.getMessage(),
           e);
     }
   }
@@ -155,11 +207,11 @@ public final class ClientGroup implements AutoCloseable {
     addSocket(index, socket);
   }
 
-  private boolean tryConnect(InetSocketAddress address) throws IOException {
+  private boolean tryConnect(InetSocketAddress address, String token) throws IOException {
     try {
       Socket socket = SocketChannel.open(address).socket();
       addSocket(0, socket);
-      writeValues(socket, List.of(new Greeting(clientIndex, clientCount)));
+      greetCoordinator(socket, token);
       return true;
     } catch (ConnectException _) {
       return false;

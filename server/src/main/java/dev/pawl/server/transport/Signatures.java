@@ -11,13 +11,13 @@ import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** HMACs with the cluster secret. Each message begins with its purpose, so none serves another. */
-final class Signatures {
+/** HMACs with a shared secret. Each message begins with its purpose, so none serves another. */
+public final class Signatures {
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
   private Signatures() {}
 
-  static byte[] computeMac(String secret, WireWriter message) {
+  public static byte[] computeMac(String secret, WireWriter message) {
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
       mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));

@@ -22,6 +22,17 @@ class ClusterDirectoryTest {
   @TempDir Path root;
 
   @Test
+  void setAddressKeepsTheNodesWhoseFilesAreElsewhere() throws IOException {
+    ClusterDirectory directory = createTwoNodes(root);
+    Files.delete(directory.getConfigFile(1));
+
+    directory.setAddress(2, Address.parse("127.0.0.1:7409"));
+
+    assertThat(directory.readCredentials().addresses())
+        .containsExactly(Address.parse("127.0.0.1:7401"), Address.parse("127.0.0.1:7409"));
+  }
+
+  @Test
   void laterNodeSharesSecretsAndSettings() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     directory.addNodes(

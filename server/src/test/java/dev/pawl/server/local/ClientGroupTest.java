@@ -1,5 +1,7 @@
 package dev.pawl.server.local;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.server.config.Address;
@@ -14,6 +16,19 @@ class ClientGroupTest {
 
   private interface Client {
     String run(ClientGroup group) throws IOException;
+  }
+
+  @Test
+  void peerWithoutTheTokenNeitherJoinsNorEndsTheRun() throws Exception {
+    var address = new Address(Ports.LOOPBACK_HOST, Ports.findFreeRange(1));
+    var coordinator = new FutureTask<>(() -> ClientGroup.join(address, 0, 2, "token"));
+    Thread.startVirtualThread(coordinator);
+
+    assertThatThrownBy(() -> ClientGroup.join(address, 1, 2, "other"))
+        .hasMessageContaining("the same token");
+
+    ClientGroup.join(address, 1, 2, "token").close();
+    coordinator.get().close();
   }
 
   @Test
@@ -71,7 +86,7 @@ class ClientGroupTest {
                 clientCounts.size(),
                 index -> {
                   try (ClientGroup group =
-                      ClientGroup.join(address, index, clientCounts.get(index))) {
+                      ClientGroup.join(address, index, clientCounts.get(index), "token")) {
                     return client.run(group);
                   } catch (IOException e) {
                     return e.getMessage();
