@@ -121,12 +121,16 @@ public final class Backups {
     stopTimer.run();
   }
 
+  /** Returns the latest manifest that is intact. */
   private Optional<Manifest> findLastManifest() {
-    try {
-      return listIds().reversed().stream().findFirst().map(repository::readManifest);
-    } catch (DamagedBackupException _) {
-      return Optional.empty();
+    for (String id : listIds().reversed()) {
+      try {
+        return Optional.of(repository.readManifest(id));
+      } catch (DamagedBackupException _) {
+        // An earlier manifest also shows which cluster the target belongs to.
+      }
     }
+    return Optional.empty();
   }
 
   /** Returns the ids of the complete backups, oldest first. */

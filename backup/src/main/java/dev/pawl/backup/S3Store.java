@@ -1,6 +1,5 @@
 package dev.pawl.backup;
 
-import software.amazon.awssdk.utils.Md5Utils;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PawlException;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects in a bucket. The AWS SDK finds the credentials, the region and the endpoint. */
 final class S3Store implements ObjectStore {

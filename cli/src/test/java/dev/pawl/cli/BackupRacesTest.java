@@ -344,6 +344,33 @@ class BackupRacesTest {
   }
 
   @Test
+  void refusedRestoreDiscardsNoRunningOne() throws Throwable {
+    run("tenant", "create", "beta");
+    String id = backups.createBackup(access, false).id();
+    run("tenant", "remove", "acme");
+    Executable finishRestore = startPausedRestore(id, RestoreItems.class);
+
+    tryRun("backup", "restore", "--tenant=beta", "--target=" + directory.resolve("target"))
+        .assertFailure("tenant beta exists");
+
+    finishRestore.execute();
+    assertThat(countInstances("acme/gps/counter")).isOne();
+  }
+
+  @Test
+  void damagedManifestDoesNotLetAnotherClusterDeleteBackups() throws IOException {
+    String intactId = backups.createBackup(access, false).id();
+    store.writeObject("manifests/" + backups.createBackup(access, false).id(), new byte[1]);
+    stopCluster();
+    startCluster();
+
+    tryRun("backup", "create", "--keep=1", "--target=" + directory.resolve("target"))
+        .assertFailure("acme", "another cluster");
+
+    backups.verifyBackup(intactId);
+  }
+
+  @Test
   void scheduledBackupDoesNotDisplaceWhatIsStillToBeRestored() throws Throwable {
     String id = backups.createBackup(access, false).id();
     String[] scheduledBackup = {

@@ -353,10 +353,18 @@ public sealed interface CatalogRequest<R extends Record> extends Request<R> {
   /**
    * Creates tenants that nothing but a restore can use until {@link FinishRestore}, and reserves
    * ids for each of {@code origins}. It first removes the tenants of an unfinished restore.
+   *
+   * @param sendsRenewals whether the command repeats an empty {@link RestoreObjects} while it runs;
+   *     false from earlier releases
    */
   @Operation(roles = ADMIN, isClusterWide = true, effect = CHANGE)
-  record BeginRestore(List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins)
-      implements CatalogRequest<RestoreIds> {}
+  record BeginRestore(
+      List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins, boolean sendsRenewals)
+      implements CatalogRequest<RestoreIds> {
+    public BeginRestore(List<CatalogBackup.SavedTenant> tenants, List<StreamOrigin> origins) {
+      this(tenants, origins, true);
+    }
+  }
 
   /** The tenants have consecutive ids. The first identifies the restore in later requests. */
   record RestoreIds(int firstTenantId, List<Integer> firstStreamIds) {}

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.client.PawlClient;
 import dev.pawl.engine.log.SplitMix;
+import dev.pawl.sandbox.WatCompiler;
 import dev.pawl.server.local.LocalCluster;
 import dev.pawl.server.local.LocalClusterSpec;
-import dev.pawl.sandbox.WatCompiler;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

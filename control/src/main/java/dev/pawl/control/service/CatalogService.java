@@ -166,8 +166,8 @@ public final class CatalogService {
       case AbortRollout abort -> changeModule(attempt, abort, command);
       case SetNodeAddress move -> setNodeAddress(attempt, move, command);
       case AddNodes add -> addNodes(attempt, add.nodes(), command);
-      case BeginRestore _ -> {
-        unfinishedRestore.onRequest();
+      case BeginRestore begin -> {
+        unfinishedRestore.onBegin(begin.sendsRenewals());
         restoreAdmission.onRestoreBegun();
         changes.execute(attempt, command);
       }

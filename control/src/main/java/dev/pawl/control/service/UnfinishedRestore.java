@@ -20,16 +20,23 @@ import java.util.stream.Stream;
 final class UnfinishedRestore {
   private static final long POLL_INTERVAL_MILLIS = 1_000;
   private static final long MAX_SILENCE_MILLIS = 60_000;
+  private static final long MAX_SILENCE_WITHOUT_RENEWALS_MILLIS = 6 * 3_600_000;
   private static final long PART_BYTES = Transaction.MAX_BYTES / 16;
 
   private final CatalogWriter writer;
   private long silenceMillis;
+  private long maxSilenceMillis = MAX_SILENCE_MILLIS;
   private boolean areStreamsDiscarded;
 
   /** Watches for one term of the catalog's leader. */
   UnfinishedRestore(CatalogWriter writer, Timers timers) {
     this.writer = writer;
     timers.repeatWhile(POLL_INTERVAL_MILLIS, writer::isOpen, this::discardIfSilent);
+  }
+
+  void onBegin(boolean sendsRenewals) {
+    maxSilenceMillis = sendsRenewals ? MAX_SILENCE_MILLIS : MAX_SILENCE_WITHOUT_RENEWALS_MILLIS;
+    onRequest();
   }
 
   void onRequest() {
@@ -39,7 +46,7 @@ final class UnfinishedRestore {
 
   private void discardIfSilent() {
     silenceMillis += POLL_INTERVAL_MILLIS;
-    if (silenceMillis >= MAX_SILENCE_MILLIS
+    if (silenceMillis >= maxSilenceMillis
         && !areStreamsDiscarded
         && writer.getCatalog().getRestores().firstTenantId() != 0
         && writer.getCatalog().isEnabled(ClusterFeature.ATOMIC_RESTORE)

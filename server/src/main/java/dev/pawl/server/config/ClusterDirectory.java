@@ -174,8 +174,9 @@ public record ClusterDirectory(Path root) {
   }
 
   /**
-   * Returns the addresses of this cluster's nodes. The credentials supply those of nodes whose files
-   * are elsewhere, unless they contradict the files, as a copy's do that still list the original.
+   * Returns the addresses of this cluster's nodes. The credentials supply those of nodes whose
+   * files are elsewhere, unless they contradict the files, as a copy's do that still list the
+   * original.
    */
   public List<Address> listNodeAddresses() throws IOException {
     List<NodeConfig> configs = readNodeConfigs();

@@ -1,12 +1,9 @@
 package dev.pawl.server.local;
 
-import dev.pawl.protocol.WireWriter;
-import dev.pawl.server.transport.Signatures;
-import org.jspecify.annotations.Nullable;
-import java.util.HexFormat;
-import java.util.UUID;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.pawl.protocol.WireWriter;
 import dev.pawl.server.config.Address;
+import dev.pawl.server.transport.Signatures;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -20,9 +17,12 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client processes that share one run of {@code pawl bench} or {@code pawl verify faults}. They
@@ -53,8 +53,8 @@ public final class ClientGroup implements AutoCloseable {
   }
 
   /** Client 0 listens at {@code coordinator}, and admits the clients that have its token. */
-  public static ClientGroup join(Address coordinator, int clientIndex, int clientCount, String token)
-      throws IOException {
+  public static ClientGroup join(
+      Address coordinator, int clientIndex, int clientCount, String token) throws IOException {
     var group = new ClientGroup(clientIndex, clientCount);
     var address = new InetSocketAddress(coordinator.host(), coordinator.port());
     try {

@@ -48,7 +48,8 @@ public final class ClientGroupOptions {
       throw createError("--client-count needs a cluster and --coordinator");
     }
     try {
-      return ClientGroup.join(Address.parse(coordinator), clientIndex, clientCount, cluster.getCredentials().token());
+      return ClientGroup.join(
+          Address.parse(coordinator), clientIndex, clientCount, cluster.getCredentials().token());
     } catch (IllegalArgumentException e) {
       throw createError("Invalid --coordinator: " + e.getMessage());
     }

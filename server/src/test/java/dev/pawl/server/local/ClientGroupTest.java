@@ -1,12 +1,12 @@
 package dev.pawl.server.local;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pawl.server.config.Address;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
