@@ -169,6 +169,27 @@ public record ClusterDirectory(Path root) {
     return configs;
   }
 
+  /**
+   * Lists all nodes in a file whose {@code peers} has only its own. With a disk from before the
+   * cluster grew, that node would otherwise ask no other before it leads.
+   */
+  public void addPeersToSoleNode() throws IOException {
+    List<NodeConfig> configs = readNodeConfigs();
+    Map<Integer, Address> peers = new TreeMap<>();
+    configs.forEach(config -> peers.put(config.nodeId(), config.address()));
+    for (NodeConfig config : configs) {
+      if (peers.size() > 1 && Set.of(config.nodeId()).containsAll(config.peers().keySet())) {
+        Settings.read(getConfigFile(config.nodeId()))
+            .with("peers", formatPeers(peers))
+            .write(formatComment(config));
+      }
+    }
+  }
+
+  private static String formatComment(NodeConfig config) {
+    return "Pawl node " + config.nodeId() + "; docs/operations.md describes the keys";
+  }
+
   public int getNextNodeId() throws IOException {
     return exists() ? findLastNodeId(readNodeConfigs()) + 1 : 1;
   }
@@ -373,7 +394,7 @@ public record ClusterDirectory(Path root) {
           directory.resolve(CA_CERTIFICATE),
           StandardCopyOption.REPLACE_EXISTING);
     }
-    settings.write("Pawl node " + config.nodeId() + "; docs/operations.md describes the keys");
+    settings.write(formatComment(config));
   }
 
   private void writeCredentials(List<Address> addresses, NodeConfig node) throws IOException {

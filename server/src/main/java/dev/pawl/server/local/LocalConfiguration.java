@@ -67,6 +67,7 @@ final class LocalConfiguration {
     }
     settings.putAll(spec.settings());
     directory.addNodes(nodes, spec.useTls(), settings);
+    directory.addPeersToSoleNode();
   }
 
   /**
