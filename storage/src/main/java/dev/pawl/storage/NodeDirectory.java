@@ -37,6 +37,9 @@ final class NodeDirectory implements Closeable {
   private static final String FORMAT_MARKER = FORMAT_PREFIX + FORMAT_VERSION;
   private static final String FORMAT_1_MARKER = FORMAT_PREFIX + 1;
 
+  /** Older releases ignore {@link GroupLog#hasLostCommits}, and refuse data with this marker. */
+  private static final String LOST_COMMITS_MARKER = FORMAT_MARKER + "-lost-commits";
+
   /** Format 1 recorded in this file that a running node had found damage. */
   private static final String FORMAT_1_DAMAGE_MARKER = "DAMAGED";
 
@@ -113,6 +116,7 @@ final class NodeDirectory implements Closeable {
     for (String name : files.listNames(dataPath)) {
       if (name.startsWith(FORMAT_PREFIX)
           && !name.equals(FORMAT_MARKER)
+          && !name.equals(LOST_COMMITS_MARKER)
           && !name.equals(FORMAT_1_MARKER)) {
         String version = name.substring(FORMAT_PREFIX.length());
         throw new UnsupportedFormatException(dataPath, version, FORMAT_VERSION);
@@ -152,6 +156,20 @@ final class NodeDirectory implements Closeable {
     }
     files.syncDirectory(dataPath);
     files.delete(dataPath.resolve(FORMAT_1_MARKER));
+  }
+
+  /** Durably creates or deletes {@link #LOST_COMMITS_MARKER}. */
+  void setLostCommitsMarker(boolean hasLostCommits) throws IOException {
+    Path marker = dataPath.resolve(LOST_COMMITS_MARKER);
+    if (files.exists(marker) == hasLostCommits) {
+      return;
+    }
+    if (hasLostCommits) {
+      files.createFile(marker);
+    } else {
+      files.delete(marker);
+    }
+    files.syncDirectory(dataPath);
   }
 
   /** The file only adds a check, so if it is lost or does not fit, the next start writes it. */

@@ -80,8 +80,11 @@ public final class NodeStorage implements Closeable {
     }
     try {
       directory.raiseFormatVersion();
-      quarantine.copyFiles(wal.listDiscardedSegments());
-      wal.finishRecovery();
+      directory.setLostCommitsMarker(wal.hasLostCommits());
+      if (wal.hasLostCommits()) {
+        wal.setLossListener(() -> directory.setLostCommitsMarker(false));
+      }
+      wal.finishRecovery(quarantine);
       store.start();
       recoveredQuarantines = quarantine.listDirectories();
     } catch (IOException error) {

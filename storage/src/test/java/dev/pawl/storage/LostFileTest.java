@@ -3,11 +3,16 @@ package dev.pawl.storage;
 import static dev.pawl.storage.TestNode.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.NoSpaceException;
+import dev.pawl.storage.simulated.SimulatedDisk;
 import dev.pawl.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -201,6 +206,54 @@ class LostFileTest {
 
     assertThat(node.getLog(2).hasLostCommits()).isTrue();
     assertThat(node.readRows(2)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void unreadableActiveSegmentMovesToTheQuarantine() {
+    node.kill();
+    Path segment = node.listFiles("data/wal", ".wal").reversed().get(1);
+    byte[] content = node.getDisk().readFile(segment);
+    node.getDisk().failNextReads(segment, Integer.MAX_VALUE);
+
+    assertThat(node.getLog(2).hasLostCommits()).isTrue();
+
+    assertThat(node.listFiles("damaged-1", ".wal"))
+        .anyMatch(path -> Arrays.equals(node.getDisk().readFile(path), content));
+  }
+
+  @Test
+  void startFailsUntilTheCopyOfADamagedSegmentFits() throws IOException {
+    LogEntry entry = node.appendEntries(1, 1, 1, PAYLOAD_BYTES).getFirst();
+    node.syncLogs();
+    node.runFor(Duration.ofSeconds(1));
+    node.kill();
+    node.flipBit("data/wal", entry.payload());
+
+    deleteFile(SimulatedDisk.DIRECTORY.resolve("storage.reserve"));
+    node.getDisk().setFreeBytes(FileSystem.BLOCK_BYTES);
+    assertThatThrownBy(node::getStorage).hasRootCauseInstanceOf(NoSpaceException.class);
+
+    node.getDisk().setFreeBytes(1L << 30);
+    assertThat(node.getLog(2).hasLostCommits()).isTrue();
+    assertThat(node.listFiles("damaged-1", ".wal")).hasSize(2);
+  }
+
+  @Test
+  void formatMarkerExcludesOlderReleasesUntilEveryGroupHasSavedItsHardState() throws IOException {
+    Path marker = SimulatedDisk.DIRECTORY.resolve("data/format-2-lost-commits");
+    node.kill();
+    deleteFile(node.listFiles("data/wal", ".wal").reversed().get(1));
+    node.getStorage();
+
+    for (int groupId = 1; groupId <= 2; groupId++) {
+      node.restart();
+      assertThat(node.listFiles("data", "")).contains(marker);
+      node.getLog(groupId).saveHardState(new byte[] {1});
+      node.syncLogs();
+      node.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(node.listFiles("data", "")).doesNotContain(marker);
   }
 
   @Test

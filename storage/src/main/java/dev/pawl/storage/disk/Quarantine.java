@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,23 +49,23 @@ public final class Quarantine {
     return path;
   }
 
-  /** Copies files into a new directory. Only a manual repair needs them, so a failure is logged. */
-  public void copyFiles(List<Path> sources) {
-    if (sources.isEmpty()) {
-      return;
+  /**
+   * Copies the first of {@code segments} into a new directory, and moves the others there, which
+   * may be unreadable. They move in order, so that recovery finds a gap after a crash.
+   */
+  public void addSegments(List<Path> segments) throws IOException {
+    byte[] content = FileOperations.readFile(files, segments.getFirst(), Integer.MAX_VALUE);
+    Path directory = createDirectory();
+    Path copy = directory.resolve(String.valueOf(segments.getFirst().getFileName()));
+    if (!FileOperations.tryWriteFile(files, copy, content)) {
+      files.delete(directory);
+      throw new NoSpaceException(copy);
     }
-    try {
-      Path directory = createDirectory();
-      for (Path source : sources) {
-        Path target = directory.resolve(String.valueOf(source.getFileName()));
-        if (!FileOperations.tryWriteFile(
-            files, target, FileOperations.readFile(files, source, Integer.MAX_VALUE))) {
-          throw new NoSpaceException(target);
-        }
-        files.syncDirectory(directory);
-      }
-    } catch (IOException error) {
-      LOGGER.warn("Cannot keep copies of the damaged files {}", sources, error);
+    files.syncDirectory(directory);
+    for (Path segment : segments.subList(1, segments.size())) {
+      files.rename(segment, directory.resolve(String.valueOf(segment.getFileName())));
+      files.syncDirectory(directory);
+      files.syncDirectory(Objects.requireNonNull(segment.getParent()));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The writer thread. All batches that arrive between two commits share the second. */
 final class GroupCommitter {
@@ -53,6 +54,7 @@ final class GroupCommitter {
 
   private long segmentStartNanos;
   private long windowAdvanceNanos;
+  private Wal.@Nullable LossListener lossListener;
   private volatile boolean stopped;
 
   GroupCommitter(
@@ -98,6 +100,11 @@ final class GroupCommitter {
       backdateMillis.accumulateAndGet(maxWriteMillis, Math::min);
       submissions.raise();
     }
+  }
+
+  /** Call it before the thread starts. */
+  void setLossListener(Wal.LossListener listener) {
+    lossListener = listener;
   }
 
   /** Ends the thread once the batches submitted so far are durable. */
@@ -197,6 +204,11 @@ final class GroupCommitter {
     List<Completion> completions = List.copyOf(uncommittedCompletions);
     uncommittedCompletions.clear();
     writer.runWhenDurable(() -> completions.forEach(Completion::onDurable));
+    if (lossListener != null && !index.hasLostCommits()) {
+      writer.awaitDurable();
+      lossListener.onLossRecorded();
+      lossListener = null;
+    }
   }
 
   private void rollSegment(long storeSequence) throws IOException {

@@ -7,6 +7,7 @@ import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
 import dev.pawl.storage.disk.ForeignDataException;
 import dev.pawl.storage.disk.OwnerCheck;
+import dev.pawl.storage.disk.Quarantine;
 import dev.pawl.storage.disk.Scrubber;
 import dev.pawl.storage.disk.StorageContext;
 import dev.pawl.storage.disk.Threads;
@@ -23,6 +24,11 @@ import java.util.function.LongSupplier;
 
 /** A node's WAL and its threads. One thread opens, starts and closes it. */
 public final class Wal implements Closeable {
+  /** Runs once on the writer thread, when the durable WAL has no group with lost commits. */
+  public interface LossListener {
+    void onLossRecorded() throws IOException;
+  }
+
   private final Map<Integer, LogState> unopenedStates = new ConcurrentHashMap<>();
   private final Threads.Pool writerThread;
   private final Threads.Pool reclaimerThread;
@@ -144,12 +150,14 @@ public final class Wal implements Closeable {
     return tail.header().owner();
   }
 
-  /** Returns the segments that recovery truncates or deletes because commits are lost. */
-  public List<Path> listDiscardedSegments() throws IOException {
-    return directory.listSegmentNumbers().stream()
-        .filter(number -> tail.hasLostCommits() && number >= tail.header().segmentNumber())
-        .map(directory::getSegmentPath)
-        .toList();
+  /** Returns whether a group has yet to record lost commits. Call it before {@link #start}. */
+  public boolean hasLostCommits() {
+    return tail.index().hasLostCommits();
+  }
+
+  /** See {@link GroupCommitter#setLossListener}. */
+  public void setLossListener(LossListener listener) {
+    committer.setLossListener(listener);
   }
 
   /** Returns whether the newest segment had format 1 at start-up. */
@@ -204,8 +212,8 @@ public final class Wal implements Closeable {
   }
 
   /** Makes what was recovered durable, and deletes unused files and expired history. */
-  public void finishRecovery() throws IOException {
-    recovery.makeDurable(directory);
+  public void finishRecovery(Quarantine quarantine) throws IOException {
+    recovery.makeDurable(directory, quarantine);
     tail.index().setFirstSegmentMarked();
     archive.loadFiles();
     reclaimer.removeExpiredSegments();

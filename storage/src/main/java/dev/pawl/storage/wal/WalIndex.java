@@ -44,6 +44,13 @@ final class WalIndex {
     }
   }
 
+  /** Returns whether a group that is not empty has saved no hard state since commits were lost. */
+  boolean hasLostCommits() {
+    return groups.stream()
+        .map(GroupIndex::getState)
+        .anyMatch(state -> state.hasLostCommits() && !state.isEmpty());
+  }
+
   /** Returns a group, which is added if it is new. */
   GroupIndex getGroup(int groupId) {
     GroupIndex group = groupsById.get(groupId);

@@ -10,6 +10,7 @@ import dev.pawl.storage.disk.DamagedDataException;
 import dev.pawl.storage.disk.FileHandle;
 import dev.pawl.storage.disk.FileOwner;
 import dev.pawl.storage.disk.FileSystem;
+import dev.pawl.storage.disk.Quarantine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -83,13 +84,20 @@ record WalRecovery(
   }
 
   /** Deletes unused files, and makes durable the frames that were kept. */
-  void makeDurable(WalDirectory directory) throws IOException {
+  void makeDurable(WalDirectory directory, Quarantine quarantine) throws IOException {
     long activeNumber = tail.header().segmentNumber();
     Path lossMarker = directory.getLossMarkerPath(activeNumber);
     if (tail.hasLostCommits() && !directory.files().exists(lossMarker)) {
-      // The damaged segments are deleted before a checkpoint records the loss.
+      // The damaged segments are moved before a checkpoint records the loss.
       directory.files().createFile(lossMarker);
       directory.sync();
+    }
+    if (tail.hasLostCommits()) {
+      quarantine.addSegments(
+          directory.listSegmentNumbers().stream()
+              .filter(number -> number >= activeNumber)
+              .map(directory::getSegmentPath)
+              .toList());
     }
     directory.deleteUnusedFiles(segments.getFirstNumber(), activeNumber);
     marker.recordNumber(segments.getFirstNumber());
