@@ -91,12 +91,22 @@ final class Follower {
     if (target != null && envelope.receiverBootId() == group.bootId) {
       group.recovery.onTarget(target);
     }
+    if (append.previous().index() == 0) {
+      group.recovery.onSnapshotRequestAnswered();
+    }
     if (!log.contains(append.previous())) {
       reject(append, findHint(append.previous()));
       return;
     }
     markVerified(append.previous().index(), append);
     for (LogEntry entry : append.entries()) {
+      if (entry.type() == LogEntry.COMMAND_WITHOUT_INPUTS
+          && entry.index() > log.getLastIndex()
+          && group.recovery.needsSnapshotForInputs()) {
+        // The leader treats this as the rejection of an empty follower.
+        send(new AppendRejected(append.probeId(), LogPosition.ZERO, LogPosition.ZERO));
+        return;
+      }
       if (!tryAppend(entry)) {
         reject(append, LogPosition.ZERO);
         return;

@@ -44,6 +44,7 @@ final class Recovery {
   private boolean isNormal;
   private boolean isRoundDue;
   private boolean isDiskOld;
+  private boolean isSnapshotRequestAnswered;
 
   /** See {@link #succeedNormalReplica}. */
   private @Nullable LogPosition predecessorLastPosition;
@@ -63,6 +64,21 @@ final class Recovery {
 
   boolean isNormal() {
     return isNormal;
+  }
+
+  /**
+   * Returns whether to request a snapshot instead of appending an entry without its inputs. This
+   * replica may have lost one of their two copies, which a {@link HistoryCopy} then restores.
+   */
+  boolean needsSnapshotForInputs() {
+    return group.host.isHistoryCopyEnabled
+        && log.getHardState().hasLostData()
+        && !isSnapshotRequestAnswered;
+  }
+
+  /** The leader has sent a snapshot, or has started to send its whole log instead. */
+  void onSnapshotRequestAnswered() {
+    isSnapshotRequestAnswered = true;
   }
 
   VoterState getVoterState() {

@@ -20,6 +20,9 @@ final class SnapshotReceiver {
   /** {@code verifiedIndex} is how far the log is known to equal this leader's. */
   void onChunk(Envelope envelope, SnapshotChunk chunk, long verifiedIndex) {
     boolean isNeeded = isNeeded(chunk, verifiedIndex);
+    if (!isNeeded || chunk.rows().isEmpty()) {
+      group.recovery.onSnapshotRequestAnswered();
+    }
     if (chunk.transferId() > transferId) {
       abort();
       transferId = chunk.transferId();

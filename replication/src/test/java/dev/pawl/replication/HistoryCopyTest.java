@@ -71,11 +71,7 @@ class HistoryCopyTest {
     cluster.runFor(300);
     TestNode leader = cluster.waitForLeader();
     long index = leader.getStatus(GROUP).commitIndex();
-    TestNode deferred =
-        cluster.getNodes().subList(0, 3).stream()
-            .filter(it -> it.readEntry(GROUP, index).type() == LogEntry.COMMAND_WITHOUT_INPUTS)
-            .findFirst()
-            .orElseThrow();
+    TestNode deferred = findDeferredNode(cluster, index);
     leader.getHost().transferLeadership(GROUP, deferred.id);
     cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
 
@@ -178,6 +174,36 @@ class HistoryCopyTest {
     assertThat(follower.readEntry(GROUP, missedIndex))
         .as("entry that the follower missed")
         .isNotNull();
+  }
+
+  @Test
+  void replicaWithLostCommitsCopiesInputsThatItsLeaderLacks() {
+    TestCluster cluster = createCluster();
+    cluster.runFor(2_000);
+    cluster.commitCommands(30);
+    cluster.runFor(300);
+    TestNode damaged = cluster.waitForLeader();
+    long index = damaged.getStatus(GROUP).commitIndex();
+    TestNode deferred = findDeferredNode(cluster, index);
+    byte[] payload = damaged.readEntry(GROUP, index).payload();
+    damaged.getHost().transferLeadership(GROUP, deferred.id);
+    cluster.waitUntil("the deferred follower leads", () -> deferred.isLeading(GROUP));
+
+    damaged.kill();
+    WalDamage.flipBitInPayload(damaged.disk, payload);
+    damaged.start();
+    damaged.getHost().setHistoryCopyEnabled(true);
+    cluster.runFor(10_000);
+
+    assertThat(damaged.getStatus(GROUP).hasLostData()).isFalse();
+    assertThat(damaged.readEntry(GROUP, index).type()).isEqualTo(LogEntry.COMMAND);
+  }
+
+  private static TestNode findDeferredNode(TestCluster cluster, long index) {
+    return cluster.getNodes().subList(0, 3).stream()
+        .filter(it -> it.readEntry(GROUP, index).type() == LogEntry.COMMAND_WITHOUT_INPUTS)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static TestCluster createCluster() {

@@ -4,6 +4,8 @@ import static dev.pawl.replication.TestCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pawl.storage.WriteBatch;
+import dev.pawl.storage.simulated.SimulatedDisk;
+import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,29 @@ class LogReferencesTest {
     cluster.healAndConverge(cluster.getNodes());
 
     assertThat(follower.disk.getStorage().getMetrics().damagedFileCount()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(value = "storage6/02", message = "runs of the last replica")
+  void lastReplicaKeepsItsRowsAfterDamageToAReferencedEntry() {
+    cluster.commitCommands(20);
+    waitForReferringFlush(leader);
+    cluster.waitUntil("the flush is on disk", () -> countRuns(leader) > 0);
+    cluster.runFor(300);
+    byte[] payload = leader.readEntry(GROUP, leader.getStatus(GROUP).commitIndex()).payload();
+    cluster.getNodes().forEach(TestNode::kill);
+
+    WalDamage.flipBitInPayload(leader.disk, payload);
+    leader.start();
+    cluster.runFor(3_000);
+
+    assertThat(countRuns(leader)).as("runs of the last replica").isPositive();
+  }
+
+  private static long countRuns(TestNode node) {
+    return node.disk.listFiles(SimulatedDisk.DIRECTORY.resolve("data/state")).stream()
+        .filter(path -> path.toString().endsWith(".run"))
+        .count();
   }
 
   private void waitForReferringFlush(TestNode node) {
