@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion rises once every node supports a higher one
  * @param coldReplicaCount replicas that have not yet applied their log and loaded their state
  * @param processes one for each node that has answered
+ * @param historyCopyCount the replicas that may still lack history that their peers have
  */
 public record ClusterStatus(
     long clusterId,
@@ -27,7 +28,8 @@ public record ClusterStatus(
     int demotedReplicaCount,
     int clusterVersion,
     int coldReplicaCount,
-    List<NodeStatus.ProcessSample> processes) {
+    List<NodeStatus.ProcessSample> processes,
+    int historyCopyCount) {
 
   /** Returns whether a rolling restart may continue. */
   public boolean isEveryReplicaVoting() {

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDiskStalled whether a sync of its WAL has been pending for five election timeouts
  * @param isStopping whether it gives up its leaderships, for a stop or an expired certificate
  * @param skewedClockNodeIds if it leads the catalog, the replicas whose clocks differ from its own
+ * @param historyCopyCount the replicas that may still lack history that their peers have
  */
 public record NodeStatus(
     NodeSpec spec,
@@ -75,7 +76,8 @@ public record NodeStatus(
     List<Integer> singleCopyGroupIds,
     boolean isDiskStalled,
     boolean isStopping,
-    List<Integer> skewedClockNodeIds) {
+    List<Integer> skewedClockNodeIds,
+    int historyCopyCount) {
   public static final long NO_CLUSTER = 0;
 
   public ProcessSample toProcessSample() {

@@ -51,9 +51,7 @@ public final class ClusterCommand {
       throws IOException {
     ClusterOperator operator = new ClusterOperator(cluster.getCredentials());
     ClusterStatus status =
-        waitTime == null
-            ? operator.getStatus(timeout)
-            : operator.waitUntilReady(waitTime, () -> {});
+        waitTime == null ? operator.getStatus(timeout) : operator.waitUntilHistoryCopied(waitTime);
     StatusReport.print(status, cluster.getDataDirectory(), getOut(), isJson);
   }
 

@@ -203,7 +203,8 @@ public final class StatusService {
         getGroupIds(replicas, ReplicaStatus::needsSecondVoter),
         replicas.stream().anyMatch(ReplicaStatus::isDiskStalled),
         catalogHost.isStopping() || (catalogHost.isLeadershipDeclined() && !fence.isClosed()),
-        catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of());
+        catalogCopy.getLeaderId() == self.id() ? catalogHost.getSkewedClockNodeIds() : List.of(),
+        getGroupIds(replicas, ReplicaStatus::isCopyingHistory).size());
   }
 
   /** A demoted replica's membership may be outdated, so only the voters report. */

@@ -84,7 +84,8 @@ final class StatusSummary {
         summary.demotedCountsByNode.values().stream().mapToInt(Integer::intValue).sum(),
         catalog.getCluster().clusterVersion(),
         statusesByNode.values().stream().mapToInt(NodeStatus::coldReplicaCount).sum(),
-        statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList());
+        statusesByNode.values().stream().map(NodeStatus::toProcessSample).toList(),
+        statusesByNode.values().stream().mapToInt(NodeStatus::historyCopyCount).sum());
   }
 
   private ClusterStatus.Member describeMember(NodeRow node) {
@@ -148,6 +149,10 @@ final class StatusSummary {
       problems.add(
           "Node %d has %d replicas that are warming up."
               .formatted(nodeId, status.coldReplicaCount()));
+    } else if (status.historyCopyCount() > 0) {
+      problems.add(
+          "Node %d has %d replicas that are copying history."
+              .formatted(nodeId, status.historyCopyCount()));
     }
     isEveryReplicaNormal &= status.isCatalogCurrent() && abnormalIds.isEmpty();
     return new ClusterStatus.Member(

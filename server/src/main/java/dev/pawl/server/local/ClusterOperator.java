@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Forms, extends and observes a cluster of running nodes, wherever they run. */
@@ -93,6 +94,17 @@ public final class ClusterOperator {
 
   /** Waits until every node is up, every replica is normal and every group has a leader. */
   public ClusterStatus waitUntilReady(Duration timeout, Watchdog watchdog) throws IOException {
+    return waitForStatus(timeout, watchdog, ClusterOperator::isReady);
+  }
+
+  /** Like {@link #waitUntilReady}, and also until another disk can be replaced with no loss. */
+  public ClusterStatus waitUntilHistoryCopied(Duration timeout) throws IOException {
+    return waitForStatus(
+        timeout, () -> {}, status -> isReady(status) && status.historyCopyCount() == 0);
+  }
+
+  private ClusterStatus waitForStatus(
+      Duration timeout, Watchdog watchdog, Predicate<ClusterStatus> condition) throws IOException {
     AtomicReference<String> obstacle = new AtomicReference<>("");
     List<ClusterStatus> readyStatus = new ArrayList<>();
     Polling.Condition isReady =
@@ -101,7 +113,7 @@ public final class ClusterOperator {
           try {
             ClusterStatus status = getStatus();
             obstacle.set(String.join(" ", status.problems()));
-            return isReady(status) && readyStatus.add(status);
+            return condition.test(status) && readyStatus.add(status);
           } catch (PawlException e) {
             obstacle.set(String.valueOf(e.getMessage()));
             return false;

@@ -6,7 +6,6 @@ import dev.pawl.protocol.CatalogRequest.AddNodes;
 import dev.pawl.protocol.CatalogRequest.RemoveNodes;
 import dev.pawl.storage.StorageConfig;
 import dev.pawl.storage.simulated.SimulatedDisk;
-import dev.pawl.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,6 @@ class HistoryCopyWaitTest {
   }
 
   @Test
-  @ExpectedFailure(value = "operator5/07", message = "files of copied history")
   void statusIsHealthyOnlyOnceAReplacedDiskHasItsHistory() {
     cluster.wipe(3);
     cluster.getDisk(3).setExtraLatencyNanos(DISK_LATENCY_NANOS);
