@@ -185,7 +185,6 @@ static bool record_activity(State *state, uint32_t time, uint32_t meters, bool i
       remove_span(state, index);
     } else if (until_next <= 0) {
       next->start_seconds = time + 1;
-      next->start_meters = meters;
     }
   } else if (until_next > 0 && until_next <= MAX_MERGE_SECONDS && next->is_driving == is_moving) {
     next->start_seconds = time;

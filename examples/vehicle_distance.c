@@ -99,7 +99,8 @@ static void append_fix(State *state, Fix fix) {
   double seconds = fix.time_seconds - state->newest.time_seconds;
   if (seconds <= MAX_GAP_SECONDS) {
     bool follows_gap = state->last_gap.end.time_seconds == state->newest.time_seconds;
-    bool is_gap = seconds >= MIN_GAP_SECONDS && seconds > 2 * get_seconds(follows_gap ? &state->last_gap : &state->last_step);
+    bool is_interval = follows_gap && __builtin_fabs(seconds - get_seconds(&state->last_gap)) <= 0.1 * seconds;
+    bool is_gap = seconds >= MIN_GAP_SECONDS && seconds > 2 * get_seconds(&state->last_step) && !is_interval;
     *(is_gap ? &state->last_gap : &state->last_step) = (Segment){state->newest, fix};
     if (is_gap) state->has_backlog = false;
   }
@@ -131,13 +132,17 @@ static bool is_just_before(const State *state, Fix fix, Fix later) {
 /*
  * After a clock that was ahead, a live row is inside the gap too. But it follows the gap's start by
  * two steps more than the duration of the rows with wrong times, which are those from the gap's end on.
+ * Unless the steps are exactly regular, the position must agree.
  */
 static bool is_backlog(const State *state, Fix fix) {
   const Segment *gap = &state->last_gap;
   if (!is_inside(gap, fix)) return false;
   double seconds_into_gap = fix.time_seconds - gap->start.time_seconds;
-  if (state->has_backlog || seconds_into_gap <= get_max_step_seconds(state)) return true;
-  return seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds &&
+  if (state->has_backlog) return true;
+  double step_seconds = get_seconds(&state->last_step);
+  double step_count = get_seconds(gap) / step_seconds;
+  if (seconds_into_gap == step_seconds && __builtin_trunc(step_count) == step_count) return true;
+  return (seconds_into_gap <= get_max_step_seconds(state) || seconds_into_gap <= state->newest.time_seconds - gap->end.time_seconds) &&
          get_meters(gap->start, fix) + POSITION_NOISE_METERS < get_meters(state->newest, fix);
 }
 

@@ -112,7 +112,7 @@ function recordActivity(spans, time, meters, isDriving) {
     previous[END_METERS] = meters;
     // A span that this report contradicts had wrong times.
     if (next?.[END] === time) spans.splice(index, 1);
-    else if (untilNext <= 0) [next[START], next[START_METERS]] = [time + 1, meters];
+    else if (untilNext <= 0) next[START] = time + 1;
   } else if (untilNext > 0 && untilNext <= MAX_MERGE_SECONDS && next[IS_DRIVING] === isDriving) {
     next[START] = time;
     next[START_METERS] = meters;

@@ -21,7 +21,13 @@ class Spool:
         self.connection.executescript(SCHEMA)
 
     def list_streams(self):
-        return [row[0] for row in self.connection.execute("SELECT DISTINCT stream FROM messages")]
+        """Seeks once for each stream. SELECT DISTINCT would read every row."""
+        streams = []
+        stream = ""
+        query = "SELECT MIN(stream) FROM messages WHERE stream > ?"
+        while stream := self.connection.execute(query, (stream,)).fetchone()[0]:
+            streams.append(stream)
+        return streams
 
     def read_rows(self, stream, max_count):
         """Returns the end_offset and the message of the oldest rows of stream."""

@@ -1,4 +1,5 @@
 package dev.pawl.cli;
+import dev.pawl.testing.ExpectedFailure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -196,6 +197,21 @@ class InputOptionsTest {
         .as("error for the second header")
         .isNotNull()
         .hasMessageContaining("second header");
+  }
+
+  @Test
+  void refusesASecondHeaderWithANewNumericName() {
+    for (String header : List.of("name,id,2025", "ID,Name,2025")) {
+      assertThat(catchThrowable(() -> readAll("id,name,2024\na,b,1\n" + header + "\nb,a,2\n", KEY_FIELD)))
+          .hasMessageContaining("second header");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "tools6/04", message = "second header")
+  void rowMayHaveColumnNamesBelowNumbers() {
+    String input = "id,sensor,temperature,error\nv1,cabin,21,none\nv2,temperature,ERROR,timeout\n";
+    assertThat(catchThrowable(() -> readAll(input, KEY_FIELD))).isNull();
   }
 
   @Test

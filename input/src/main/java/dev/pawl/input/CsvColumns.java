@@ -123,7 +123,10 @@ final class CsvColumns {
                 .anyMatch(index -> CsvHeaderFinder.isNumber(previousRow.getField(index)));
     boolean hasAnchorName = fields.stream().anyMatch(anchorName::equalsIgnoreCase);
     if (fields.stream().filter(not(distinctNames::contains)).anyMatch(CsvHeaderFinder::isNumber)) {
-      return hasSeveralNames && hasAnchorName && hasNameBelowNumber;
+      boolean hasNoOtherText =
+          fields.stream().filter(not(namesIgnoringCase::contains)).allMatch(CsvHeaderFinder::isNumber);
+      boolean hasNumericName = distinctNames.stream().anyMatch(CsvHeaderFinder::isNumber);
+      return hasSeveralNames && hasAnchorName && (hasNameBelowNumber || hasNoOtherText || hasNumericName);
     }
     return hasSeveralNames
         && (hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1);

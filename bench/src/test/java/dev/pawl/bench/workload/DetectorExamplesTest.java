@@ -473,6 +473,12 @@ class DetectorExamplesTest {
   }
 
   @Test
+  void consecutiveWrongTimesInsideAReportedBreakDoNotEndIt() throws Exception {
+    Trip trip = new Trip(7 * REPORTS_PER_HOUR).sampleReports(12).park(228, 55);
+    assertThat(getAlerts(DRIVER_FATIGUE, trip.shiftTime(130, 3, 7_207))).isEmpty();
+  }
+
+  @Test
   void consecutiveWrongTimesInsideASilentBreakDoNotEndIt() throws Exception {
     Trip trip = new Trip(6 * REPORTS_PER_HOUR).sampleReports(12).shiftTime(150, 2, 7_200);
     assertThat(getAlerts(DRIVER_FATIGUE, trip.remove(240, 60))).isEmpty();

@@ -80,7 +80,7 @@ final class FatigueSpansModel {
         && reading.seconds - previous.end.seconds <= MAX_MERGE_SECONDS) {
       previous.end = reading;
       if (isInsideNext) {
-        next.start = new Reading(reading.seconds + 1, reading.meters);
+        next.start = new Reading(reading.seconds + 1, next.start.meters);
         spans.removeIf(span -> span.getSeconds() < 0);
       }
     } else if (!isInsideNext) {

@@ -172,6 +172,22 @@ class VehicleDistanceTest {
   }
 
   @Test
+  void backlogRightAfterParkingIsInserted() throws Exception {
+    assertTripMeters(
+        0,
+        replace(0, 50, row -> new Row(row.timeSeconds - 7_200, row.latitude, row.longitude))
+            .andThen(rows -> Collections.rotate(rows.subList(51, 84), 3)));
+  }
+
+  @Test
+  void liveRowAfterOneWrongTimeAndShortStepsIsNoBacklog() throws Exception {
+    assertTripMeters(
+        0,
+        replace(0, 50, row -> new Row(row.timeSeconds - 15, row.latitude, row.longitude))
+            .andThen(replace(51, 1, row -> new Row(row.timeSeconds + 3_600, row.latitude, row.longitude))));
+  }
+
+  @Test
   void backlogThatPassesNearTheNewestPositionIsInserted() throws Exception {
     List<String> payloads = createCircularTrip(0.1, 0);
     String expected = run(payloads).getLast();
