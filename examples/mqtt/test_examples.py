@@ -125,6 +125,15 @@ class ExamplesTest(unittest.TestCase):
             time.sleep(0.05)
         self.assertEqual(server.applied_sequences, [1, 2])
 
+    def test_spool_lists_streams_without_reading_their_rows(self):
+        spool = Spool(":memory:")
+        self.addCleanup(spool.connection.close)
+        spool.append_messages([{"stream": stream} for stream in ["a/s", "b/s"] * 1000])
+        handler = mock.Mock(return_value=0)
+        spool.connection.set_progress_handler(handler, 1)
+        self.assertEqual(spool.list_streams(), ["a/s", "b/s"])
+        self.assertLess(handler.call_count, 1000)
+
     @unittest.expectedFailure  # clients2/14
     def test_bridge_does_not_wait_for_full_spool_of_one_stream(self):
         spool = Spool(":memory:")
