@@ -238,6 +238,11 @@ class CommandTargetTest {
                 (producer, streamId) ->
                     PawlClient.await(producer.openSourceGroup(streamId, SOURCE)))),
         new Scenario(
+            "record completion",
+            1,
+            TenantFixture::replaceStream,
+            runByName((admin, tenant) -> admin.withIdempotencyKey("key", tenant).applyOnce(tenant, STREAM, new byte[0], true, () -> true))),
+        new Scenario(
             "claim idempotency key",
             0,
             TenantFixture::replaceStream,

@@ -85,6 +85,8 @@ class ClusterCommandsTest {
 
     waitForStatus("--accept-data-loss");
     runPawl("cluster proceed-without 1 2 --accept-data-loss --data-dir DIR");
+    cluster.wipe(1);
+    cluster.start(1);
 
     assertThat(runPawl("tenant create acme --data-dir DIR")).contains("acme");
   }
