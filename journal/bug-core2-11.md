@@ -3,6 +3,7 @@
 - **Found by:** An independent, model-run test of accepted losses and clocks. A reading of the documents had listed it as D7.
 - **How it showed:** After `key erase`, 10 new messages with a restarted counter got status 200, and did not apply.
 - **Cause:** `SequenceCheck` compares only sequences, whose ranges outlast an erasure.
-- **Fix:** From cluster version 3, an erasure expires the key's ranges. A sequence within them is refused with `SEQUENCE_EXPIRED`. Clearing them instead would let a retry bring erased data back.
-- **Cost and limits:** A true retry across an erasure is refused too. Without an erasure, a reused sequence is still a duplicate. No fix is possible there: a retry and a restarted counter can send the same bytes, and the first must not apply.
-- **Test:** `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, `SequencesTest.sequencesFromBeforeAnErasureAreRefusedAndLaterOnesApplyOnce`. `ErasureTest` and the simulator's `ErasureProbe` expected the duplicate; they still check that the resend does not apply.
+- **Tried and failed:** In 6444c560, an erasure expired the key's ranges, so that those sequences got `SEQUENCE_EXPIRED`. That also refused a true retry of an applied message, which breaks ERA-4, and the audit reported it.
+  The change was reverted. Clearing the ranges would let a retry bring erased data back.
+- **Limit:** A retry and a restarted counter can send the same bytes, and need different answers.
+- **Test:** `AdministrationApiTest.restartedCounterIsAppliedOrRefusedAfterAnErasure`, expected to fail.

@@ -1,5 +1,4 @@
 package dev.pawl.cli;
-import dev.pawl.testing.ExpectedFailure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pawl.input.InputRow;
 import dev.pawl.input.RowReader;
 import dev.pawl.protocol.PawlException;
+import dev.pawl.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -202,7 +202,9 @@ class InputOptionsTest {
   @Test
   void refusesASecondHeaderWithANewNumericName() {
     for (String header : List.of("name,id,2025", "ID,Name,2025")) {
-      assertThat(catchThrowable(() -> readAll("id,name,2024\na,b,1\n" + header + "\nb,a,2\n", KEY_FIELD)))
+      assertThat(
+              catchThrowable(
+                  () -> readAll("id,name,2024\na,b,1\n" + header + "\nb,a,2\n", KEY_FIELD)))
           .hasMessageContaining("second header");
     }
   }

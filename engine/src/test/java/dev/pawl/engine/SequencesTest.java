@@ -51,36 +51,6 @@ class SequencesTest {
   }
 
   @Test
-  void sequencesFromBeforeAnErasureAreRefusedAndLaterOnesApplyOnce() {
-    List<Long> erasedSequences = List.of(1L, 2L, 3L, 9L, Long.MAX_VALUE);
-    erasedSequences.forEach(sequence -> fixture.sendSequenced("k", sequence, "append a"));
-    fixture.flush();
-    fixture.restart();
-
-    fixture.call(new PartitionRequest.EraseKey(1, "k"));
-    for (String expectedOutcome : List.of("APPLIED", "DUPLICATE")) {
-      for (long sequence : erasedSequences) {
-        assertThat(fixture.sendSequenced("k", sequence, "append x")).startsWith("SEQUENCE_EXPIRED");
-      }
-      for (long sequence : List.of(0L, 4L, 5L)) {
-        assertThat(fixture.sendSequenced("k", sequence, "append b")).isEqualTo(expectedOutcome);
-      }
-      fixture.restart();
-    }
-    assertThat(fixture.getState("k")).isEqualTo("bbb");
-  }
-
-  @Test
-  void erasureExpiresNoSequenceBeforeClusterVersion3() {
-    fixture.changeCatalog(catalog -> catalog.setClusterVersion(2));
-    fixture.sendSequenced("k", 1, "append a");
-
-    fixture.call(new PartitionRequest.EraseKey(1, "k"));
-
-    assertThat(fixture.sendSequenced("k", 1, "append a")).isEqualTo("DUPLICATE");
-  }
-
-  @Test
   void messageWaitsForBothOfItsPredecessors() {
     fixture.sendSequenced("k", 1, "append a");
     long afterUnapplied = fixture.submitSequenced("k", 2, 2, 3, "append c");

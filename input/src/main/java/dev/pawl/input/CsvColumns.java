@@ -124,9 +124,13 @@ final class CsvColumns {
     boolean hasAnchorName = fields.stream().anyMatch(anchorName::equalsIgnoreCase);
     if (fields.stream().filter(not(distinctNames::contains)).anyMatch(CsvHeaderFinder::isNumber)) {
       boolean hasNoOtherText =
-          fields.stream().filter(not(namesIgnoringCase::contains)).allMatch(CsvHeaderFinder::isNumber);
+          fields.stream()
+              .filter(not(namesIgnoringCase::contains))
+              .allMatch(CsvHeaderFinder::isNumber);
       boolean hasNumericName = distinctNames.stream().anyMatch(CsvHeaderFinder::isNumber);
-      return hasSeveralNames && hasAnchorName && (hasNameBelowNumber || hasNoOtherText || hasNumericName);
+      return hasSeveralNames
+          && hasAnchorName
+          && (hasNameBelowNumber || hasNoOtherText || hasNumericName);
     }
     return hasSeveralNames
         && (hasAnchorName || hasNameBelowNumber || similarCount >= distinctNames.size() - 1);

@@ -30,9 +30,6 @@ public enum ClusterFeature {
   /** A checkpoint may keep an instance that was empty before its callback too. */
   EMPTY_INSTANCES(3),
 
-  /** An erasure expires the sequences of its key. */
-  EXPIRED_SEQUENCES(3),
-
   /** A new replica copies the history that precedes its snapshot. */
   HISTORY_COPIES(3),
   /** Followers report their free space, by which leaders pace their intake. */

@@ -241,7 +241,11 @@ class CommandTargetTest {
             "record completion",
             1,
             TenantFixture::replaceStream,
-            runByName((admin, tenant) -> admin.withIdempotencyKey("key", tenant).applyOnce(tenant, STREAM, new byte[0], true, () -> true))),
+            runByName(
+                (admin, tenant) ->
+                    admin
+                        .withIdempotencyKey("key", tenant)
+                        .applyOnce(tenant, STREAM, new byte[0], true, () -> true))),
         new Scenario(
             "claim idempotency key",
             0,

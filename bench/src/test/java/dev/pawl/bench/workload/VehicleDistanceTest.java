@@ -184,7 +184,9 @@ class VehicleDistanceTest {
     assertTripMeters(
         0,
         replace(0, 50, row -> new Row(row.timeSeconds - 15, row.latitude, row.longitude))
-            .andThen(replace(51, 1, row -> new Row(row.timeSeconds + 3_600, row.latitude, row.longitude))));
+            .andThen(
+                replace(
+                    51, 1, row -> new Row(row.timeSeconds + 3_600, row.latitude, row.longitude))));
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.OutboxQueue;
 import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
-import dev.pawl.protocol.ClusterFeature;
 import dev.pawl.protocol.ErrorCode;
 import dev.pawl.protocol.PartitionRequest.CountForwarded;
 import dev.pawl.protocol.PartitionRequest.EraseKey;
@@ -72,34 +71,11 @@ final class ErasureRequests {
     Partitioner partitioner = leader.loop().directory().getDefinitions().getPartitioner();
     boolean isOwner = partitioner.getPartition(stream.id(), key.getArray()) == leader.partitionId();
     List<byte[]> instances = isOwner ? findInstances(stream, key) : List.of();
-    Slice digest =
-        SequenceCheck.writeDigest(
-            partitioner,
-            stream.id(),
-            key.getArray(),
-            0,
-            key.getLength(),
-            Slice.of(new byte[SequenceRows.DIGEST_BYTES]));
-    boolean expiresSequences =
-        isOwner
-            && leader
-                .loop()
-                .directory()
-                .getDefinitions()
-                .isEnabled(ClusterFeature.EXPIRED_SEQUENCES);
-    byte[] sequenceRow =
-        expiresSequences
-            ? leader.state().getInstances().find(SequenceRows.getOwnerId(stream.id()), digest)
-            : null;
-    if (instances == null || (expiresSequences && sequenceRow == null)) {
+    if (instances == null) {
       return Task.Progress.BLOCKED;
     }
     long lastSequence = isOwner ? leader.state().getRetained().getLastSequence() : 0;
     leader.log().appendErasure(stream, key, instances, lastSequence);
-    // A later message with such a sequence may be an erased one, or be from the key's next owner.
-    if (sequenceRow != null && Instances.exists(sequenceRow)) {
-      leader.log().appendSequenceExpiry(stream, digest);
-    }
     call.replyAfterCommit(new Done());
     logs.eraseKey(stream.id(), key.decodeText());
     replays.eraseKey(stream.id(), key.decodeText());

@@ -13,7 +13,6 @@ import dev.pawl.engine.log.Slice;
 import dev.pawl.engine.state.Instances;
 import dev.pawl.engine.state.PartitionState;
 import dev.pawl.engine.state.RecordApplier;
-import dev.pawl.engine.state.SequenceRows;
 import dev.pawl.engine.state.StreamState;
 import dev.pawl.protocol.BackupItem;
 import dev.pawl.protocol.BackupItem.SavedInstance;
@@ -274,18 +273,6 @@ final class LeaderLog {
         stream.id(),
         lastSequence,
         readErasureMillis());
-  }
-
-  /** Expires the sequences of a key that has some, in the open entry. */
-  void appendSequenceExpiry(ActiveStream stream, Slice digest) {
-    apply(
-        openEntry()
-            .writeKeySequence(
-                stream.tenant().getId(),
-                stream.id(),
-                digest,
-                SequenceRows.EXPIRE_ALL,
-                /* isFirst= */ false));
   }
 
   /** Returns the time for an erasure. A clock that is behind would make all history expire. */

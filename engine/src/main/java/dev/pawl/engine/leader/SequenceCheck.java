@@ -41,18 +41,11 @@ final class SequenceCheck {
 
   /** Returns what stands for the message's key. It is valid until the next call. */
   Slice computeDigest(MessageCursor message) {
-    return writeDigest(
-        directory.getDefinitions().getPartitioner(),
-        message.getStreamId(),
-        message.getArray(),
-        message.getKeyOffset(),
-        message.getKeyLength(),
-        digest);
-  }
-
-  /** Writes what stands for the key in {@code array} to {@code digest}, and returns that. */
-  static Slice writeDigest(
-      Partitioner partitioner, int streamId, byte[] array, int offset, int length, Slice digest) {
+    Partitioner partitioner = directory.getDefinitions().getPartitioner();
+    byte[] array = message.getArray();
+    int streamId = message.getStreamId();
+    int offset = message.getKeyOffset();
+    int length = message.getKeyLength();
     Bytes.putLong(
         digest.getArray(), 0, partitioner.computeKeyHash(streamId, array, offset, length));
     Bytes.putLong(
@@ -89,7 +82,7 @@ final class SequenceCheck {
     } else if (ranges.getStatus(message.getSequence()) == SequenceRanges.Status.UNDECIDABLE) {
       return Failure.of(
           ErrorCode.SEQUENCE_EXPIRED,
-          "sequence %d may have been applied before: its key was erased since, or its key's sequences have more than %d ranges, and those around it were merged"
+          "sequence %d may have been applied before: its key's sequences have more than %d ranges, and those around it were merged"
               .formatted(message.getSequence(), Limits.MAX_SEQUENCE_RANGES_PER_KEY));
     }
     return isOvertaking(message) ? OUT_OF_ORDER : null;

@@ -86,8 +86,7 @@ public enum RecordType {
   DECIDE_CHANGE,
   /**
    * {@code tenant, stream, digest of the key, sequence}: adds a sequence to those of a key, whose
-   * checkpoints follow. A flag tells whether it is the key's first. From cluster version 3, the
-   * sequence -1 expires all of them.
+   * checkpoints follow. A flag tells whether it is the key's first.
    */
   KEY_SEQUENCE,
   /**

@@ -4,7 +4,6 @@ import dev.pawl.protocol.Bytes;
 import dev.pawl.protocol.Limits;
 import dev.pawl.protocol.WireReader;
 import dev.pawl.protocol.WireWriter;
-import java.util.Arrays;
 
 /**
  * The applied sequences of one key, as a bounded list of ranges. Mutable, for reuse.
@@ -13,10 +12,6 @@ import java.util.Arrays;
  * been, and of an inexact one at least the first and the last. One range too many merges the two
  * that are closest into an inexact one. The upper half of the ranges and the latest one are exempt,
  * since retries are of recent messages, and a large gap stays open for a backlog.
- *
- * <p>An erasure makes all ranges <em>expired</em>: inexact, also at their bounds. The first varint
- * of such a range ends with a redundant zero byte, so a node of cluster version 2 that restores a
- * backup reads it as inexact.
  *
  * <pre>
  * range: | first sequence, less the end of the range before it | 2 * (last - first) + is inexact |
@@ -31,12 +26,10 @@ public final class SequenceRanges {
   }
 
   private static final int MAX_COUNT = Limits.MAX_SEQUENCE_RANGES_PER_KEY;
-  private static final byte VARINT_CONTINUATION_BIT = (byte) 0x80;
 
   private final long[] firstSequences = new long[MAX_COUNT + 1];
   private final long[] lastSequences = new long[MAX_COUNT + 1];
   private final boolean[] isInexact = new boolean[MAX_COUNT + 1];
-  private final boolean[] isExpired = new boolean[MAX_COUNT + 1];
   private final WireReader reader = new WireReader(Bytes.EMPTY);
   private int count;
 
@@ -45,10 +38,7 @@ public final class SequenceRanges {
     reader.wrap(array, start, end);
     long nextSequence = 0;
     for (count = 0; reader.hasRemaining(); count++) {
-      int startOffset = reader.getPosition();
       firstSequences[count] = nextSequence + reader.readVarint();
-      int lastOffset = reader.getPosition() - 1;
-      isExpired[count] = lastOffset > startOffset && array[lastOffset] == 0;
       long lengthAndFlag = reader.readVarint();
       lastSequences[count] = firstSequences[count] + (lengthAndFlag >>> 1);
       isInexact[count] = (lengthAndFlag & 1) != 0;
@@ -61,10 +51,6 @@ public final class SequenceRanges {
     long nextSequence = 0;
     for (int index = 0; index < count; index++) {
       writer.writeVarint(firstSequences[index] - nextSequence);
-      if (isExpired[index]) {
-        writer.getArray()[writer.getSize() - 1] |= VARINT_CONTINUATION_BIT;
-        writer.writeByte(0);
-      }
       writer.writeVarint(
           (lastSequences[index] - firstSequences[index]) << 1 | (isInexact[index] ? 1 : 0));
       nextSequence = lastSequences[index] + 1;
@@ -77,7 +63,7 @@ public final class SequenceRanges {
       return Status.UNAPPLIED;
     }
     boolean isBound = sequence == firstSequences[index] || sequence == lastSequences[index];
-    return isExpired[index] || (isInexact[index] && !isBound) ? Status.UNDECIDABLE : Status.APPLIED;
+    return isInexact[index] && !isBound ? Status.UNDECIDABLE : Status.APPLIED;
   }
 
   /** Adds a sequence whose status is {@link Status#UNAPPLIED}. */
@@ -99,17 +85,11 @@ public final class SequenceRanges {
     } else {
       moveRanges(index, index + 1);
       firstSequences[index] = lastSequences[index] = sequence;
-      isInexact[index] = isExpired[index] = false;
+      isInexact[index] = false;
       if (count > MAX_COUNT) {
         mergeClosestRanges(index);
       }
     }
-  }
-
-  /** Makes every sequence within the ranges {@link Status#UNDECIDABLE}. */
-  public void expireAll() {
-    Arrays.fill(isInexact, 0, count, true);
-    Arrays.fill(isExpired, 0, count, true);
   }
 
   /** Returns the index of the first range that starts above {@code sequence}. */
@@ -140,7 +120,6 @@ public final class SequenceRanges {
 
   private void mergeWithNext(int index) {
     lastSequences[index] = lastSequences[index + 1];
-    isExpired[index] |= isExpired[index + 1];
     moveRanges(index + 2, index + 1);
   }
 
@@ -150,7 +129,6 @@ public final class SequenceRanges {
     System.arraycopy(firstSequences, sourceIndex, firstSequences, targetIndex, movedCount);
     System.arraycopy(lastSequences, sourceIndex, lastSequences, targetIndex, movedCount);
     System.arraycopy(isInexact, sourceIndex, isInexact, targetIndex, movedCount);
-    System.arraycopy(isExpired, sourceIndex, isExpired, targetIndex, movedCount);
     count = targetIndex + movedCount;
   }
 }

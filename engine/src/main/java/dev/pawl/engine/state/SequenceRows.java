@@ -14,9 +14,6 @@ import dev.pawl.protocol.WireWriter;
 public final class SequenceRows {
   public static final int DIGEST_BYTES = 2 * Long.BYTES;
 
-  /** As the sequence of a {@link RecordType#KEY_SEQUENCE}, expires all ranges of the key. */
-  public static final long EXPIRE_ALL = -1;
-
   /** What a row counts toward the tenant's state besides its ranges. */
   private static final int OVERHEAD_BYTES = 32;
 
@@ -59,11 +56,7 @@ public final class SequenceRows {
           "sequence %d of stream %d has isFirstSequence=%s, unlike its key's row"
               .formatted(record.getValue(), record.getStreamId(), record.isFirstSequence()));
     }
-    if (record.getValue() == EXPIRE_ALL) {
-      decode(row, ranges).expireAll();
-    } else {
-      decode(row, ranges).add(record.getValue());
-    }
+    decode(row, ranges).add(record.getValue());
     encoded.truncate(0);
     ranges.encode(encoded);
     writeRanges(record.getTenantId(), record.getStreamId(), slot);

@@ -134,11 +134,11 @@ final class ErasureProbe {
       client.callUntilSuccess(
           partition, new EraseKey(blockedStreamId, key), _ -> eraseFrom(partition + 1, key));
     } else {
-      // The resend must not apply.
+      // The resend must still be a duplicate.
       client.callUntilSuccess(
           getPartition(key),
           new EraseKey(streamId, key),
-          _ -> send(key, 0, "S" + key, /* isErased= */ true, () -> checkInvisible(key)));
+          _ -> send(key, 0, "S" + key, () -> checkInvisible(key)));
     }
   }
 
@@ -185,11 +185,6 @@ final class ErasureProbe {
   }
 
   private void send(String key, long sequence, String payload, Runnable onAcknowledged) {
-    send(key, sequence, payload, /* isErased= */ false, onAcknowledged);
-  }
-
-  private void send(
-      String key, long sequence, String payload, boolean isErased, Runnable onAcknowledged) {
     int partition = getPartition(key);
     client.send(
         partition,
@@ -219,13 +214,9 @@ final class ErasureProbe {
 
           @Override
           public void onFailure(Failure failure) {
-            if (isErased && failure.code() == ErrorCode.SEQUENCE_EXPIRED) {
-              onAcknowledged.run();
-              return;
-            }
             Client.requireExpected(payload, failure);
             client.updateLeader(partition, failure);
-            client.scheduleRetry(() -> send(key, sequence, payload, isErased, onAcknowledged));
+            client.scheduleRetry(() -> send(key, sequence, payload, onAcknowledged));
           }
         });
   }
