@@ -7,17 +7,14 @@ import dev.pawl.server.config.Address;
 import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Presents an epoch in a client's handshake, to a node that cannot be a peer of this one. Its
- * certificate is not checked, since it may be from a replaced authority. The notice has no token,
- * and every tenant's client gets a signed epoch too.
- */
+/** Presents an epoch in a client's handshake, to a node that refuses this one as a peer. */
 record EpochNotice(Connection connection) implements Connection.Listener {
   /** A failure is ignored, because the next refused peer handshake sends another notice. */
   static void sendEpoch(
       Transport transport, Address address, EventLoop ioThread, SignedEpoch epoch) {
-    transport.awaitConnection(
-        transport.getSockets().connectUnverified(address, ioThread),
+    transport.connect(
+        address,
+        ioThread,
         connection -> {
           connection.setListener(new EpochNotice(connection));
           connection.writeHandshakeFrame(

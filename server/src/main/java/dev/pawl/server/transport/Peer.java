@@ -5,13 +5,10 @@ import dev.pawl.protocol.NodeRequest.SignedEpoch;
 import dev.pawl.server.config.Address;
 import dev.pawl.server.transport.PeerGreeting.Side;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslHandler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,13 +129,9 @@ final class Peer {
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
   }
 
-  /** A node that fails the handshake may be obsolete, and have a replaced secret or authority. */
-  private void sendNextEpochNotice(boolean hasRefusedSecret) {
-    List<SignedEpoch> epochs = new ArrayList<>(transport.getEpochsOfReplacedSecrets());
-    SignedEpoch current = hasRefusedSecret ? null : transport.findSignedEpoch();
-    if (current != null) {
-      epochs.add(current);
-    }
+  /** A node that refuses the current secret may be obsolete, and have any of the replaced ones. */
+  private void sendNextEpochNotice() {
+    List<SignedEpoch> epochs = transport.getEpochsOfReplacedSecrets();
     if (!epochs.isEmpty() && !transport.isClosed()) {
       EpochNotice.sendEpoch(
           transport,
@@ -150,16 +143,13 @@ final class Peer {
 
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
-    private final @Nullable SslHandler tls;
-    private final PeerGreeting local =
-        transport.createGreeting(transport.getEpochsOfReplacedSecrets());
+    private final PeerGreeting local = transport.createGreeting(transport.getEpochsOfReplacedSecrets());
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
     private boolean hasSentProof;
 
     Handshake(Connection pending) {
       this.pending = pending;
-      tls = pending.getChannel().pipeline().get(SslHandler.class);
     }
 
     @Override
@@ -169,9 +159,8 @@ final class Peer {
 
     @Override
     public void onClosed(@Nullable String failure) {
-      if (hasSentProof
-          || (tls != null && tls.handshakeFuture().cause() instanceof SSLHandshakeException)) {
-        sendNextEpochNotice(hasSentProof);
+      if (hasSentProof) {
+        sendNextEpochNotice();
       }
       onFailure(Objects.requireNonNullElse(failure, closeReason));
     }

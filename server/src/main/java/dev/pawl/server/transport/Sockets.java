@@ -26,7 +26,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -63,13 +62,11 @@ public final class Sockets implements AutoCloseable {
   private final EventLoopGroup ioThreads;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
-  private final @Nullable SslContext unverifiedTls;
 
   Sockets(int threadCount, @Nullable TlsFiles tls) throws IOException {
     if (tls == null) {
       serverTls = null;
       clientTls = null;
-      unverifiedTls = null;
     } else {
       tls.requireMatchingKey();
       try {
@@ -81,12 +78,6 @@ public final class Sockets implements AutoCloseable {
             SslContextBuilder.forClient()
                 .trustManager(NodeTrustManager.read(tls.caCertificate()))
                 .endpointIdentificationAlgorithm("HTTPS")
-                .protocols(TLS_PROTOCOL)
-                .build();
-        unverifiedTls =
-            SslContextBuilder.forClient()
-                .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_PROTOCOL)
                 .build();
       } catch (IllegalArgumentException | GeneralSecurityException e) {
@@ -138,15 +129,6 @@ public final class Sockets implements AutoCloseable {
 
   /** Connects to a peer, whose certificate must be valid for the host of {@code address}. */
   Future<Channel> connect(Address address, EventLoop ioThread) {
-    return connect(address, ioThread, clientTls);
-  }
-
-  /** Accepts any certificate. Send no secret on the result, and use nothing that it receives. */
-  Future<Channel> connectUnverified(Address address, EventLoop ioThread) {
-    return connect(address, ioThread, unverifiedTls);
-  }
-
-  private Future<Channel> connect(Address address, EventLoop ioThread, @Nullable SslContext tls) {
     Promise<Channel> result = ioThread.newPromise();
     resolver.execute(
         () -> {
@@ -155,7 +137,7 @@ public final class Sockets implements AutoCloseable {
             if (ioThread.isShuttingDown()) {
               return;
             }
-            ChannelFuture connected = connectResolved(address, resolved, ioThread, tls);
+            ChannelFuture connected = connectResolved(address, resolved, ioThread);
             var _ =
                 connected.addListener(
                     _ -> {
@@ -173,9 +155,8 @@ public final class Sockets implements AutoCloseable {
   }
 
   private ChannelFuture connectResolved(
-      Address address, InetSocketAddress resolved, EventLoop ioThread, @Nullable SslContext tls)
-      throws IOException {
-    if (tls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
+      Address address, InetSocketAddress resolved, EventLoop ioThread) throws IOException {
+    if (clientTls == null && !requireNonNull(resolved.getAddress()).isLoopbackAddress()) {
       throw new IOException("it is not a loopback address, and TLS is not configured");
     }
     return new Bootstrap()
@@ -188,10 +169,11 @@ public final class Sockets implements AutoCloseable {
             createInitializer(
                 OUTBOUND_USER_TIMEOUT_MILLIS,
                 channel -> {
-                  if (tls != null) {
+                  if (clientTls != null) {
                     channel
                         .pipeline()
-                        .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
+                        .addLast(
+                            clientTls.newHandler(channel.alloc(), address.host(), address.port()));
                   }
                 }))
         .connect(resolved);

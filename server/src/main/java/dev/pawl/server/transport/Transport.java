@@ -111,17 +111,8 @@ public final class Transport implements AutoCloseable {
   /** Stores the node's epoch, and adopts those of replaced secrets. It may block on the disk. */
   public void retainEpoch(RetainedEpochs retainedEpochs) {
     ClusterEpoch epoch = getHandler().findClusterEpoch();
-    retainedEpochs.storeEpoch(
-        getHandler().getClusterId(),
-        epoch,
-        retainedEpochsByPeerId.values().stream().flatMap(List::stream).toList());
+    retainedEpochs.storeEpoch(getHandler().getClusterId(), epoch, retainedEpochsByPeerId.values().stream().flatMap(List::stream).toList());
     epochsOfReplacedSecrets = retainedEpochs.getEpochsOfReplacedSecrets();
-  }
-
-  @Nullable SignedEpoch findSignedEpoch() {
-    ClusterEpoch epoch = getHandler().findClusterEpoch();
-    String secret = config.clusterSecrets().getFirst();
-    return epoch == null ? null : Signatures.signEpoch(secret, getHandler().getClusterId(), epoch);
   }
 
   List<SignedEpoch> getEpochsOfReplacedSecrets() {
@@ -164,8 +155,7 @@ public final class Transport implements AutoCloseable {
   }
 
   PeerGreeting createGreeting(List<SignedEpoch> epochs) {
-    return PeerGreeting.create(
-        config, loops.size(), getHandler().getClusterId(), processId, epochs);
+    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId(), processId, epochs);
   }
 
   /** Returns whether another process with the id and address of {@code greeting} is connected. */
@@ -182,22 +172,19 @@ public final class Transport implements AutoCloseable {
       EventLoop ioThread,
       Consumer<Connection> onConnected,
       Consumer<String> onFailure) {
-    awaitConnection(sockets.connect(address, ioThread), onConnected, onFailure);
-  }
-
-  void awaitConnection(
-      Future<Channel> channel, Consumer<Connection> onConnected, Consumer<String> onFailure) {
     var _ =
-        channel.addListener(
-            (Future<Channel> result) -> {
-              if (!result.isSuccess()) {
-                onFailure.accept(Connection.describe(result.cause()));
-              } else if (result.getNow().isActive()) {
-                onConnected.accept(addConnection(result.getNow()));
-              } else {
-                onFailure.accept("it closed the connection");
-              }
-            });
+        sockets
+            .connect(address, ioThread)
+            .addListener(
+                (Future<Channel> result) -> {
+                  if (!result.isSuccess()) {
+                    onFailure.accept(Connection.describe(result.cause()));
+                  } else if (result.getNow().isActive()) {
+                    onConnected.accept(addConnection(result.getNow()));
+                  } else {
+                    onFailure.accept("it closed the connection");
+                  }
+                });
   }
 
   /** Closes the oldest handshake at the limit, so that silent sockets keep nobody out. */
