@@ -143,7 +143,8 @@ final class Peer {
 
   private final class Handshake implements Connection.Listener {
     private final Connection pending;
-    private final PeerGreeting local = transport.createGreeting(transport.getEpochsOfReplacedSecrets());
+    private final PeerGreeting local =
+        transport.createGreeting(transport.getEpochsOfReplacedSecrets());
     private Consumer<byte[]> nextStep = this::onGreeting;
     private String closeReason = "it closed the connection; both nodes must use TLS, or neither";
     private boolean hasSentProof;

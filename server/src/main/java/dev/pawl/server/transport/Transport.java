@@ -111,7 +111,10 @@ public final class Transport implements AutoCloseable {
   /** Stores the node's epoch, and adopts those of replaced secrets. It may block on the disk. */
   public void retainEpoch(RetainedEpochs retainedEpochs) {
     ClusterEpoch epoch = getHandler().findClusterEpoch();
-    retainedEpochs.storeEpoch(getHandler().getClusterId(), epoch, retainedEpochsByPeerId.values().stream().flatMap(List::stream).toList());
+    retainedEpochs.storeEpoch(
+        getHandler().getClusterId(),
+        epoch,
+        retainedEpochsByPeerId.values().stream().flatMap(List::stream).toList());
     epochsOfReplacedSecrets = retainedEpochs.getEpochsOfReplacedSecrets();
   }
 
@@ -155,7 +158,8 @@ public final class Transport implements AutoCloseable {
   }
 
   PeerGreeting createGreeting(List<SignedEpoch> epochs) {
-    return PeerGreeting.create(config, loops.size(), getHandler().getClusterId(), processId, epochs);
+    return PeerGreeting.create(
+        config, loops.size(), getHandler().getClusterId(), processId, epochs);
   }
 
   /** Returns whether another process with the id and address of {@code greeting} is connected. */
