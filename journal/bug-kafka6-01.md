@@ -1,0 +1,6 @@
+# kafka6/01: compaction hides a loss if the checkpoint is at the first offset
+
+- **Found by:** An independent, model-run test of the Kafka connectors.
+- **How it showed:** After a restore, with an expired or reset group or a refused first record, the stream had 101 of 150 records and no error.
+- **Cause:** `PartitionProgress.findResumeCheckpoint` tests the checkpoint's offset, not how far records were delivered.
+- **State:** Open; no fix was tried.

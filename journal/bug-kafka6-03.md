@@ -1,0 +1,6 @@
+# kafka6/03: the source cannot read the bindings of an unreleased build
+
+- **Found by:** An independent, model-run test of the Kafka connectors.
+- **How it showed:** It exited with `Index 1 out of bounds for length 1`. No release writes such bindings, and an upgrade from the last release works.
+- **Cause:** `StreamBindings.Binding.parse` needs a field that was added later.
+- **State:** Open; no fix was tried.

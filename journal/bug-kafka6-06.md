@@ -1,0 +1,6 @@
+# kafka6/06: dead letters lack `OUTCOME_UNKNOWN` after an upgrade
+
+- **Found by:** An independent, model-run test of the Kafka connectors.
+- **How it showed:** 100 records that the released source had applied were read again for a missing stream, and became dead letters with a plain `NOT_FOUND`.
+- **Cause:** `StreamBindings.mayBeApplied` needs a binding, which a name gets only with its first record after the upgrade.
+- **State:** Open; no fix was tried.

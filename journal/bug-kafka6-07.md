@@ -1,0 +1,6 @@
+# kafka6/07: a reset skips records that a too narrow token never applied
+
+- **Found by:** An independent, model-run test of the Kafka connectors.
+- **How it showed:** After the token was corrected and the offset reset, the stream had 0 of 100 records. They remain dead letters.
+- **Cause:** `StreamSender.checkStream` binds the name as missing, so the existing stream later counts as new.
+- **State:** Open; no fix was tried.
