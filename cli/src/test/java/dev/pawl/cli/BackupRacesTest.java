@@ -1,4 +1,5 @@
 package dev.pawl.cli;
+import dev.pawl.testing.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -324,6 +325,20 @@ class BackupRacesTest {
     backups.restoreBackup(access, id, null);
 
     assertThat(readCallbackMillis()).isGreaterThanOrEqualTo(aheadMillis);
+  }
+
+  @Test
+  @ExpectedFailure(value = "engine6/01", message = "--reset-time")
+  void restoreAcceptsATimeThatTheClusterHasReached() throws IOException {
+    var skip = new SkipCounters(0, access.getEpochMillis() + Duration.ofHours(1).toMillis());
+    access.callPartitions(skip);
+    String id = backups.createBackup(access, false).id();
+    stopCluster();
+    startCluster();
+    access.callPartitions(skip);
+    run("tenant", "create", "other");
+
+    assertThat(catchThrowable(() -> backups.restoreBackup(access, id, null))).isNull();
   }
 
   private long readCallbackMillis() throws IOException {

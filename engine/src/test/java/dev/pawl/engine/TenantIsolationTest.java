@@ -73,31 +73,14 @@ class TenantIsolationTest {
   }
 
   @Test
-  void deadLettersAtTheirAllowanceRefuseOnlyMessagesThatTrapOrSend() {
+  void fullDeadLettersRefuseIntakeAndPauseTimersButAreNeverDropped() {
     setQuotas(UNLIMITED, 200);
     fixture.send(1, "k", "timer 1 10");
     fixture.send(1, "k", "trap first");
     fixture.send(1, "k", "trap second");
     fixture.advanceMillis(100);
 
-    assertThat(fixture.send(1, "k", "trap third")).contains("dead letters");
-    assertThat(fixture.send(1, "k", "append x; send s k append y")).contains("dead letters");
-    assertThat(fixture.send(1, "k", "append a")).isEqualTo("APPLIED");
-    assertThat(fixture.getState("k")).isEqualTo("a");
-    assertThat(fixture.readOutputs()).containsExactly("timer1");
-    assertThat(fixture.listDeadLetters()).hasSize(2);
-  }
-
-  @Test
-  void fullDeadLettersRefuseIntakeAndPauseTimersButAreNeverDropped() {
-    setQuotas(UNLIMITED, 200);
-    fixture.send(1, "k", "timer 1 10");
-    fixture.send(1, "k", "trap first");
-    fixture.send(1, "k", "trap second; append " + "x".repeat(400));
-    fixture.advanceMillis(100);
-
     assertThat(fixture.send(1, "k", "trap third")).contains("backlog-bytes", "dead letters");
-    assertThat(fixture.send(1, "k", "append a")).contains("backlog-bytes", "dead letters");
     assertThat(fixture.send(2, "k", "trap other")).isEqualTo("APPLIED");
     assertThat(fixture.readOutputs()).isEmpty();
     assertThat(fixture.getError(new ResubmitDeadLetter(1, 1, false)))

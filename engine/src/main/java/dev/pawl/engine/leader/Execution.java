@@ -101,15 +101,6 @@ final class Execution {
     return router.hasMissedStream();
   }
 
-  boolean hasTrapped() {
-    for (int index = 0; index < stepCount; index++) {
-      if (checkpoints[index].isTrapped()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   boolean hasSent() {
     return router.hasSent();
   }

@@ -394,14 +394,6 @@ final class Intake {
       int ordinal,
       byte @Nullable [] sequenceRow,
       Execution execution) {
-    Failure refusal =
-        (execution.hasTrapped() || execution.hasSent()) && !batch.isForwarded()
-            ? quotas.checkDeadLetter(stream.tenant())
-            : null;
-    if (refusal != null) {
-      reject(stream.tenant(), batch, ordinal, refusal);
-      return;
-    }
     if (execution.hasSent()
         && !quotas.reserveQueues(
             stream, batch.isForwarded() ? (int) message.getEpoch() : ExecutionRouter.NO_HOPS)) {

@@ -31,12 +31,9 @@ final class StorageQuotas {
   private static final int OUTBOX_SHARES_PER_TENANT = 8;
   private static final int REPEATING_SENDER_BYTES = 1 << 20;
 
-  // Dead letters first stop clients' messages that trap or send, then forwarded messages, then all
-  // messages
-  // and timers, and last the timers that forwarded messages need.
+  // Dead letters stop clients first, then forwarded messages, and last the timers that those need.
   private static final int FORWARDED_DEAD_LETTER_SHARES = 1;
-  private static final int CALLBACK_DEAD_LETTER_SHARES = 2;
-  private static final int TIMER_DEAD_LETTER_SHARES = 3;
+  private static final int TIMER_DEAD_LETTER_SHARES = 2;
 
   /**
    * A refused input counts as waiting for this long, which covers its retry and a timer's holds.
@@ -90,19 +87,12 @@ final class StorageQuotas {
     if (isFarFromEveryLimit(tenant.getQuotas())) {
       return null;
     }
-    if (areDeadLettersFull(tenant, CALLBACK_DEAD_LETTER_SHARES)) {
+    if (areDeadLettersFull(tenant, 0)) {
       return describeFullDeadLetters(tenant);
     }
     return areOutboxesBacklogged(tenant)
         ? describeFullOutboxes(tenant)
         : checkStoredData(tenant, modules, key);
-  }
-
-  /**
-   * Returns why a client's message may not add a dead letter, here or in a later stage, or null.
-   */
-  @Nullable Failure checkDeadLetter(Tenant tenant) {
-    return areDeadLettersFull(tenant, 0) ? describeFullDeadLetters(tenant) : null;
   }
 
   /** The partition's total is in the CPU cache, and is usually below half of one tenant's share. */
@@ -391,7 +381,7 @@ final class StorageQuotas {
     }
     return isInputWaiting(tenant)
         ? areDeadLettersFull(tenant, TIMER_DEAD_LETTER_SHARES) || doesOutboxBlockTimers(stream)
-        : areDeadLettersFull(tenant, CALLBACK_DEAD_LETTER_SHARES)
+        : areDeadLettersFull(tenant, 0)
             || areOutboxesBacklogged(tenant)
             || !hasRoomForQueues(stream, ExecutionRouter.NO_HOPS);
   }
